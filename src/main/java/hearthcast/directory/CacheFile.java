@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
 
 /** The last directory that a node had. It is verified again when read, so a damaged file counts as none. */
 record CacheFile(Path file, PublicKey key, boolean withSettings) {
@@ -38,7 +40,16 @@ record CacheFile(Path file, PublicKey key, boolean withSettings) {
     }
 
     void write(Listing listing) throws IOException {
-        DurableFiles.write(
-                file, Json.MAPPER.writeValueAsBytes(new Content(listing.signed(), listing.parts(withSettings))));
+        Content content = new Content(listing.signed(), listing.parts(withSettings));
+        DurableFiles.write(file, out -> {
+            try {
+                Json.MAPPER
+                        .writer()
+                        .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                        .writeValue(out, content);
+            } catch (JacksonIOException e) {
+                throw e.getCause();
+            }
+        });
     }
 }

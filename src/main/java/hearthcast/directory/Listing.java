@@ -20,47 +20,28 @@ import org.jspecify.annotations.Nullable;
 public final class Listing implements Directory {
     private final byte[] signed;
     private final Head head;
-    private final Map<Integer, Part<Page>> pages;
+    private final Pages pages;
     private final @Nullable Part<Settings> settings;
     private final @Nullable Keyring keyring;
     private final Topology topology;
-    private final Catalog catalog;
-    private final Map<String, Title> named;
 
     private Listing(
-            byte[] signed,
-            Head head,
-            Map<Integer, Part<Page>> pages,
-            @Nullable Part<Settings> settings,
-            @Nullable Listing previous) {
+            byte[] signed, Head head, Pages pages, @Nullable Part<Settings> settings, @Nullable Listing previous) {
         this.signed = signed;
         this.head = head;
         this.pages = pages;
         this.settings = settings;
         keyring = settings == null ? null : settings.value().keys().keyring();
         topology = previous != null && previous.topology.equals(head.topology()) ? previous.topology : head.topology();
-        if (previous != null && previous.head.pages().equals(head.pages())) {
-            catalog = previous.catalog;
-            named = previous.named;
-        } else {
-            named = new HashMap<>();
-            pages.values()
-                    .forEach(page -> page.value().titles().values().forEach(title -> named.put(title.name(), title)));
-            catalog = new Catalog(named.values());
-        }
     }
 
     /** Makes a version from control's state, encoding only the pages that differ from the previous one's. */
     public static Listing sign(
             long version, Settings settings, Map<Integer, Page> pages, PrivateKey key, @Nullable Listing previous) {
-        Map<Integer, Part<Page>> parts = new HashMap<>();
+        OpenPages known = previous != null && previous.pages instanceof OpenPages open ? open : OpenPages.NONE;
+        OpenPages parts = known.with(pages);
         Map<Integer, String> hashes = new HashMap<>();
-        pages.forEach((number, page) -> {
-            Part<Page> old = previous == null ? null : previous.pages.get(number);
-            Part<Page> part = old != null && old.value().equals(page) ? old : Part.of(page);
-            parts.put(number, part);
-            hashes.put(number, part.hash());
-        });
+        parts.parts().forEach((number, part) -> hashes.put(number, part.hash()));
         Part<Settings> secret = Part.of(settings);
         Head head = new Head(
                 Head.FORMAT,
@@ -74,18 +55,22 @@ public final class Listing implements Directory {
         return new Listing(head.sign(key), head, parts, secret, previous);
     }
 
-    /** Completes a verified head, fetching only the parts that the previous version lacks. */
+    /** Completes a verified head, fetching only the parts that the previous version lacks. Without settings it is a home's. */
     static Listing assemble(
             byte[] signed, Head head, Part.Source source, boolean withSettings, @Nullable Listing previous)
             throws IOException {
-        Map<Integer, Part<Page>> pages = new HashMap<>();
-        for (Map.Entry<Integer, String> page : head.pages().entrySet()) {
-            Part<Page> old = previous == null ? null : previous.pages.get(page.getKey());
-            pages.put(page.getKey(), reuseOrFetch(old, page.getValue(), source, Page.class));
+        Pages pages;
+        if (previous == null) {
+            pages = (withSettings ? OpenPages.NONE : PackedPages.NONE).follow(head.pages(), source);
+        } else if (previous.head.pages().equals(head.pages())) {
+            pages = previous.pages;
+        } else {
+            pages = previous.pages.follow(head.pages(), source);
         }
-        Part<Settings> settings = withSettings
-                ? reuseOrFetch(previous == null ? null : previous.settings, head.settings(), source, Settings.class)
-                : null;
+        Part<Settings> settings = previous == null ? null : previous.settings;
+        if (withSettings && (settings == null || !settings.hash().equals(head.settings()))) {
+            settings = Part.fetch(head.settings(), source, Settings.class);
+        }
         return new Listing(signed, head, pages, settings, previous);
     }
 
@@ -101,16 +86,15 @@ public final class Listing implements Directory {
 
     @Override
     public Catalog catalog() {
-        return catalog;
+        return pages.catalog();
     }
 
     public @Nullable Title titleNamed(String name) {
-        return named.get(name);
+        return pages.titleNamed(name);
     }
 
     public boolean isPurged(int title) {
-        Part<Page> page = pages.get(title / Page.IDS);
-        return page != null && page.value().purged().contains(title);
+        return pages.isPurged(title);
     }
 
     /** Homes have none. */
@@ -134,15 +118,10 @@ public final class Listing implements Directory {
     /** The bytes of each part, by hash. */
     Map<String, byte[]> parts(boolean withSettings) {
         Map<String, byte[]> parts = new HashMap<>();
-        pages.values().forEach(page -> parts.put(page.hash(), page.bytes()));
+        pages.parts().values().forEach(page -> parts.put(page.hash(), page.bytes()));
         if (withSettings && settings != null) {
             parts.put(settings.hash(), settings.bytes());
         }
         return parts;
-    }
-
-    private static <T> Part<T> reuseOrFetch(@Nullable Part<T> old, String hash, Part.Source source, Class<T> type)
-            throws IOException {
-        return old != null && old.hash().equals(hash) ? old : Part.fetch(hash, source, type);
     }
 }

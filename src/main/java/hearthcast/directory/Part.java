@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.JacksonException;
@@ -27,6 +30,22 @@ record Part<T>(String hash, byte[] bytes, T value) {
             throw new UncheckedIOException(e);
         }
         return new Part<>(Sha256.hex(bytes.toByteArray()), bytes.toByteArray(), value);
+    }
+
+    /** The pages with these hashes, by number, each in the form that {@code keep} gives it. Those known are not fetched. */
+    static <T> Map<Integer, Part<T>> follow(
+            Map<Integer, Part<T>> known, Map<Integer, String> hashes, Source source, Function<Page, T> keep)
+            throws IOException {
+        Map<Integer, Part<T>> pages = new HashMap<>();
+        for (Map.Entry<Integer, String> wanted : hashes.entrySet()) {
+            Part<T> page = known.get(wanted.getKey());
+            if (page == null || !page.hash.equals(wanted.getValue())) {
+                Part<Page> fetched = fetch(wanted.getValue(), source, Page.class);
+                page = new Part<>(fetched.hash, fetched.bytes, keep.apply(fetched.value));
+            }
+            pages.put(wanted.getKey(), page);
+        }
+        return pages;
     }
 
     /** Nothing is unpacked before it has matched its hash. */

@@ -63,7 +63,7 @@ final class Stage implements Directory {
     /** How far the calendar of the node at each address is ahead. */
     final Map<Long, Long> aheadMs = new HashMap<>();
 
-    private final Catalog catalog = new Catalog(List.of(
+    private final Catalog catalog = Catalog.of(List.of(
             new Title(0, "film", List.of(new Track(4_000, SEGMENT_BYTES, 4_000, 1, Track.NONE)), false, 1, 0),
             new Title(1, "match", List.of(new Track(4_000, SEGMENT_BYTES, 4_000, 0, Track.NONE)), true, 0, 0)));
     private final Topology topology;

@@ -132,7 +132,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     @Override
     public Catalog catalog() {
-        return new Catalog(titles.values());
+        return Catalog.of(titles.values());
     }
 
     @Override

@@ -86,7 +86,7 @@ class DatagramFuzzTest {
                     List.of(ORIGIN),
                     List.of(List.of(3L, 4L, 5L)),
                     true),
-            new Catalog(List.of(new Title(0, "film", LADDER, false, 1, 0), new Title(1, "match", LADDER, true, 0, 0))));
+            Catalog.of(List.of(new Title(0, "film", LADDER, false, 1, 0), new Title(1, "match", LADDER, true, 0, 0))));
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
     private final Map<Long, Node> nodes = new HashMap<>();

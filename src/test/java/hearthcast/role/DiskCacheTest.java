@@ -34,7 +34,7 @@ class DiskCacheTest {
     private static final long ROOMY = 1 << 20;
 
     /** Each title has two segments on each shelf. */
-    private static final Catalog CATALOG = new Catalog(List.of(title(0), title(1)));
+    private static final Catalog CATALOG = Catalog.of(List.of(title(0), title(1)));
 
     @TempDir
     Path folder;

@@ -133,7 +133,7 @@ final class Shelves {
     /** Drops titles that are no longer published, and shelves that a smaller cache has no room for. */
     private Catalog followCatalog() {
         Catalog current = link.directory().catalog();
-        if (current != catalog) {
+        if (!current.equals(catalog)) {
             catalog = current;
             usedBytes = 0;
             for (int shelf : sorted()) {

@@ -74,7 +74,7 @@ final class Stocker {
     }
 
     void onTick(long elapsedUs) {
-        if (plan.catalog != context.catalog()
+        if (!plan.catalog.equals(context.catalog())
                 || plan.shard != context.index
                 || plan.shards != context.shardsIn(context.region)) {
             replan();

@@ -69,7 +69,7 @@ public final class Programme {
             }
         }
         List<Title> onDemand = onDemand(dice, total);
-        editions.put(Long.MIN_VALUE, new Catalog(onDemand));
+        editions.put(Long.MIN_VALUE, Catalog.of(onDemand));
         for (LiveTitle title : live) {
             editions.put(title.listedUs, edition(onDemand, title.listedUs));
             if (title.announcedUs != Long.MAX_VALUE) {
@@ -157,6 +157,6 @@ public final class Programme {
                 titles.add(new Title(title.id, "live-" + title.id, ladder, true, 0, audience));
             }
         }
-        return new Catalog(titles);
+        return Catalog.of(titles);
     }
 }

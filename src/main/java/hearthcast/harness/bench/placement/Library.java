@@ -43,7 +43,7 @@ final class Library {
         Collections.shuffle(ranks, new Random(seed));
         cumulative = ranks.stream().mapToDouble(rank -> Math.pow(rank, -ZIPF)).toArray();
         double total = Arrays.stream(cumulative).sum();
-        catalog = new Catalog(IntStream.range(0, titles)
+        catalog = Catalog.of(IntStream.range(0, titles)
                 .mapToObj(id -> new Title(id, "title-" + id, LADDER, false, cumulative[id] / total, 0))
                 .toList());
         Arrays.parallelPrefix(cumulative, Double::sum);

@@ -1,0 +1,60 @@
+package hearthcast.directory;
+
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Title;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A server's pages: every title is an object, ready to be read. */
+final class OpenPages implements Pages {
+    static final OpenPages NONE = new OpenPages(Map.of());
+
+    private final Map<Integer, Part<Page>> parts;
+    private final Map<String, Title> named = new HashMap<>();
+    private final Catalog catalog;
+
+    private OpenPages(Map<Integer, Part<Page>> parts) {
+        this.parts = parts;
+        parts.values().forEach(page -> page.value().titles().values().forEach(title -> named.put(title.name(), title)));
+        catalog = Catalog.of(named.values());
+    }
+
+    /** Encodes only the pages that differ from this version's. */
+    OpenPages with(Map<Integer, Page> pages) {
+        Map<Integer, Part<Page>> next = new HashMap<>();
+        pages.forEach((number, page) -> {
+            Part<Page> old = parts.get(number);
+            next.put(number, old != null && old.value().equals(page) ? old : Part.of(page));
+        });
+        return next.equals(parts) ? this : new OpenPages(next);
+    }
+
+    @Override
+    public Pages follow(Map<Integer, String> hashes, Part.Source source) throws IOException {
+        return new OpenPages(Part.follow(parts, hashes, source, Function.identity()));
+    }
+
+    @Override
+    public Map<Integer, Part<Page>> parts() {
+        return parts;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    @Override
+    public @Nullable Title titleNamed(String name) {
+        return named.get(name);
+    }
+
+    @Override
+    public boolean isPurged(int title) {
+        Part<Page> page = parts.get(title / Page.IDS);
+        return page != null && page.value().purged().contains(title);
+    }
+}

@@ -1,0 +1,23 @@
+package hearthcast.directory;
+
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Title;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All the pages of one version of the catalogue, in the form in which a node keeps them. Immutable. */
+sealed interface Pages permits OpenPages, PackedPages {
+    /** The version whose pages have these hashes, by number. It fetches only the pages that differ from this one's. */
+    Pages follow(Map<Integer, String> hashes, Part.Source source) throws IOException;
+
+    /** By number. */
+    Map<Integer, ? extends Part<?>> parts();
+
+    Catalog catalog();
+
+    @Nullable
+    Title titleNamed(String name);
+
+    boolean isPurged(int title);
+}
