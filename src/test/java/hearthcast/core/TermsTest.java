@@ -79,6 +79,22 @@ class TermsTest {
     }
 
     @Test
+    void aBoxThatHasLeftStopsCountingAsAHolderAfterAMinuteAndCountsAgainOnItsReturn() {
+        Stage stage = new Stage(SHARD_A);
+        Shard shard = stage.shard(SHARD_A);
+        stage.box(1, 1);
+        stage.runMs(TERM_MS + 500);
+        stage.lost = _ -> true;
+        stage.runMs(60_000);
+        assertThat(shard.explainBox(BOX).shelves()).isOne();
+        stage.runMs(TERM_MS + 500);
+        assertThat(shard.explainBox(BOX).shelves()).isZero();
+        stage.lost = _ -> false;
+        stage.runMs(6_000);
+        assertThat(shard.explainBox(BOX).shelves()).isOne();
+    }
+
+    @Test
     void fewerSlotsTakeEffectWithTheNextTerm() {
         Stage stage = new Stage(SHARD_A);
         Shard shard = stage.shard(SHARD_A);

@@ -89,8 +89,13 @@ final class Roster {
         return marks[index];
     }
 
-    void nextGeneration(Lender box) {
-        marks[box.index] = marks[box.index] & ~GENERATION_MASK | (marks[box.index] + 1) & GENERATION_MASK;
+    /** Puts all of the box's index entries out of date. */
+    void forgetShelves(Lender box) {
+        if (box.shelves > 0) {
+            marks[box.index] = marks[box.index] & ~GENERATION_MASK | (marks[box.index] + 1) & GENERATION_MASK;
+            box.digest = 0;
+            box.shelves = 0;
+        }
     }
 
     boolean isLending(Lender box) {

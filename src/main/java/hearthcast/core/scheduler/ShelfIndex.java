@@ -72,12 +72,10 @@ final class ShelfIndex {
         box.stockSequence = stock.sequence();
         box.usedBytes = stock.usedBytes();
         box.fillingUntilUs = stock.idle() != 0 ? 0 : context.nowUs + FILL_PATIENCE_US;
-        if (stock.page() == 0 && box.shelves > 0) {
-            roster.nextGeneration(box);
-            box.digest = 0;
-            box.shelves = 0;
+        if (stock.page() == 0) {
+            roster.forgetShelves(box);
+            box.lastListed = -1;
         }
-        box.lastListed = stock.page() == 0 ? -1 : box.lastListed;
         boolean isChange = stock.page() < 0;
         for (StockDecoder.ShelvesDecoder holding : stock.shelves()) {
             if (isChange) {

@@ -43,7 +43,7 @@ final class Stocker {
 
     private static final double RICH = 1.25;
 
-    /** A young shard's boxes are still arriving, so it cannot tell which shelves are starved. */
+    /** After a start or an outage boxes are still arriving, so the shard cannot tell which shelves are starved. */
     private static final long SETTLED_US = 120_000_000;
 
     private final Context context;
@@ -52,13 +52,14 @@ final class Stocker {
     private final Load load;
     private final FillEncoder fill = new FillEncoder();
     private final IntArrayQueue urgent = new IntArrayQueue();
-    private final long startedUs;
+
     private final Int2ObjectHashMap<Lender> seeders = new Int2ObjectHashMap<>();
     private ShelfPlan plan;
     private double totalSupply;
     private double fills;
     private int cursor;
     private long orderedUs;
+    private long unsettledUs;
     private boolean seeding;
 
     /** A shelf seen lately with well over its due, whose holders can best spare it; or -1. */
@@ -69,7 +70,7 @@ final class Stocker {
         this.roster = roster;
         this.index = index;
         this.load = load;
-        this.startedUs = context.nowUs;
+        this.unsettledUs = context.nowUs;
         this.plan = new ShelfPlan(context.catalog(), context.index, context.shardsIn(context.region));
     }
 
@@ -81,6 +82,7 @@ final class Stocker {
         }
         double perS = Math.max(LEAST_FILLS_PER_S, roster.size() * FILLS_PER_BOX_S);
         fills = load.isStrained() ? 0 : Math.min(perS, fills + perS * (double) elapsedUs / 1e6);
+        unsettledUs = load.isShortage() && load.isStrained() ? context.nowUs : unsettledUs;
         forgetFinishedSeeders();
         int shelves = context.nowUs - orderedUs < IDLE_AFTER_US ? SHELVES_PER_TICK : IDLE_SHELVES_PER_TICK;
         int entries = 0;
@@ -199,7 +201,7 @@ final class Stocker {
         if (rich == null
                 || rich.size == 0
                 || plan.plenty(at) >= STARVED * totalSupply
-                || context.nowUs - startedUs < SETTLED_US) {
+                || context.nowUs - unsettledUs < SETTLED_US) {
             return;
         }
         Lender box = index.holder(rich.entries[context.random.nextInt(rich.size)]);

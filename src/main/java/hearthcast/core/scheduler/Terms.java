@@ -31,7 +31,10 @@ final class Terms {
     /** No box is believed to upload faster than a gigabit. */
     private static final long MOST_BYTES_PER_S = 125_000_000;
 
-    /** A box that is back within this time keeps its reputation and need not list its shelves again. */
+    /** A box that has been gone this long no longer counts as holding its shelves, so that they are copied again. */
+    private static final long HOLDS_ON_US = 60_000_000;
+
+    /** A box that is back within this time keeps its reputation. */
     private static final long REMEMBER_US = 600_000_000;
 
     /** Every box is looked at once in this many ticks. */
@@ -142,9 +145,13 @@ final class Terms {
         if (context.nowUs - box.termEndUs >= REMEMBER_US) {
             roster.remove(box);
             return;
+        } else if (context.nowUs - box.termEndUs >= HOLDS_ON_US) {
+            learn(box, false);
+            roster.forgetShelves(box);
+            dueUs = box.termEndUs + REMEMBER_US;
         } else if (box.termEndUs <= context.nowUs) {
             learn(box, false);
-            dueUs = box.termEndUs + REMEMBER_US;
+            dueUs = box.termEndUs + HOLDS_ON_US;
         } else if (dueUs <= context.nowUs) {
             dueUs = box.termEndUs;
         }
