@@ -60,15 +60,18 @@ final class UploadListener implements AutoCloseable {
                 .group(loop.netty())
                 .channelFactory((ChannelFactory<ServerChannel>) loop::newListener)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
-                // Netty accepts 16 a turn by default, so a loop that is running late would fall further behind.
+                // A loop that is running late must take its whole backlog in a turn, or it falls further behind.
+                // Netty's epoll guesses from the last descriptor's number that no more are waiting, and takes one.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(BACKLOG))
                 .childOption(ChannelOption.SO_LINGER, 0)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        accept(channel);
+                        loop.guard(() -> accept(channel));
                     }
                 });
         if (!loop.isEpoll()) {
