@@ -17,6 +17,14 @@ public interface Env {
     /** Asks for {@link Node#onWake} at this time. Only the earliest pending wish is kept; waking clears it. */
     void wakeAt(long atUs);
 
+    /**
+     * Asks for a wake that a promise rests on. A host that has fallen behind gives it before its other work. The node
+     * repeats the wish at every wake until then, as with {@link #wakeAt}, and may be woken although it has stopped.
+     */
+    default void wakeUrgentlyAt(long atUs) {
+        wakeAt(atUs);
+    }
+
     /** Seeded in the simulator. Elsewhere it must differ on every start, since incarnations are drawn from it. */
     RandomGenerator random();
 }

@@ -37,6 +37,8 @@ public final class Loop implements Executor, AutoCloseable {
     private final IoEventLoopGroup group;
     private final IoEventLoop thread;
     private final Consumer<Throwable> onFailure;
+    private final UrgentTimers urgent = new UrgentTimers(this);
+    private int depth;
 
     /** A task that is waiting for its time. */
     @FunctionalInterface
@@ -111,6 +113,11 @@ public final class Loop implements Executor, AutoCloseable {
         return () -> due.cancel(false);
     }
 
+    /** Like {@link #at}, but a loop that is behind runs the task ahead of its backlog. Call on the loop. */
+    public Timer urgentlyAt(long atUs, Runnable task) {
+        return urgent.add(atUs, task);
+    }
+
     public Timer after(long delayUs, Runnable task) {
         return at(nowUs() + delayUs, task);
     }
@@ -139,11 +146,17 @@ public final class Loop implements Executor, AutoCloseable {
         }
     }
 
+    /** Runs one piece of the loop's work, after any urgent timers unless it is part of another piece. */
     void guard(Runnable task) {
         try {
+            if (depth++ == 0) {
+                urgent.runDue();
+            }
             task.run();
         } catch (Throwable problem) {
             fail(problem);
+        } finally {
+            depth--;
         }
     }
 

@@ -21,6 +21,8 @@ public final class LoopEnv implements Env {
     private @Nullable Node node;
     private Loop.Timer timer = Loop.Timer.NONE;
     private long wakeAtUs = NEVER;
+    private Loop.Timer urgentTimer = Loop.Timer.NONE;
+    private long urgentAtUs = NEVER;
 
     public LoopEnv(Loop loop, DatagramSocket.Sender sender) {
         this.loop = loop;
@@ -38,6 +40,8 @@ public final class LoopEnv implements Env {
         node = null;
         timer.cancel();
         wakeAtUs = NEVER;
+        urgentTimer.cancel();
+        urgentAtUs = NEVER;
     }
 
     @Override
@@ -61,6 +65,19 @@ public final class LoopEnv implements Env {
             wakeAtUs = atUs;
             timer.cancel();
             timer = loop.at(atUs, wake);
+        }
+    }
+
+    @Override
+    public void wakeUrgentlyAt(long atUs) {
+        if (node != null && atUs < urgentAtUs) {
+            urgentAtUs = atUs;
+            urgentTimer.cancel();
+            urgentTimer = loop.urgentlyAt(atUs, () -> {
+                urgentAtUs = NEVER;
+                timer.cancel();
+                wake();
+            });
         }
     }
 

@@ -245,7 +245,8 @@ final class Lane implements ViewerDriver.Stage {
 
     private void watch(ViewerDriver driver, Session session) {
         if (driver.dueUs() != Long.MAX_VALUE) {
-            at(driver.dueUs(), () -> {
+            // A request's clock runs from when it is due, and a real player does not queue behind other homes.
+            loop.urgentlyAt(driver.dueUs() + loopAheadUs, () -> {
                 driver.ask(session.core());
                 watch(driver, session);
             });

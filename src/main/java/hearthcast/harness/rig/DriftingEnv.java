@@ -50,6 +50,11 @@ public final class DriftingEnv implements Env {
     }
 
     @Override
+    public void wakeUrgentlyAt(long atUs) {
+        real.wakeUrgentlyAt(realUs(atUs));
+    }
+
+    @Override
     public RandomGenerator random() {
         return real.random();
     }
