@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -57,15 +58,19 @@ final class Stage implements Directory {
     Predicate<Datagram> lost = _ -> false;
     long nowUs = 1_000_000;
 
+    /** Runs the arrival of each datagram that is not lost. */
+    Consumer<Runnable> path = arrival -> after(4_000, arrival);
+
     /** How late the timers of the node at each address are. */
     final Map<Long, Long> lateUs = new HashMap<>();
 
     /** How far the calendar of the node at each address is ahead. */
     final Map<Long, Long> aheadMs = new HashMap<>();
 
-    private final Catalog catalog = Catalog.of(List.of(
+    Catalog catalog = Catalog.of(List.of(
             new Title(0, "film", List.of(new Track(4_000, SEGMENT_BYTES, 4_000, 1, Track.NONE)), false, 1, 0),
             new Title(1, "match", List.of(new Track(4_000, SEGMENT_BYTES, 4_000, 0, Track.NONE)), true, 0, 0)));
+
     private final Topology topology;
     private final Map<Long, Host> hosts = new HashMap<>();
     private final PriorityQueue<Event> events =
@@ -117,6 +122,10 @@ final class Stage implements Directory {
         return home(serial, null);
     }
 
+    void after(long delayUs, Runnable action) {
+        events.add(new Event(nowUs + delayUs, order++, action));
+    }
+
     void runMs(long ms) {
         long untilUs = nowUs + ms * 1_000;
         while (!events.isEmpty() && events.peek().atUs <= untilUs) {
@@ -153,7 +162,7 @@ final class Stage implements Directory {
                 new Counters<>(HomeCounter.class));
     }
 
-    private Home home(int serial, Home.Box box) {
+    Home home(int serial, Home.Box box) {
         Witness witness = new Witness() {
             @Override
             public void leaseArrived(Ticket ticket, long expiresUs) {
@@ -165,7 +174,7 @@ final class Stage implements Directory {
                 env -> new Home(env, KEYS.credentials(id(serial)), this, transport, Tuning.DEFAULT, witness, box));
     }
 
-    private <N extends Node> N start(long address, Function<Env, N> core) {
+    <N extends Node> N start(long address, Function<Env, N> core) {
         Host host = new Host(address);
         N node = core.apply(host);
         host.node = node;
@@ -199,7 +208,7 @@ final class Stage implements Directory {
             buffer.getBytes(0, datagram.bytes);
             sent.add(datagram);
             if (!lost.test(datagram)) {
-                events.add(new Event(nowUs + 4_000, order++, () -> deliver(datagram)));
+                path.accept(() -> deliver(datagram));
             }
         }
 

@@ -7,15 +7,25 @@ import hearthcast.core.viewer.Fetcher;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Relayed;
 import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.FollowDecoder;
 import hearthcast.wire.HaveEncoder;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.collections.IntHashSet;
 
-/** A box's part in a spread: a sliding run of a live rendition, or one segment that a crowd wants. */
+/**
+ * A box's part in a spread: a sliding run of a live rendition, or one segment that a crowd wants.
+ *
+ * <p>Any list of segments may be the last that reaches the shard. So, while there is room, a segment is kept until the
+ * shard has stopped believing the last list that named it, and the leases granted by then are over.
+ */
 final class Relay {
     /** A relay that hears no new order for this long stops. */
     private static final long ORDER_VALID_US = 10_000_000;
+
+    /** For a list's way to the shard, and the shard's delay in noticing its age. */
+    private static final long SLACK_US = 2_000_000;
 
     private static final int FETCHES_AT_ONCE = 6;
 
@@ -26,7 +36,10 @@ final class Relay {
     private final Cache cache;
     private final long spread;
     private final int mostSegments;
-    private final TreeSet<Integer> stored = new TreeSet<>();
+
+    /** Each segment's number, and until when a lease may name it. */
+    private final TreeMap<Integer, Long> stored = new TreeMap<>();
+
     private final IntHashSet fetching = new IntHashSet();
     private int first;
     private int startAt;
@@ -46,7 +59,7 @@ final class Relay {
     }
 
     boolean holds(long segment) {
-        return stored.contains(SegmentKey.sequence(segment));
+        return stored.containsKey(SegmentKey.sequence(segment));
     }
 
     void onOrder(FollowDecoder order) {
@@ -59,34 +72,40 @@ final class Relay {
 
     void onLost(long segment) {
         int number = SegmentKey.sequence(segment);
-        if (stored.remove(number)) {
+        if (stored.remove(number) != null && !stopped) {
             advance();
         }
     }
 
-    /** Stops, and frees the cache, if orders have ceased. */
+    /** Stops if orders have ceased, and returns whether it has also freed the cache. */
     boolean stopIfForgotten() {
         stopped = link.nowUs() - orderedUs >= ORDER_VALID_US;
         if (stopped) {
             dropBefore(Integer.MAX_VALUE);
+            if (!stored.isEmpty()) {
+                link.env().wakeAt(stored.firstEntry().getValue());
+            }
         } else {
             link.env().wakeAt(orderedUs + ORDER_VALID_US);
         }
-        return stopped;
+        return stopped && stored.isEmpty();
     }
 
     private void advance() {
         int edge = fetcher.liveEdge(SegmentKey.rendition(spread));
         int reach = edge < 0 ? last : Math.max(last, edge + 1);
         first = Math.max(first, reach + 1 - mostSegments);
-        // Leases on the segments just dropped from the run may still be on their way.
-        dropBefore(first - 1);
+        dropBefore(first);
         if (lending.term() == 0) {
             return;
         }
         long held = 0;
-        for (int number : stored.subSet(first, first + Long.SIZE)) {
-            held |= 1L << (number - first);
+        long promisedUntilUs =
+                link.nowUs() + Sizes.HAVE_VALID_US + link.tuning().maxLeaseUs() + SLACK_US;
+        for (Map.Entry<Integer, Long> entry :
+                stored.subMap(first, first + Long.SIZE).entrySet()) {
+            held |= 1L << (entry.getKey() - first);
+            entry.setValue(promisedUntilUs);
         }
         link.send(
                 lending.shard(),
@@ -97,15 +116,18 @@ final class Relay {
                         .first(first)
                         .held(held));
         for (int next = Math.max(first, startAt); next <= reach && fetching.size() < FETCHES_AT_ONCE; next++) {
-            if (!stored.contains(next) && fetching.add(next)) {
+            if (!stored.containsKey(next) && fetching.add(next)) {
                 fetcher.follow(SegmentKey.withSequence(spread, next), new Copy(next));
             }
         }
     }
 
     private void dropBefore(int keep) {
-        while (!stored.isEmpty() && stored.first() < keep) {
-            box.discard(SegmentKey.withSequence(spread, stored.removeFirst()));
+        while (!stored.isEmpty()
+                && stored.firstKey() < keep
+                && (stored.firstEntry().getValue() <= link.nowUs()
+                        || stored.size() + fetching.size() > mostSegments + 1)) {
+            box.discard(SegmentKey.withSequence(spread, stored.pollFirstEntry().getKey()));
         }
     }
 
@@ -131,7 +153,7 @@ final class Relay {
             link.witness().copyStored(segment, content.content().length);
             if (!stopped && number >= first) {
                 cache.put(segment, content);
-                stored.add(number);
+                stored.put(number, 0L);
                 advance();
             }
         }

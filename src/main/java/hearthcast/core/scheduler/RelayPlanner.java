@@ -3,6 +3,7 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.FollowEncoder;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ final class RelayPlanner {
         double supply = shelfBytesPerS * USABLE_SHELF;
         for (int at = spread.relays.size() - 1; at >= 0; at--) {
             Spread.Relay relay = spread.relays.get(at);
+            if (context.nowUs - relay.heardUs > Sizes.HAVE_VALID_US) {
+                relay.held = 0;
+            }
             if (relay.box.term != relay.term || !roster.isLending(relay.box)) {
                 dismiss(spread, at);
             } else if (roster.isUsable(relay.box)) {

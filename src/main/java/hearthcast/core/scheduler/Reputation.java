@@ -29,6 +29,14 @@ final class Reputation {
     private static final long ROLL_CALL_GAP_US = 300_000;
     private static final int ROLL_CALLS_PER_TICK = 2_000;
 
+    /**
+     * Each box may be called so many times in a burst, and then once in so long. A shard that loses its boxes has fewer
+     * to call each time. One whose network is congested has not, and would add more datagrams than all its viewers send.
+     */
+    private static final int SAVED_CALLS_PER_BOX = 4;
+
+    private static final double CALL_EARNED_US = 20_000_000;
+
     private final Context context;
     private final Roster roster;
     private final Slots slots;
@@ -43,6 +51,7 @@ final class Reputation {
     private float badShare;
     private double usualShare;
     private long rollCallUs = Long.MIN_VALUE / 2;
+    private double callsOwed;
     private int rollCallCursor = Integer.MAX_VALUE;
 
     Reputation(Context context, Roster roster, Slots slots, Terms terms) {
@@ -127,6 +136,7 @@ final class Reputation {
             Lender box = roster.at(rollCallCursor);
             if (box != null && roster.isUsable(box) && box.heardUs < rollCallUs - WINDOW_US) {
                 terms.doubt(box);
+                callsOwed++;
                 left--;
             }
         }
@@ -146,7 +156,11 @@ final class Reputation {
         long leases = context.counters.get(ShardCounter.LEASES);
         double share = silences / (double) Math.max(1, leases - leasesBefore);
         boolean alarming = silences >= LEAST_SILENCES && share > 2 * usualShare + ALARMING_SHARE;
-        if (alarming && context.nowUs - rollCallUs >= ROLL_CALL_GAP_US && rollCallCursor == Integer.MAX_VALUE) {
+        callsOwed = Math.max(0, callsOwed - roster.size() * (WINDOW_US / CALL_EARNED_US));
+        boolean mayCall = context.nowUs - rollCallUs >= ROLL_CALL_GAP_US
+                && rollCallCursor == Integer.MAX_VALUE
+                && callsOwed < (double) SAVED_CALLS_PER_BOX * roster.size();
+        if (alarming && mayCall) {
             context.count(ShardCounter.ROLL_CALLS);
             rollCallUs = context.nowUs;
             rollCallCursor = 0;

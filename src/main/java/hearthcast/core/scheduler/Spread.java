@@ -22,6 +22,7 @@ final class Spread {
         int first;
         long held;
         int sequence;
+        long heardUs;
         long orderedUs = Long.MIN_VALUE / 2;
 
         Relay(Lender box) {

@@ -124,6 +124,7 @@ final class Spreads {
             relay.sequence = have.sequence();
             relay.first = have.first();
             relay.held = have.held();
+            relay.heardUs = context.nowUs;
             feeder.feedFrom(spread, relay);
         }
     }

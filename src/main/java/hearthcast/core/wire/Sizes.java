@@ -13,6 +13,9 @@ public final class Sizes {
     /** How long a shard may hold a relay's ask. */
     public static final int PARK_US = 12_000_000;
 
+    /** How long a shard goes by a relay's last list of segments. Relays send one about three times as often. */
+    public static final int HAVE_VALID_US = 6_500_000;
+
     /** Requests are padded to the size of their largest reply, so that a forged source address amplifies nothing. */
     public static final int ASK_BYTES = Outbound.OVERHEAD_BYTES
             + AnswerEncoder.BLOCK_LENGTH
