@@ -7,6 +7,7 @@ public enum HomeCounter {
     PLAYED,
     DOWNGRADED,
     REFUSED,
+    REQUESTS_SHED,
     ASKS,
     ASKS_OVERDUE,
     ASKS_ABROAD,

@@ -43,9 +43,4 @@ final class Alarm {
                 : Math.max(overdueUs, (long)
                         ((double) peakUs * StrictMath.pow(2, (double) (peakAtUs - nowUs) / HALF_LIFE_US)));
     }
-
-    /** What to add to any wait for another node. Twice the lateness leaves the host a turn to read its sockets. */
-    long graceUs(long nowUs) {
-        return 2 * lateUs(nowUs);
-    }
 }

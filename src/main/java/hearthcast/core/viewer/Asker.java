@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Asker {
     private static final int MAX_OPEN_ASKS = 256;
     private static final int MAX_REMEMBERED = 64;
-    private static final long SUSPECT_US = 8_000_000;
     private static final long HOT_US = 20_000_000;
     private static final int NUMBERS_PER_MS = 32;
 
@@ -55,6 +54,7 @@ final class Asker {
     private record Heard(int liveEdge, long hotUntilUs) {}
 
     private final HomeLink link;
+    private final Congestion congestion;
     private final ArrayDeque<Open> open = new ArrayDeque<>(2);
     private final ArrayDeque<Review> reviews = new ArrayDeque<>(2);
     private final SequencedMap<Long, Long> suspectUntilUs = new LinkedHashMap<>();
@@ -63,8 +63,9 @@ final class Asker {
     private final RoundTrip abroad = new RoundTrip(60_000);
     private long nextNumber;
 
-    Asker(HomeLink link) {
+    Asker(HomeLink link, Congestion congestion) {
         this.link = link;
+        this.congestion = congestion;
         this.nextNumber = link.env().wallMs() * NUMBERS_PER_MS;
     }
 
@@ -111,7 +112,7 @@ final class Asker {
 
     void onOverdue(Step step) {
         link.counters().increment(HomeCounter.ASKS_OVERDUE);
-        remember(suspectUntilUs, step.shard(), link.nowUs() + SUSPECT_US);
+        remember(suspectUntilUs, step.shard(), link.nowUs() + Route.SUSPECT_US);
     }
 
     boolean isSuspect(long shard) {
@@ -170,6 +171,9 @@ final class Asker {
         suspectUntilUs.remove(shard);
         if (ask.query.purpose != Purpose.FOLLOW) {
             (ask.step.abroad() ? abroad : atHome).sample(now - ask.sentUs);
+            if (!ask.step.abroad()) {
+                congestion.onAnswer(ask.number, now - ask.sentUs, now);
+            }
         }
         boolean hot = answer.flags().hot();
         if (hot || answer.liveEdge() >= 0) {

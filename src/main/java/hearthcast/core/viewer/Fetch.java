@@ -1,5 +1,6 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.HomeCounter;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -38,10 +39,20 @@ final class Fetch {
 
     private static final double RESCUE_BUDGET = 0.62;
 
+    /** The handshake, the request, and at least one more for the bytes. */
+    private static final int TRANSFER_ROUND_TRIPS = 3;
+
+    /** So many asks in a row may go unanswered before the next one waits longer: each shard of a route, once. */
+    private static final int PROMPT_ASKS = 3;
+
+    private static final long FIRST_BACK_OFF_US = 12_000;
+    private static final long MOST_BACK_OFF_US = 600_000;
+
     private final HomeLink link;
     private final Asker asker;
     private final Downlink downlink;
     private final Alarm alarm;
+    private final Congestion congestion;
     private final Transport transport;
     private final Title title;
     private final Purpose purpose;
@@ -58,9 +69,13 @@ final class Fetch {
     private long awaitedNumber;
     private long nextAskUs;
     private int retryUs = 50_000;
-    private boolean asked;
+    private long quietUntilUs;
+    private int asks;
+    private int unanswered;
+    private int overdueAsks;
     private boolean answered;
     private boolean granted;
+    private boolean expendable;
     private boolean overLimit;
     private boolean done;
 
@@ -76,6 +91,7 @@ final class Fetch {
         this.asker = home.asker;
         this.downlink = home.downlink;
         this.alarm = home.alarm;
+        this.congestion = home.congestion;
         this.transport = home.transport;
         this.title = title;
         this.purpose = purpose;
@@ -85,8 +101,11 @@ final class Fetch {
         this.allowedUs = timeUs;
         this.deadlineUs = link.nowUs() + timeUs;
         this.endUs = link.nowUs() + (long) (timeUs * (1 - TIMER_MARGIN));
-        this.segment = mayDowngrade ? fitting(segment, timeUs) : segment;
+        this.segment = mayDowngrade
+                ? fitting(lowered(segment, congestion.rungs(link.env().random())), timeUs)
+                : segment;
         this.legs = newLegs();
+        this.expendable = isForPlayer() && congestion.sheds(link.env().random());
     }
 
     boolean isDone() {
@@ -102,24 +121,46 @@ final class Fetch {
                 Math.min((double) alarm.lateUs(now) * LATENESS_MARGIN, (double) allowedUs * MOST_TIMER_MARGIN);
         endUs = Math.min(endUs, deadlineUs - (long) marginUs);
         legs.observe(now);
+        if ((answered || congestion.queueUs(now) > 0) && isForPlayer() && (legs.isComplete() || now >= endUs)) {
+            congestion.onEnd(legs.isComplete(), overdueAsks, legs.failures(), now);
+        }
         if (legs.isComplete()) {
             finish();
             requester.onPlayed(segment, legs.segment(), legs.centralBytes());
         } else if (now >= endUs) {
             finish();
             requester.onRefused(reason(), link.env().random().nextInt(500, 2_000));
+        } else if (expendable && (answered || (asks > 0 && now >= nextAskUs))) {
+            finish();
+            link.counters().increment(HomeCounter.REQUESTS_SHED);
+            requester.onRefused(Refusal.NO_CAPACITY, link.env().random().nextInt(2_000, 4_000));
         } else {
-            int missing = missing(now);
+            int missing = hasTimeFor(1 + TRANSFER_ROUND_TRIPS, now) ? missing(now) : 0;
             if (missing != 0 && now >= askDueUs(now)) {
                 ask(missing, now);
             }
             long pollUs = Math.min(endUs, legs.nextReadingUs(now));
             alarm.wakeAt(missing == 0 ? pollUs : Math.min(pollUs, askDueUs(now)));
+            if (isForPlayer()) {
+                link.env().wakeUrgentlyAt(endUs);
+            }
         }
     }
 
     private long askDueUs(long now) {
-        return nextAskUs + (awaited == null ? 0 : alarm.graceUs(now));
+        return nextAskUs + (awaited == null ? 0 : congestion.graceUs(1, now));
+    }
+
+    /** Work that queues would hold up beyond the deadline only lengthens them. */
+    private boolean hasTimeFor(int roundTrips, long now) {
+        return endUs - now > roundTrips * congestion.queueUs(now);
+    }
+
+    /** The least time until the next ask. It grows while nobody answers, and with every ask in congestion. */
+    private long backOffUs() {
+        int doublings = congestion.isRestrained() ? asks + 3 : unanswered - PROMPT_ASKS;
+        long pauseUs = Math.min(MOST_BACK_OFF_US, FIRST_BACK_OFF_US << Math.clamp(doublings, 0, Byte.SIZE));
+        return doublings < 0 ? 0 : link.env().random().nextLong(pauseUs / 2, pauseUs);
     }
 
     private int missing(long now) {
@@ -129,6 +170,7 @@ final class Fetch {
 
     private void ask(int missing, long now) {
         if (awaited != null && purpose != Purpose.FOLLOW) {
+            overdueAsks++;
             asker.onOverdue(awaited);
         }
         long leftUs = endUs - now;
@@ -156,31 +198,36 @@ final class Fetch {
             missing = -1;
         }
         int first = Integer.numberOfTrailingZeros(missing);
-        boolean rescue = legs.hasFailed() || (legs.unassigned() >>> first & 1) == 0;
+        boolean rescue = legs.failures() > 0 || (legs.unassigned() >>> first & 1) == 0;
         Asker.Query query = new Asker.Query(
                 segment,
                 runLength(missing, first),
-                purpose,
-                !asked,
+                purpose == Purpose.STARTUP && congestion.isEvident(now) ? Purpose.PLAY : purpose,
+                asks == 0,
                 mayDowngrade && !granted,
                 rescue,
                 Math.max(1, budgetUs),
                 leaseUs,
                 legs.avoid());
         awaitedNumber = asker.ask(step, query, this::onReply);
-        asked = true;
-        nextAskUs = now + asker.overdueUs(step) + (purpose == Purpose.FOLLOW ? Sizes.PARK_US : 0);
+        asks++;
+        unanswered++;
+        long pauseUs = backOffUs();
+        quietUntilUs = congestion.isRestrained() ? now + pauseUs : 0;
+        nextAskUs = now + Math.max(pauseUs, asker.overdueUs(step)) + (purpose == Purpose.FOLLOW ? Sizes.PARK_US : 0);
     }
 
     private void onReply(Reply reply) {
         long now = link.nowUs();
+        unanswered = 0;
         if (!answered && !done) {
             answered = true;
             requester.onDecision();
         }
+        expendable &= congestion.queueUs(now) > 0;
         boolean used = false;
         for (Grant grant : reply.grants()) {
-            if (!done && use(grant, now)) {
+            if (!done && !expendable && use(grant, now)) {
                 used = true;
             } else {
                 asker.review(grant, Outcome.UNUSED, 0);
@@ -191,7 +238,7 @@ final class Fetch {
         search.onReply(reply);
         if (used || (awaited != null && reply.number() == awaitedNumber)) {
             awaited = null;
-            nextAskUs = now;
+            nextAskUs = Math.max(now, quietUntilUs);
         }
         if (done) {
             return;
@@ -213,7 +260,7 @@ final class Fetch {
     private boolean use(Grant grant, long now) {
         legs.observe(now);
         int missing = missing(now);
-        if (missing == 0) {
+        if (missing == 0 || !hasTimeFor(TRANSFER_ROUND_TRIPS, now)) {
             return false;
         }
         long offered = grant.ticket().segment();
@@ -234,6 +281,14 @@ final class Fetch {
     /** A request for the highest sequence number only asks where the live edge is. */
     private boolean isProbe() {
         return title.live() && segment == SegmentKey.whole(segment);
+    }
+
+    private boolean isForPlayer() {
+        return purpose == Purpose.PLAY || purpose == Purpose.STARTUP;
+    }
+
+    private long lowered(long from, int rungs) {
+        return SegmentKey.onTrack(from, title.descend(SegmentKey.track(from), rungs));
     }
 
     /** The best rung, from this one down, that the home's own link can carry in time. */
@@ -284,7 +339,7 @@ final class Fetch {
 
     private Legs newLegs() {
         return new Legs(
-                link, asker, downlink, alarm, transport.assemble(segment), track().segmentBytes(), this::advance);
+                link, asker, downlink, congestion, transport.assemble(segment), track().segmentBytes(), this::advance);
     }
 
     private static int runLength(int mask, int first) {

@@ -26,14 +26,16 @@ public final class Fetcher implements Viewer {
     final Transport transport;
     final Asker asker;
     final Alarm alarm;
+    final Congestion congestion;
     final Downlink downlink = new Downlink();
     private final List<Fetch> fetches = new ArrayList<>(0);
 
     public Fetcher(HomeLink link, Transport transport) {
         this.link = link;
         this.transport = transport;
-        this.asker = new Asker(link);
         this.alarm = new Alarm(link.env());
+        this.congestion = new Congestion(alarm);
+        this.asker = new Asker(link, congestion);
     }
 
     @Override

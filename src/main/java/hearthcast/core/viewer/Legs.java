@@ -20,13 +20,19 @@ final class Legs {
     /** The origin serves transfers in turn, so one may rightly hear nothing for a while. */
     private static final long CENTRAL_SILENCE_US = 1_000_000;
 
+    /** Long enough for TCP to repeat a lost handshake, which costs less than another source would. */
+    private static final long RESTRAINED_SILENCE_US = 1_300_000;
+
+    /** Two, and as much again for queues that grow meanwhile. */
+    private static final int CONNECTING_ROUND_TRIPS = 4;
+
     /** Below this share of the expected speed, the shard is told at once. */
     private static final float SLOW_SHARE = 0.4f;
 
     private final HomeLink link;
     private final Asker asker;
     private final Downlink downlink;
-    private final Alarm alarm;
+    private final Congestion congestion;
     private final Assembly assembly;
     private final int segmentBytes;
     private final Runnable onChange;
@@ -40,14 +46,14 @@ final class Legs {
             HomeLink link,
             Asker asker,
             Downlink downlink,
-            Alarm alarm,
+            Congestion congestion,
             Assembly assembly,
             int segmentBytes,
             Runnable onChange) {
         this.link = link;
         this.asker = asker;
         this.downlink = downlink;
-        this.alarm = alarm;
+        this.congestion = congestion;
         this.assembly = assembly;
         this.segmentBytes = segmentBytes;
         this.onChange = onChange;
@@ -62,8 +68,9 @@ final class Legs {
         return saturated;
     }
 
-    boolean hasFailed() {
-        return !failed.isEmpty();
+    /** How many sources were dropped, or were far slower than expected. */
+    int failures() {
+        return failed.size();
     }
 
     int unverified() {
@@ -86,7 +93,7 @@ final class Legs {
             verified |= Chunks.mask(leg.first, leg.reached());
             if (nowUs >= leg.grant.expiresUs()) {
                 close(leg, Outcome.SLOW);
-            } else if (link.tuning().hedging() && leg.silentUs(nowUs) >= silenceUs(leg) + alarm.graceUs(nowUs)) {
+            } else if (link.tuning().hedging() && leg.silentUs(nowUs) >= silenceUs(leg, nowUs)) {
                 link.counters().increment(HomeCounter.SOURCES_SILENT);
                 downlink.onSilence();
                 close(leg, Outcome.SILENT);
@@ -96,7 +103,7 @@ final class Legs {
         double expected = 0;
         int measured = 0;
         for (Leg leg : open) {
-            if (leg.bytesPerS() > 0) {
+            if (leg.bytesPerS() > 0 && !congestion.isEvident(nowUs)) {
                 bytesPerS += leg.bytesPerS();
                 expected += leg.grant.bytesPerS();
                 measured++;
@@ -109,8 +116,7 @@ final class Legs {
     long nextReadingUs(long nowUs) {
         long pauseUs = Long.MAX_VALUE / 2;
         for (Leg leg : open) {
-            long patienceUs =
-                    link.tuning().hedging() ? silenceUs(leg) + alarm.graceUs(nowUs) - leg.silentUs(nowUs) : READING_US;
+            long patienceUs = link.tuning().hedging() ? silenceUs(leg, nowUs) - leg.silentUs(nowUs) : READING_US;
             pauseUs = Math.min(pauseUs, Math.clamp(patienceUs, 1, READING_US));
         }
         return nowUs + pauseUs;
@@ -118,9 +124,10 @@ final class Legs {
 
     /** The chunks that are neither in nor projected to be by then. */
     int missing(long byUs, long nowUs) {
+        boolean races = link.tuning().hedging() && !congestion.isEvident(nowUs);
         int covered = verified;
         for (Leg leg : open) {
-            covered |= Chunks.mask(leg.first, link.tuning().hedging() ? leg.projected(byUs, nowUs) : leg.end());
+            covered |= Chunks.mask(leg.first, races ? leg.projected(byUs, nowUs) : leg.end());
         }
         return ~covered;
     }
@@ -167,12 +174,14 @@ final class Legs {
         }
     }
 
-    private long silenceUs(Leg leg) {
+    private long silenceUs(Leg leg, long nowUs) {
         long connectingUs = leg.hasStarted() ? 0 : downlink.setUpUs() * 5 / 4;
-        return leg.grant.ticket().isCentral()
+        long usualUs = leg.grant.ticket().isCentral()
                 ? CENTRAL_SILENCE_US + connectingUs
                 : (long) (downlink.patience()
                         * (double) Math.max(LEAST_SILENCE_US, connectingUs + LEAST_SILENCE_US / 4));
+        long graceUs = congestion.graceUs(leg.hasStarted() ? 1 : CONNECTING_ROUND_TRIPS, nowUs);
+        return Math.max(usualUs + graceUs, congestion.isRestrained() ? RESTRAINED_SILENCE_US : 0);
     }
 
     private void onEnd(Leg leg, Transfer.End how) {
@@ -197,7 +206,7 @@ final class Legs {
 
     /** 0 if the transfer says nothing about its source. */
     private float speed(Leg leg, long nowUs) {
-        return saturated ? 0 : leg.meanBytesPerS(nowUs);
+        return saturated || congestion.isEvident(nowUs) ? 0 : leg.meanBytesPerS(nowUs);
     }
 
     private Outcome count(HomeCounter counter, Outcome outcome) {
@@ -217,6 +226,7 @@ final class Legs {
         }
         float speed = speed(leg, link.nowUs());
         leg.transfer.close(bytes, link.mac().proof(ticket.mint(), bytes));
-        asker.review(leg.grant, outcome, speed);
+        boolean excused = (outcome == Outcome.SILENT || outcome == Outcome.SLOW) && congestion.isEvident(link.nowUs());
+        asker.review(leg.grant, excused ? Outcome.UNUSED : outcome, speed);
     }
 }

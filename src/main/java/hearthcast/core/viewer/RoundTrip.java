@@ -1,7 +1,7 @@
 package hearthcast.core.viewer;
 
 /** A smoothed delay and its spread, as TCP keeps them (RFC 6298). */
-final class RoundTrip {
+public final class RoundTrip {
     /** Anything longer was a fault on the way. Believing it would leave no time to repeat a lost ask. */
     private static final long LONGEST_US = 700_000;
 
@@ -9,12 +9,12 @@ final class RoundTrip {
     private long spreadUs;
     private boolean measured;
 
-    RoundTrip(long guessUs) {
+    public RoundTrip(long guessUs) {
         this.meanUs = guessUs;
         this.spreadUs = guessUs / 8;
     }
 
-    void sample(long tookUs) {
+    public void sample(long tookUs) {
         long us = Math.min(tookUs, LONGEST_US);
         if (!measured) {
             measured = true;
@@ -32,7 +32,7 @@ final class RoundTrip {
     }
 
     /** When a reply is late enough to act on. Bounded by the mean, since the spread balloons in an outage. */
-    long overdueUs() {
+    public long overdueUs() {
         return meanUs + 3_000 + Math.min(Math.clamp(4 * spreadUs, meanUs / 4, 2 * meanUs), LONGEST_US / 2);
     }
 }

@@ -1,0 +1,169 @@
+package hearthcast.core;
+
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Assembly;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transfer;
+import hearthcast.core.transfer.Transport;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One queue that all of a stage's datagrams and transfers share, like a congested link or a saturated host. Work that
+ * nobody waits for any more costs as much as any other, and a full queue drops what arrives.
+ */
+final class Bottleneck implements Transport {
+    private static final long ONE_WAY_US = 4_000;
+    private static final int PIECE_BYTES = 62_500;
+    private static final long PIECE_US = 50_000;
+    private static final int WINDOW_PIECES = 16;
+
+    /** In packets. A piece is one with its acknowledgement. */
+    private static final int PIECE_COST = 2;
+
+    private static final int HANDSHAKE_COST = 4;
+    private static final long SYN_RETRY_US = 1_000_000;
+    private static final long RETRY_US = 200_000;
+
+    final Map<Long, Source> sources = new HashMap<>();
+    double packetsPerS = Double.MAX_VALUE;
+    long offeredPackets;
+
+    private final Stage stage;
+    private final long longestQueueUs;
+    private double freeAtUs;
+
+    Bottleneck(Stage stage, long longestQueueUs) {
+        this.stage = stage;
+        this.longestQueueUs = longestQueueUs;
+        stage.path = arrival -> send(1, arrival);
+    }
+
+    @Override
+    public Assembly assemble(long segment) {
+        return new Assembly() {
+            @Override
+            public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
+                return new Connection(sources.get(address), ticket, first, end, listener);
+            }
+
+            @Override
+            public Segment segment() {
+                return new Segment(new byte[0], new byte[0]);
+            }
+        };
+    }
+
+    private boolean send(int packets, Runnable arrival) {
+        offeredPackets += packets;
+        double queueUs = Math.max(0, freeAtUs - stage.nowUs);
+        if (queueUs > longestQueueUs) {
+            return false;
+        }
+        freeAtUs = stage.nowUs + queueUs + packets * 1e6 / packetsPerS;
+        stage.after((long) freeAtUs - stage.nowUs + ONE_WAY_US, arrival);
+        return true;
+    }
+
+    /** Enough of TCP: a handshake, a window, and retransmission with backoff. */
+    private final class Connection implements Transfer {
+        private final Ticket ticket;
+        private final int first;
+        private final Listener listener;
+        private final int chunkBytes;
+        private final int pieces;
+        private int end;
+        private int sentPieces;
+        private long arrivedPieces;
+        private Source.Upload upload;
+        private boolean closed;
+        private boolean stopped;
+
+        Connection(Source source, Ticket ticket, int first, int end, Listener listener) {
+            this.ticket = ticket;
+            this.first = first;
+            this.end = end;
+            this.listener = listener;
+            chunkBytes = stage.catalog.track(ticket.segment()).segmentBytes() / Chunks.COUNT;
+            pieces = Math.ceilDiv((end - first) * chunkBytes, PIECE_BYTES);
+            Runnable request = () -> fromHolder(RETRY_US, () -> open(source));
+            fromHolder(SYN_RETRY_US, () -> reliably(HANDSHAKE_COST, SYN_RETRY_US, request));
+        }
+
+        @Override
+        public int verifiedChunks() {
+            return Math.min(end - first, receivedBytes() / chunkBytes);
+        }
+
+        @Override
+        public int verifiedBytes() {
+            return verifiedChunks() * chunkBytes;
+        }
+
+        @Override
+        public int receivedBytes() {
+            return Long.numberOfTrailingZeros(~arrivedPieces) * PIECE_BYTES;
+        }
+
+        @Override
+        public void shorten(int newEnd) {
+            end = newEnd;
+        }
+
+        @Override
+        public void close(int provenBytes, long proof) {
+            closed = true;
+            reliably(1, RETRY_US, () -> {
+                stopped = true;
+                if (upload != null) {
+                    // There is no ledger to take a receipt.
+                    upload.end(0, 0);
+                }
+            });
+        }
+
+        private void fromHolder(long retryUs, Runnable arrival) {
+            if (!closed) {
+                reliably(HANDSHAKE_COST, retryUs, arrival);
+            }
+        }
+
+        private void reliably(int packets, long retryUs, Runnable arrival) {
+            if (!stopped && !send(packets, arrival)) {
+                stage.after(retryUs, () -> reliably(packets, 2 * retryUs, arrival));
+            }
+        }
+
+        private void open(Source source) {
+            upload = stopped ? null : source.open(ticket, first, first + ticket.chunks(), () -> stopped = true);
+            if (upload == null) {
+                reliably(1, RETRY_US, () -> finish(End.TURNED_AWAY));
+            } else {
+                sendPiece();
+            }
+        }
+
+        private void sendPiece() {
+            if (sentPieces - receivedBytes() / PIECE_BYTES < WINDOW_PIECES) {
+                int piece = sentPieces++;
+                reliably(PIECE_COST, RETRY_US, () -> {
+                    arrivedPieces |= 1L << piece;
+                    if (verifiedChunks() == end - first) {
+                        finish(End.COMPLETE);
+                    }
+                });
+            }
+            if (!stopped && sentPieces < pieces) {
+                stage.after(PIECE_US, this::sendPiece);
+            }
+        }
+
+        private void finish(End how) {
+            if (!closed) {
+                listener.onEnd(how);
+            }
+        }
+    }
+}
