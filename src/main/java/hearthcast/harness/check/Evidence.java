@@ -152,16 +152,17 @@ final class Evidence {
 
     /** Judges and forgets what happened before {@code untilUs}. No row about that time may follow. */
     synchronized void judge(long untilUs) {
-        for (SlotRule rule : slots.all()) {
+        long errorUs = clockErrorUs;
+        slots.all().parallelStream().forEach(rule -> {
             synchronized (rule) {
-                rule.judge(untilUs, clockErrorUs);
+                rule.judge(untilUs, errorUs);
             }
-        }
-        for (CreditRule rule : credit.all()) {
+        });
+        inParallel(credit, (rule, score) -> {
             synchronized (rule) {
-                rule.forgetAcknowledged(total);
+                rule.forgetAcknowledged(score);
             }
-        }
+        });
         synchronized (cap) {
             cap.judge(untilUs, CapRule.SECOND_US);
         }

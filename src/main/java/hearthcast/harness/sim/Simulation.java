@@ -106,14 +106,14 @@ final class Simulation {
                         world.history(box, Household.firstStartUs(box), Incarnation.WALL_START_S),
                         new MemoryReceiptStore()))
                 .toList();
-        for (int region = 0; region < scenario.regions().size(); region++) {
+        IntStream.range(0, scenario.regions().size()).parallel().forEach(region -> {
             int shards = servers.topology().regions().get(region).shards().size();
             WarmCaches.deal(
                     world,
                     region,
                     shards,
                     (box, shelves, titles) -> disks.get(box).cache().warm(shelves, titles));
-        }
+        });
         return disks;
     }
 

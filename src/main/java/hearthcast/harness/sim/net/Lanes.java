@@ -43,7 +43,10 @@ public final class Lanes implements AutoCloseable {
         for (int number = 0; number < shape.lanes; number++) {
             lanes.add(new Lane(number, shape.lanes, startUs, random.split(), recorders.apply(number)));
         }
-        gang = new Gang(shape.lanes, shape.threads, number -> lanes.get(number).runWindow(lanes, windowEndUs));
+        // The servers' lanes come last and are the longest, so they are started first.
+        List<Lane> longestFirst = List.copyOf(lanes.reversed());
+        gang = new Gang(
+                shape.lanes, shape.threads, number -> longestFirst.get(number).runWindow(lanes, windowEndUs));
     }
 
     public List<Lane> all() {

@@ -7,9 +7,20 @@ final class Tasks {
     /** Takes the place of a task that has left, so that the list keeps nothing alive. */
     private static final Runnable GONE = Thread::onSpinWait;
 
-    private long[] times = new long[4];
-    private Runnable[] tasks = new Runnable[4];
+    static final int LEAST_CAPACITY = 4;
+
+    private long[] times;
+    private Runnable[] tasks;
     private int size;
+
+    Tasks() {
+        this(LEAST_CAPACITY);
+    }
+
+    Tasks(int capacity) {
+        times = new long[capacity];
+        tasks = new Runnable[capacity];
+    }
 
     /** Returns the task's place. */
     int add(long dueUs, Runnable task) {
@@ -24,6 +35,11 @@ final class Tasks {
 
     int size() {
         return size;
+    }
+
+    /** How many tasks fit before it has to grow. */
+    int capacity() {
+        return times.length;
     }
 
     long dueUs(int place) {

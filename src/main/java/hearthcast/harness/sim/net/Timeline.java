@@ -2,6 +2,8 @@ package hearthcast.harness.sim.net;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,14 @@ import org.jspecify.annotations.Nullable;
 public sealed class Timeline permits Lane {
     private static final int PAGE_BITS = 10;
     private static final int PAGES = 1 << 15;
+    private static final int MOST_SPARES = 256;
 
     private final @Nullable Tasks[] calendar = new Tasks[PAGES];
-    private final ArrayDeque<Tasks> spare = new ArrayDeque<>();
+
+    /** Empty pages, by the logarithm of their capacity. Most pages hold a few far-off tasks, and must not be large. */
+    private final List<ArrayDeque<Tasks>> spare =
+            Stream.generate(ArrayDeque<Tasks>::new).limit(Integer.SIZE).toList();
+
     private Tasks open = new Tasks();
     private long openNumber;
 
@@ -87,7 +94,7 @@ public sealed class Timeline permits Lane {
             return;
         }
         calendar[slot] = null;
-        spare.push(open);
+        recycle(open);
         open = next;
         for (int place = 0; place < next.size(); place++) {
             long dueUs = next.dueUs(place);
@@ -99,14 +106,35 @@ public sealed class Timeline permits Lane {
         }
     }
 
+    /** The page for this time, with room for another task. */
     private Tasks pageOf(long dueUs) {
         int slot = (int) (dueUs >> PAGE_BITS & (PAGES - 1));
         Tasks page = calendar[slot];
-        if (page == null) {
-            page = spare.isEmpty() ? new Tasks() : spare.pop();
-            calendar[slot] = page;
+        if (page != null && page.size() < page.capacity()) {
+            return page;
         }
-        return page;
+        Tasks larger = emptyPage(page == null ? Tasks.LEAST_CAPACITY : 2 * page.capacity());
+        if (page != null) {
+            for (int place = 0; place < page.size(); place++) {
+                larger.add(page.dueUs(place), page.take(place));
+            }
+            page.clear();
+            recycle(page);
+        }
+        calendar[slot] = larger;
+        return larger;
+    }
+
+    private Tasks emptyPage(int capacity) {
+        Tasks page = spare.get(Integer.numberOfTrailingZeros(capacity)).poll();
+        return page == null ? new Tasks(capacity) : page;
+    }
+
+    private void recycle(Tasks page) {
+        ArrayDeque<Tasks> alike = spare.get(Integer.numberOfTrailingZeros(page.capacity()));
+        if (alike.size() < MOST_SPARES) {
+            alike.push(page);
+        }
     }
 
     private void push(long dueUs, int place) {
