@@ -79,9 +79,9 @@ final class BoxCommand implements Callable<Integer> {
                 bytes("--cache-gb", cacheGb),
                 hours == null ? Hours.ALWAYS : Hours.parse(hours),
                 monthlyGb == null ? Household.UNLIMITED : bytes("--monthly-gb", monthlyGb));
+        HeapKeeper.start();
         BoxProcess box = BoxProcess.start(new BoxSettings(
                 join, data, region, Addresses.parse(listen), socket(gateway), socket(metrics), household));
-        HeapKeeper.start();
         System.out.println(Json.MAPPER.writeValueAsString(box.info()));
         return Signals.runUntilSignalled(box::close);
     }

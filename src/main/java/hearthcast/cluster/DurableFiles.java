@@ -1,8 +1,7 @@
 package hearthcast.cluster;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,32 +14,28 @@ public final class DurableFiles {
     /** The JDK copies each write into a native buffer of its size, and keeps that for the thread. */
     private static final int PIECE_BYTES = 128 << 10;
 
-    /** Writes a file's content, and leaves the stream open. */
-    public interface Content {
-        void writeTo(OutputStream out) throws IOException;
-    }
+    private static final String DRAFT = ".draft-";
 
     private DurableFiles() {}
 
-    /** Afterwards the file has its old content or the new, never part of either. Only its owner can read it. */
-    public static void write(Path file, byte[]... parts) throws IOException {
-        write(file, out -> {
-            for (byte[] part : parts) {
-                for (int at = 0; at < part.length; at += PIECE_BYTES) {
-                    out.write(part, at, Math.min(PIECE_BYTES, part.length - at));
-                }
-            }
-        });
+    /** Whether this is a write in progress, or what a crash left of one. */
+    public static boolean isDraft(Path file) {
+        return String.valueOf(file.getFileName()).startsWith(DRAFT);
     }
 
-    /** The same, for content that is not all in memory. */
-    public static void write(Path file, Content content) throws IOException {
+    /** Afterwards the file has its old content or the new, never part of either. Only its owner can read it. */
+    public static void write(Path file, byte[]... parts) throws IOException {
         Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Files.createDirectories(folder);
-        Path draft = Files.createTempFile(folder, ".draft-", "");
+        Path draft = Files.createTempFile(folder, DRAFT, "");
         try {
             try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                content.writeTo(Channels.newOutputStream(out));
+                for (byte[] part : parts) {
+                    int at = 0;
+                    while (at < part.length) {
+                        at += out.write(ByteBuffer.wrap(part, at, Math.min(PIECE_BYTES, part.length - at)));
+                    }
+                }
                 out.force(true);
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -7,14 +7,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.core.exc.JacksonIOException;
 
-/** The last directory that a node had. It is verified again when read, so a damaged file counts as none. */
+/**
+ * The last directory that a node had. It is verified again when read, so a damaged file counts as none.
+ *
+ * <p>A server's file has all the parts in it. A home does not keep their bytes in memory, so its pages are {@link
+ * PageFiles} beside the file; any that it finds in the file itself are copied there.
+ */
 record CacheFile(Path file, PublicKey key, boolean withSettings) {
     private static final Logger LOG = LoggerFactory.getLogger(CacheFile.class);
 
@@ -30,7 +34,7 @@ record CacheFile(Path file, PublicKey key, boolean withSettings) {
             return Listing.assemble(
                     content.head,
                     Head.verify(content.head, key),
-                    hash -> content.parts.getOrDefault(hash, new byte[0]),
+                    before(hash -> content.parts.getOrDefault(hash, new byte[0])),
                     withSettings,
                     null);
         } catch (IOException | JacksonException e) {
@@ -39,17 +43,27 @@ record CacheFile(Path file, PublicKey key, boolean withSettings) {
         }
     }
 
-    void write(Listing listing) throws IOException {
-        Content content = new Content(listing.signed(), listing.parts(withSettings));
-        DurableFiles.write(file, out -> {
-            try {
-                Json.MAPPER
-                        .writer()
-                        .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
-                        .writeValue(out, content);
-            } catch (JacksonIOException e) {
-                throw e.getCause();
-            }
-        });
+    /** Where to take the parts of a new version from, for {@link #write} to store that version. */
+    Part.Source before(Part.Source source) {
+        return withSettings ? source : pageFiles().before(source);
+    }
+
+    void write(Listing listing, Part.Source source) throws IOException {
+        if (withSettings) {
+            write(new Content(listing.signed(), listing.parts(true)));
+        } else {
+            Set<String> hashes = Set.copyOf(listing.head().pages().values());
+            pageFiles().complete(hashes, source);
+            write(new Content(listing.signed(), Map.of()));
+            pageFiles().deleteAllBut(hashes);
+        }
+    }
+
+    private void write(Content content) throws IOException {
+        DurableFiles.write(file, Json.MAPPER.writeValueAsBytes(content));
+    }
+
+    private PageFiles pageFiles() {
+        return new PageFiles(file.resolveSibling("directory-pages"));
     }
 }

@@ -158,7 +158,8 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
     }
 
     private synchronized void adopt(URI source, Supply.Offer offer) throws IOException {
-        Listing next = fetcher.complete(source, offer, listing);
+        Part.Source parts = fetcher.parts(source);
+        Listing next = fetcher.complete(offer, cache.before(parts), listing);
         if (next.version() > appliedVersion) {
             listing = next;
             onAdopted(next);
@@ -167,7 +168,7 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
         }
         if (next.version() > storedVersion) {
             try {
-                cache.write(next);
+                cache.write(next, parts);
                 storedVersion = next.version();
             } catch (IOException e) {
                 LOG.warn("Cannot store the directory, and will try again: {}", e.toString());

@@ -34,7 +34,7 @@ public final class Fetcher {
 
     /** The newer of the source's directory and the one known. */
     public Listing newest(URI source, @Nullable Listing known) throws IOException {
-        return complete(source, poll(source, known, 0), known);
+        return complete(poll(source, known, 0), parts(source), known);
     }
 
     /** From whichever of the servers has the newest, or null if none has any. */
@@ -67,7 +67,7 @@ public final class Fetcher {
     }
 
     /** An offer that is no newer than what is known changes nothing, so a directory is never rolled back. */
-    Listing complete(URI source, Supply.Offer offer, @Nullable Listing known) throws IOException {
+    Listing complete(Supply.Offer offer, Part.Source parts, @Nullable Listing known) throws IOException {
         if (known != null && offer.head().length == 0) {
             return known;
         }
@@ -75,8 +75,11 @@ public final class Fetcher {
         if (known != null && head.version() <= known.version()) {
             return known;
         }
-        return Listing.assemble(
-                offer.head(), head, hash -> get(source, Supply.PART + "?hash=" + hash, TIMEOUT), withSettings, known);
+        return Listing.assemble(offer.head(), head, parts, withSettings, known);
+    }
+
+    Part.Source parts(URI source) {
+        return hash -> get(source, Supply.PART + "?hash=" + hash, TIMEOUT);
     }
 
     private byte[] get(URI source, String path, Duration timeout) throws IOException {

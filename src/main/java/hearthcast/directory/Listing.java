@@ -40,8 +40,6 @@ public final class Listing implements Directory {
             long version, Settings settings, Map<Integer, Page> pages, PrivateKey key, @Nullable Listing previous) {
         OpenPages known = previous != null && previous.pages instanceof OpenPages open ? open : OpenPages.NONE;
         OpenPages parts = known.with(pages);
-        Map<Integer, String> hashes = new HashMap<>();
-        parts.parts().forEach((number, part) -> hashes.put(number, part.hash()));
         Part<Settings> secret = Part.of(settings);
         Head head = new Head(
                 Head.FORMAT,
@@ -50,7 +48,7 @@ public final class Listing implements Directory {
                 JoinFile.directories(settings.spec()),
                 settings.keys().epoch(),
                 settings.keys().changeOverS(),
-                hashes,
+                parts.hashes(),
                 secret.hash());
         return new Listing(head.sign(key), head, parts, secret, previous);
     }
@@ -67,10 +65,10 @@ public final class Listing implements Directory {
         } else {
             pages = previous.pages.follow(head.pages(), source);
         }
-        Part<Settings> settings = previous == null ? null : previous.settings;
-        if (withSettings && (settings == null || !settings.hash().equals(head.settings()))) {
-            settings = Part.fetch(head.settings(), source, Settings.class);
-        }
+        Part<Settings> settings = withSettings
+                ? Part.reuseOrFetch(
+                        previous == null ? null : previous.settings, head.settings(), source, Settings.class)
+                : null;
         return new Listing(signed, head, pages, settings, previous);
     }
 
@@ -117,8 +115,7 @@ public final class Listing implements Directory {
 
     /** The bytes of each part, by hash. */
     Map<String, byte[]> parts(boolean withSettings) {
-        Map<String, byte[]> parts = new HashMap<>();
-        pages.parts().values().forEach(page -> parts.put(page.hash(), page.bytes()));
+        Map<String, byte[]> parts = new HashMap<>(pages.bytes());
         if (withSettings && settings != null) {
             parts.put(settings.hash(), settings.bytes());
         }

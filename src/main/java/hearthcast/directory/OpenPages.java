@@ -5,7 +5,6 @@ import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A server's pages: every title is an object, ready to be read. */
@@ -34,12 +33,25 @@ final class OpenPages implements Pages {
 
     @Override
     public Pages follow(Map<Integer, String> hashes, Part.Source source) throws IOException {
-        return new OpenPages(Part.follow(parts, hashes, source, Function.identity()));
+        Map<Integer, Part<Page>> next = new HashMap<>();
+        for (Map.Entry<Integer, String> page : hashes.entrySet()) {
+            next.put(page.getKey(), Part.reuseOrFetch(parts.get(page.getKey()), page.getValue(), source, Page.class));
+        }
+        return new OpenPages(next);
+    }
+
+    /** By page number. */
+    Map<Integer, String> hashes() {
+        Map<Integer, String> hashes = new HashMap<>();
+        parts.forEach((number, part) -> hashes.put(number, part.hash()));
+        return hashes;
     }
 
     @Override
-    public Map<Integer, Part<Page>> parts() {
-        return parts;
+    public Map<String, byte[]> bytes() {
+        Map<String, byte[]> bytes = new HashMap<>();
+        parts.values().forEach(part -> bytes.put(part.hash(), part.bytes()));
+        return bytes;
     }
 
     @Override

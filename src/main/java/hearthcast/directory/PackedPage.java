@@ -15,6 +15,8 @@ final class PackedPage {
 
     private static final int DIGIT_BITS = 7;
 
+    private final String hash;
+
     // These three have an entry for each title, in order of id.
     private final int[] ids;
     private final int[] nameHashes;
@@ -23,7 +25,9 @@ final class PackedPage {
     private final byte[] packed;
     private final int[] purged;
 
-    PackedPage(Page page) {
+    PackedPage(Part<Page> part) {
+        hash = part.hash();
+        Page page = part.value();
         List<Title> titles = List.copyOf(page.titles().values());
         ids = titles.stream().mapToInt(Title::id).toArray();
         nameHashes = titles.stream().mapToInt(title -> title.name().hashCode()).toArray();
@@ -37,6 +41,10 @@ final class PackedPage {
         purged = page.purged().stream().mapToInt(Integer::intValue).toArray();
     }
 
+    String hash() {
+        return hash;
+    }
+
     @Nullable
     Title title(int id) {
         int at = Arrays.binarySearch(ids, id);
@@ -45,9 +53,9 @@ final class PackedPage {
 
     @Nullable
     Title titleNamed(String name) {
-        int hash = name.hashCode();
+        int wanted = name.hashCode();
         for (int at = 0; at < nameHashes.length; at++) {
-            if (nameHashes[at] == hash) {
+            if (nameHashes[at] == wanted) {
                 Title title = unpack(at);
                 if (title.name().equals(name)) {
                     return title;

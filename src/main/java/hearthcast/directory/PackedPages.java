@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,20 +19,29 @@ import org.jspecify.annotations.Nullable;
 final class PackedPages implements Pages, Catalog {
     static final PackedPages NONE = new PackedPages(Map.of());
 
-    private final Map<Integer, Part<PackedPage>> parts;
+    private final Map<Integer, PackedPage> pages;
 
-    private PackedPages(Map<Integer, Part<PackedPage>> parts) {
-        this.parts = parts;
+    private PackedPages(Map<Integer, PackedPage> pages) {
+        this.pages = pages;
     }
 
     @Override
     public Pages follow(Map<Integer, String> hashes, Part.Source source) throws IOException {
-        return new PackedPages(Part.follow(parts, hashes, source, PackedPage::new));
+        Map<Integer, PackedPage> next = new HashMap<>();
+        for (Map.Entry<Integer, String> page : hashes.entrySet()) {
+            PackedPage known = pages.get(page.getKey());
+            next.put(
+                    page.getKey(),
+                    known != null && known.hash().equals(page.getValue())
+                            ? known
+                            : new PackedPage(Part.fetch(page.getValue(), source, Page.class)));
+        }
+        return new PackedPages(next);
     }
 
     @Override
-    public Map<Integer, Part<PackedPage>> parts() {
-        return parts;
+    public Map<String, byte[]> bytes() {
+        return Map.of();
     }
 
     @Override
@@ -41,8 +51,8 @@ final class PackedPages implements Pages, Catalog {
 
     @Override
     public @Nullable Title titleNamed(String name) {
-        for (Part<PackedPage> page : parts.values()) {
-            Title title = page.value().titleNamed(name);
+        for (PackedPage page : pages.values()) {
+            Title title = page.titleNamed(name);
             if (title != null) {
                 return title;
             }
@@ -52,19 +62,19 @@ final class PackedPages implements Pages, Catalog {
 
     @Override
     public boolean isPurged(int title) {
-        Part<PackedPage> page = parts.get(title / Page.IDS);
-        return page != null && page.value().isPurged(title);
+        PackedPage page = pages.get(title / Page.IDS);
+        return page != null && page.isPurged(title);
     }
 
     @Override
     public @Nullable Title title(int id) {
-        Part<PackedPage> page = parts.get(id / Page.IDS);
-        return page == null ? null : page.value().title(id);
+        PackedPage page = pages.get(id / Page.IDS);
+        return page == null ? null : page.title(id);
     }
 
     @Override
     public List<Title> titles() {
-        return parts.keySet().stream()
+        return pages.keySet().stream()
                 .sorted()
                 .flatMap(page -> titlesFrom(page * Page.IDS, Page.IDS))
                 .toList();

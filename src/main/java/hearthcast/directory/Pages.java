@@ -11,8 +11,8 @@ sealed interface Pages permits OpenPages, PackedPages {
     /** The version whose pages have these hashes, by number. It fetches only the pages that differ from this one's. */
     Pages follow(Map<Integer, String> hashes, Part.Source source) throws IOException;
 
-    /** By number. */
-    Map<Integer, ? extends Part<?>> parts();
+    /** The bytes of each page that this node can pass on, by hash. */
+    Map<String, byte[]> bytes();
 
     Catalog catalog();
 

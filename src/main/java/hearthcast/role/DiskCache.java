@@ -22,10 +22,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +59,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     /** One queued catch-up covers any number of changes. */
     private final DiskThreads writer = new DiskThreads("cache-write", 1, 1);
 
-    private final Long2LongHashMap sizes = new Long2LongHashMap(-1);
+    private final SegmentSizes sizes = new SegmentSizes();
     private final NavigableMap<Integer, Integer> shelves;
     private final Map<Long, Segment> unwritten = new HashMap<>();
     private final LongHashSet undeleted = new LongHashSet();
@@ -100,7 +98,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     }
 
     synchronized int segments() {
-        return sizes.size();
+        return sizes.count();
     }
 
     synchronized long lostSegments() {
@@ -108,7 +106,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     }
 
     synchronized boolean has(long segment) {
-        return sizes.containsKey(segment);
+        return sizes.get(segment) != SegmentSizes.ABSENT;
     }
 
     @Override
@@ -120,7 +118,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     public synchronized void saveShelf(int shelf, int titles) {
         int leaving = shelves.getOrDefault(shelf, 0) & ~titles;
         if (leaving != 0) {
-            removeIf(key -> Shelf.of(key) == shelf && isIn(leaving, key));
+            removeAll(sizes.keysOn(shelf).filter(key -> isIn(leaving, key)));
         }
         if (titles == 0) {
             shelves.remove(shelf);
@@ -143,7 +141,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         } else if (unwrittenBytes + bytes > MAX_UNWRITTEN_BYTES) {
             lose(segment);
         } else {
-            sizes.put(segment, bytes);
+            sizes.add(segment, bytes);
             usedBytes += bytes;
             unwritten.put(segment, content);
             unwrittenBytes += bytes;
@@ -154,7 +152,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     @Override
     public synchronized void remove(long segment) {
         long bytes = sizes.remove(segment);
-        if (bytes >= 0) {
+        if (bytes != SegmentSizes.ABSENT) {
             usedBytes -= bytes;
             written(segment);
             undeleted.add(segment);
@@ -164,7 +162,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     /** Deletes these titles' segments, whatever the core thinks of them. */
     synchronized void purge(IntPredicate titles) {
-        removeIf(key -> titles.test(SegmentKey.title(key)));
+        removeAll(sizes.keys().filter(key -> titles.test(SegmentKey.title(key))));
     }
 
     @Override
@@ -225,14 +223,10 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         unwrittenBytes -= segment == null ? 0 : SegmentCodec.bytes(segment);
     }
 
-    private void removeIf(LongPredicate test) {
-        LongStream.Builder matching = LongStream.builder();
-        sizes.forEachLong((key, _) -> {
-            if (test.test(key)) {
-                matching.add(key);
-            }
-        });
-        matching.build().forEach(this::remove);
+    private void removeAll(LongStream keys) {
+        for (long key : keys.toArray()) {
+            remove(key);
+        }
     }
 
     private boolean isShelved(long key) {
@@ -297,29 +291,18 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     private void recover(Catalog catalog) throws IOException {
         synchronized (this) {
-            index();
+            files.takeStock((key, bytes) -> {
+                sizes.add(key, bytes);
+                usedBytes += bytes;
+            });
             shelves.replaceAll((shelf, titles) -> completeTitles(shelf, titles, catalog));
             shelves.values().removeIf(titles -> titles == 0);
-            removeIf(key -> !isShelved(key));
+            removeAll(sizes.keys().filter(key -> !isShelved(key)));
             while (usedBytes > limitBytes) {
                 saveShelf(shelves.lastKey(), 0);
             }
             shelvesChanged = true;
             catchUpSoon();
-        }
-    }
-
-    private void index() throws IOException {
-        files.tidy();
-        for (int title : files.titles()) {
-            for (int track : files.tracks(title)) {
-                for (int sequence : files.sequences(title, track)) {
-                    long key = SegmentKey.of(title, track, sequence);
-                    long bytes = files.size(key);
-                    sizes.put(key, bytes);
-                    usedBytes += bytes;
-                }
-            }
         }
     }
 

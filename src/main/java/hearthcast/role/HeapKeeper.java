@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * asks for a collection whenever a few segments' worth has piled up.
  */
 public final class HeapKeeper {
-    private static final long SLACK_BYTES = 8 << 20;
+    private static final long SLACK_BYTES = 3 << 20;
     private static final long LOOK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** However fast segments come, collections take at most one part in this many of the time. */
@@ -26,7 +26,7 @@ public final class HeapKeeper {
         long liveBytes = 0;
         while (true) {
             long restNs = LOOK_EVERY_NS;
-            if (usedBytes() > liveBytes + Math.max(SLACK_BYTES, liveBytes / 2)) {
+            if (usedBytes() > liveBytes + Math.max(SLACK_BYTES, liveBytes / 8)) {
                 long startNs = System.nanoTime();
                 System.gc();
                 liveBytes = usedBytes();

@@ -8,7 +8,10 @@ import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +21,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The published segments, on the origin's disk. Thread-safe; everything but reading blocks.
@@ -26,12 +31,17 @@ import org.jspecify.annotations.Nullable;
  * look corrupt to a viewer that mixes them.
  */
 final class OriginStore implements SegmentStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginStore.class);
     private static final int READERS = 8;
     private static final int MAX_QUEUED_READS = 8_192;
     private static final int LOCKS = 61;
 
+    /** A draft that is younger than this is left for the next start, since file times are coarse. */
+    private static final Duration RECENT = Duration.ofMinutes(1);
+
     private final SegmentFiles files;
     private final Verifier verifier;
+    private final Thread sweeper;
     private final LongAdder failedReads = new LongAdder();
     private final DiskThreads readers = new DiskThreads("origin-disk", READERS, MAX_QUEUED_READS);
     private final List<Object> locks = Stream.generate(Object::new).limit(LOCKS).toList();
@@ -39,7 +49,8 @@ final class OriginStore implements SegmentStore, AutoCloseable {
     OriginStore(Path folder, Verifier verifier) throws IOException {
         this.files = new SegmentFiles(folder, verifier);
         this.verifier = verifier;
-        files.tidy();
+        Instant abandonedBefore = Instant.now().minus(RECENT);
+        sweeper = Thread.ofPlatform().daemon().name("origin-sweep").start(() -> sweep(abandonedBefore));
     }
 
     /** Stores all of them durably, or none if one is not the publisher's. Putting again mends a damaged file. */
@@ -114,6 +125,21 @@ final class OriginStore implements SegmentStore, AutoCloseable {
 
     @Override
     public void close() {
+        sweeper.interrupt();
         readers.close();
+    }
+
+    /** Deletes what crashes left half written. A large store takes minutes to list, so serving does not wait for it. */
+    private void sweep(Instant before) {
+        try {
+            for (int title : files.titles()) {
+                if (Thread.currentThread().isInterrupted()) {
+                    return;
+                }
+                files.deleteDrafts(title, before);
+            }
+        } catch (IOException | DirectoryIteratorException e) {
+            LOG.warn("cannot delete half-written segments: {}", e.toString());
+        }
     }
 }

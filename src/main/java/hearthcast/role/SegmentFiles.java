@@ -11,15 +11,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,10 +61,6 @@ final class SegmentFiles {
         return new Cursor(key, first, end, READ_BYTES);
     }
 
-    long size(long key) throws IOException {
-        return Files.size(path(key));
-    }
-
     void delete(long key) throws IOException {
         Files.deleteIfExists(path(key));
     }
@@ -68,12 +69,56 @@ final class SegmentFiles {
         deleteTree(root.resolve(Integer.toString(title)));
     }
 
-    /** Deletes half-written files and empty folders. Only while nothing else is writing. */
-    void tidy() throws IOException {
-        for (Path path : childrenFirst(root)) {
-            boolean isFolder = Files.isDirectory(path);
-            if (!path.equals(root) && (isFolder ? isEmpty(path) : number(path, Integer.MAX_VALUE) < 0)) {
-                Files.delete(path);
+    /**
+     * Tells {@code sizes} the key and size of each segment, and deletes half-written files and empty folders. Only while
+     * nothing else is writing.
+     */
+    void takeStock(LongLongConsumer sizes) throws IOException {
+        Files.walkFileTree(root.toRealPath(), new SimpleFileVisitor<>() {
+            private final List<Path> folders = new ArrayList<>();
+
+            @Override
+            public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+                folders.add(folder);
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                int sequence = number(file, Integer.MAX_VALUE);
+                if (sequence < 0) {
+                    Files.delete(file);
+                } else if (folders.size() == 3) {
+                    int title = number(folders.get(1), SegmentKey.MAX_TITLES - 1);
+                    int track = number(folders.get(2), SegmentKey.MAX_TRACKS - 1);
+                    if (title >= 0 && track >= 0) {
+                        sizes.accept(SegmentKey.of(title, track, sequence), attributes.size());
+                    }
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure) throws IOException {
+                folders.removeLast();
+                if (failure == null && !folders.isEmpty() && isEmpty(folder)) {
+                    Files.delete(folder);
+                }
+                return super.postVisitDirectory(folder, failure);
+            }
+        });
+    }
+
+    /** Deletes the title's half-written files, if they were last written before this time. Others may be writing. */
+    void deleteDrafts(int title, Instant before) throws IOException {
+        for (int track : tracks(title)) {
+            try (DirectoryStream<Path> drafts =
+                    Files.newDirectoryStream(root.resolve(title + "/" + track), DurableFiles::isDraft)) {
+                for (Path draft : drafts) {
+                    deleteIfOlder(draft, before);
+                }
+            } catch (NoSuchFileException purged) {
+                return;
             }
         }
     }
@@ -108,6 +153,16 @@ final class SegmentFiles {
     private static int number(Path entry, int most) {
         String name = String.valueOf(entry.getFileName());
         return NUMBER.matcher(name).matches() && Long.parseLong(name) <= most ? Integer.parseInt(name) : -1;
+    }
+
+    private static void deleteIfOlder(Path file, Instant than) throws IOException {
+        try {
+            if (Files.getLastModifiedTime(file).toInstant().isBefore(than)) {
+                Files.delete(file);
+            }
+        } catch (NoSuchFileException e) {
+            LOG.debug("{} was finished meanwhile", file, e);
+        }
     }
 
     private static boolean isEmpty(Path folder) throws IOException {

@@ -13,6 +13,8 @@ import hearthcast.admin.Reply;
 import hearthcast.admin.ServerStatus;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.Json;
 import hearthcast.cluster.Server;
 import hearthcast.control.TestCluster;
 import hearthcast.core.catalog.Title;
@@ -112,6 +114,60 @@ class HomeDirectoryTest {
     void aHomeStartsFromItsCacheWithNoServerUp() throws IOException {
         offer(signed(cluster, 1, title(0, "kept")), part -> part);
         home().close();
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aDamagedPageIsFetchedAloneAndReplacedPagesAreDeleted() throws IOException {
+        offer(signed(cluster, 1, title(0, "first"), title(Page.IDS, "other")), part -> part);
+        Listing second = signed(cluster, 2, title(0, "second"), title(Page.IDS, "other"));
+        try (HomeDirectory home = home()) {
+            offer(second, part -> part);
+            assertThat(home.findTitle("second")).isNotNull();
+        }
+        Path pages = temp.resolve("box/directory-pages");
+        assertThat(pages.toFile().list())
+                .containsExactlyInAnyOrderElementsOf(second.head().pages().values());
+
+        String damaged = second.head().pages().get(1);
+        Files.writeString(pages.resolve(damaged), "rot");
+        partsFetched.clear();
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("other")).isNotNull();
+        }
+        assertThat(partsFetched).containsExactly(damaged);
+    }
+
+    @Test
+    void pagesThatTheDiskRefusedAreUsedAndStoredLater() throws Exception {
+        Path obstacle = Files.createDirectories(temp.resolve("box")).resolve("directory-pages");
+        Files.writeString(obstacle, "a file where a folder belongs");
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+            assertThat(temp.resolve("box/directory.json")).doesNotExist();
+
+            Files.delete(obstacle);
+            home.refreshSoon();
+            eventually("the directory is stored", () -> home.settledVersion() == 1);
+        }
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aCacheWithThePagesInsideItIsStillRead() throws IOException {
+        Listing listing = signed(cluster, 1, title(0, "kept"));
+        DurableFiles.write(
+                temp.resolve("box/directory.json"),
+                Json.MAPPER.writeValueAsBytes(Map.of("head", listing.signed(), "parts", listing.parts(false))));
         source.close();
 
         try (HomeDirectory home = home()) {

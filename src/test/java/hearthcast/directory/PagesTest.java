@@ -8,7 +8,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -116,12 +115,7 @@ class PagesTest {
     }
 
     private static Pages fetched(Pages known, OpenPages from) throws IOException {
-        Map<Integer, String> hashes = new HashMap<>();
-        Map<String, byte[]> bytes = new HashMap<>();
-        from.parts().forEach((number, part) -> {
-            hashes.put(number, part.hash());
-            bytes.put(part.hash(), part.bytes());
-        });
-        return known.follow(hashes, hash -> bytes.getOrDefault(hash, new byte[0]));
+        Map<String, byte[]> bytes = from.bytes();
+        return known.follow(from.hashes(), hash -> bytes.getOrDefault(hash, new byte[0]));
     }
 }

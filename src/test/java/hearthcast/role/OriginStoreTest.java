@@ -1,0 +1,41 @@
+package hearthcast.role;
+
+import static hearthcast.media.TestSegments.VERIFIER;
+import static hearthcast.media.TestSegments.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.control.TestCluster;
+import hearthcast.core.catalog.SegmentKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OriginStoreTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aStartDeletesAbandonedDraftsAndNoneThatMayBeInUse() throws Exception {
+        long first = SegmentKey.of(1, 0, 0);
+        long last = SegmentKey.of(2, 0, 0);
+        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+            store.put(List.of(segment(first, 100), segment(last, 100)));
+        }
+        Path inUse = Files.writeString(folder.resolve("1/0/.draft-1"), "half");
+        Path abandoned = Files.writeString(folder.resolve("2/0/.draft-2"), "half");
+        FileTime longAgo = FileTime.from(Instant.now().minus(Duration.ofHours(1)));
+        Files.setLastModifiedTime(abandoned, longAgo);
+        Files.setLastModifiedTime(folder.resolve(SegmentKey.format(first)), longAgo);
+
+        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+            TestCluster.eventually("the abandoned draft is deleted", () -> !Files.exists(abandoned));
+            assertThat(inUse).exists();
+            assertThat(store.newest(1)).containsExactly(first);
+        }
+    }
+}
