@@ -15,6 +15,7 @@ class OverloadTest {
         Evening evening = new Evening(queueMs * 1_000L);
         evening.run(8, UNLIMITED);
         Evening.Period usual = evening.run(8, UNLIMITED);
+        evening.run(4, UNLIMITED);
         Evening.Period onset = evening.run(12, usual.packetsPerS / overload);
         Evening.Period squeezed = evening.run(40, usual.packetsPerS / overload);
         double roomy = 1.4 * usual.packetsPerS;

@@ -17,7 +17,10 @@ final class Congestion {
     private static final long LEAST_QUEUE_US = 30_000;
 
     /** This much, twice running, is reason to hold back even though sources deliver. */
-    private static final long LONG_QUEUE_US = 150_000;
+    private static final long LONG_QUEUE_US = 100_000;
+
+    /** This much is reason at once. */
+    private static final long ALARMING_QUEUE_US = 400_000;
 
     private static final long MOST_QUEUE_US = 1_500_000;
     private static final long SAMPLE_VALID_US = 10_000_000;
@@ -55,6 +58,10 @@ final class Congestion {
             previousQueueUs = queueUs(nowUs);
             queueUs = Math.min(tookUs - baseUs, MOST_QUEUE_US);
             sampledUs = nowUs;
+            if (queueUs >= LONG_QUEUE_US && (isRestrained() || previousQueueUs > 0 || queueUs >= ALARMING_QUEUE_US)) {
+                double due = Math.min(RUNG_STEPS, (double) queueUs / LONG_QUEUE_US);
+                raise(Math.max(0, due - steps), RUNG_STEPS);
+            }
         }
     }
 
@@ -77,9 +84,9 @@ final class Congestion {
         return steps > 0;
     }
 
-    /** By how many rungs to lower the next request. */
-    int rungs(RandomGenerator random) {
-        return steps == 0 ? 0 : (int) Math.min(steps + random.nextDouble(), steps >= RUNG_STEPS ? Byte.MAX_VALUE : 2.9);
+    /** By how many rungs to lower a request. Its own number, from 0 to 1, rounds a part of a step up or down. */
+    int rungs(double dither) {
+        return steps >= RUNG_STEPS ? Integer.MAX_VALUE : (int) (steps + dither);
     }
 
     /** Whether to refuse the next request without trying. */
@@ -96,7 +103,7 @@ final class Congestion {
     void onEnd(boolean played, int overdueAsks, int failures, long nowUs) {
         long queue = queueUs(nowUs);
         boolean evidence = queue > 0 || (isRestrained() && previousQueueUs > 0);
-        boolean longQueue = Math.min(queue, isRestrained() ? queue : previousQueueUs) >= LONG_QUEUE_US;
+        boolean longQueue = isRestrained() && queue >= LONG_QUEUE_US;
         double most = steps < RUNG_STEPS ? RUNG_STEPS : MOST_STEPS;
         if (!played && evidence) {
             raise(REFUSED_STEPS, most);

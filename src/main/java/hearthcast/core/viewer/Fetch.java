@@ -1,6 +1,7 @@
 package hearthcast.core.viewer;
 
 import hearthcast.core.HomeCounter;
+import hearthcast.core.Scatter;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -59,6 +60,7 @@ final class Fetch {
     private final boolean mayDowngrade;
     private final Requester requester;
     private final Search search;
+    private final long wished;
     private final long allowedUs;
     private final long deadlineUs;
 
@@ -101,9 +103,8 @@ final class Fetch {
         this.allowedUs = timeUs;
         this.deadlineUs = link.nowUs() + timeUs;
         this.endUs = link.nowUs() + (long) (timeUs * (1 - TIMER_MARGIN));
-        this.segment = mayDowngrade
-                ? fitting(lowered(segment, congestion.rungs(link.env().random())), timeUs)
-                : segment;
+        this.wished = segment;
+        this.segment = mayDowngrade ? fitting(restrained(), timeUs) : segment;
         this.legs = newLegs();
         this.expendable = isForPlayer() && congestion.sheds(link.env().random());
     }
@@ -225,6 +226,9 @@ final class Fetch {
             requester.onDecision();
         }
         expendable &= congestion.queueUs(now) > 0;
+        if (!done) {
+            yieldToCongestion();
+        }
         boolean used = false;
         for (Grant grant : reply.grants()) {
             if (!done && !expendable && use(grant, now)) {
@@ -287,8 +291,22 @@ final class Fetch {
         return purpose == Purpose.PLAY || purpose == Purpose.STARTUP;
     }
 
-    private long lowered(long from, int rungs) {
-        return SegmentKey.onTrack(from, title.descend(SegmentKey.track(from), rungs));
+    /** The wished segment on the rung that congestion allows now. */
+    private long restrained() {
+        int rungs = congestion.rungs(Scatter.unit(link.me().id() + deadlineUs));
+        return SegmentKey.onTrack(wished, title.descend(SegmentKey.track(wished), rungs));
+    }
+
+    /** Starts again on a lower rung, if congestion has grown and that rung is less than what is left to fetch. */
+    private void yieldToCongestion() {
+        if (mayDowngrade && congestion.isRestrained()) {
+            long lower = restrained();
+            double leftBytes = (double) track().segmentBytes() * Integer.bitCount(legs.unassigned()) / Chunks.COUNT;
+            if (isBelow(SegmentKey.track(lower))
+                    && title.tracks().get(SegmentKey.track(lower)).segmentBytes() < leftBytes) {
+                switchTo(lower);
+            }
+        }
     }
 
     /** The best rung, from this one down, that the home's own link can carry in time. */
