@@ -6,6 +6,7 @@ import hearthcast.BadInput;
 import hearthcast.cluster.Json;
 import hearthcast.harness.bench.placement.Mix;
 import hearthcast.harness.bench.placement.PlacementBench;
+import hearthcast.harness.bench.placement.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,8 +36,21 @@ final class BenchPlacementCommand implements Callable<Integer> {
             description = "Asks alone, or all that a scheduler handles at peak.")
     Mix mix = Mix.FULL;
 
-    @Option(names = "--threads", paramLabel = "N", description = "The scheduler's shards.")
+    @Option(names = "--threads", paramLabel = "N", description = "The shards of a region, on all its schedulers.")
     int threads = 1;
+
+    @Option(names = "--schedulers", paramLabel = "N", description = "The processes that share those shards.")
+    int schedulers = 1;
+
+    @Option(
+            names = "--kill-after",
+            paramLabel = "S",
+            description = "Kills the first scheduler this far into the trial. Its boxes need 20 s more to move.")
+    @Nullable
+    Integer killAfter;
+
+    @Option(names = "--cold", description = "Starts sooner, before the schedulers have reached a steady state.")
+    boolean cold;
 
     @Option(names = "--rate", paramLabel = "R", description = "Hold this many requests a second instead of searching.")
     @Nullable
@@ -60,16 +74,7 @@ final class BenchPlacementCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        int spare = Runtime.getRuntime().availableProcessors() - threads;
-        int loaders = Objects.requireNonNullElse(generators, Math.clamp(spare, 1, Math.max(1, 4 * threads)));
-        checkRange("--threads", threads, 1, 64);
-        checkRange("--generators", loaders, 1, 256);
-        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, 3_000_000);
-        checkRange("--boxes", boxes, 1, 15_000_000);
-        checkRange("--titles", titles, 1, 100_000);
-        checkRange("--seconds", seconds, 1, mix == Mix.BARE ? 30 : 3_600);
-        PlacementBench.Settings settings =
-                new PlacementBench.Settings(mix, threads, loaders, rate, boxes, titles, Duration.ofSeconds(seconds));
+        Settings settings = settings();
         try {
             Map<String, Object> result = PlacementBench.run(
                     Path.of(System.getProperty("java.io.tmpdir")),
@@ -80,5 +85,30 @@ final class BenchPlacementCommand implements Callable<Integer> {
         } catch (IOException e) {
             throw new BadInput("the benchmark cannot go on: " + e, e);
         }
+    }
+
+    private Settings settings() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int spare = cores - cores / 16 - threads;
+        int loaders = Objects.requireNonNullElse(generators, Math.clamp(spare, 1, Math.max(1, 4 * threads)));
+        checkRange("--threads", threads, 1, 64);
+        checkRange("--schedulers", schedulers, 1, threads);
+        checkRange("--generators", loaders, 1, 256);
+        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, 3_000_000);
+        checkRange("--boxes", boxes, 1, 15_000_000);
+        checkRange("--titles", titles, 1, 100_000);
+        checkRange("--seconds", seconds, 1, mix == Mix.BARE ? 30 : 3_600);
+        if (threads % schedulers != 0) {
+            throw new BadInput("--threads must be a multiple of --schedulers");
+        }
+        if (killAfter != null) {
+            checkRange("--kill-after", killAfter, 0, seconds - 1);
+            if (schedulers < 2 || rate == null || mix != Mix.FULL) {
+                throw new BadInput("--kill-after needs the full mix, a --rate, and at least two --schedulers");
+            }
+        }
+        Duration kill = killAfter == null ? null : Duration.ofSeconds(killAfter);
+        return new Settings(
+                mix, threads, schedulers, loaders, rate, boxes, titles, Duration.ofSeconds(seconds), kill, cold);
     }
 }

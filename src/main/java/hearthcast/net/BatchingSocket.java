@@ -80,12 +80,6 @@ final class BatchingSocket implements DatagramSocket {
     }
 
     @Override
-    public Runnable readByHand() {
-        unwatch();
-        return this::read;
-    }
-
-    @Override
     public void send(long to, DirectBuffer datagram, int length) {
         out.put(queued++, to, datagram, length);
         if (queued == MessageVector.CAPACITY) {

@@ -61,14 +61,6 @@ public interface DatagramSocket extends AutoCloseable {
      */
     default void moderate(int readEveryUs) {}
 
-    /**
-     * Call on the loop. Where datagrams are read in batches, the socket is from now on read only when the result is run,
-     * so that no sender on this machine pays to wake the loop. The caller must close it.
-     */
-    default Runnable readByHand() {
-        return () -> {};
-    }
-
     /** Copies the datagram, which leaves no later than the end of the loop's turn. */
     void send(long to, DirectBuffer datagram, int length);
 

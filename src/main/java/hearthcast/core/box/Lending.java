@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
  * one term ahead, since the box may have pledged just before it restarted. A term is extended only if the shard has
  * been heard from since the last extension, so retries to a dead shard do not keep the box tied to it.
  */
-final class Lending {
+public final class Lending {
     private static final long RETRY_US = 250_000;
     private static final long MOST_GREETING_PAUSE_US = 4_000_000;
     private static final long WELCOME_VALID_US = 2_000_000;
@@ -39,6 +39,12 @@ final class Lending {
     private static final long EARLIEST_CALENDAR_MS = 1_767_225_600_000L;
 
     private static final long NEVER = Long.MAX_VALUE;
+
+    /** Per thread, so that pledging makes no garbage: the placement benchmark runs millions of these in one process. */
+    private static final ThreadLocal<RenewEncoder> RENEW = ThreadLocal.withInitial(RenewEncoder::new);
+
+    private static final ThreadLocal<LendEncoder> LEND = ThreadLocal.withInitial(LendEncoder::new);
+    private static final ThreadLocal<HelloEncoder> HELLO = ThreadLocal.withInitial(HelloEncoder::new);
 
     private final HomeLink link;
     private final UptimeHistory history;
@@ -66,10 +72,12 @@ final class Lending {
     private long nextHelloUs;
     private int greetings;
 
-    private Outlook outlook = Outlook.UNKNOWN;
+    private float uptimeS;
+    private float departuresPerDay;
+    private float habit;
     private long outlookUntilUs;
 
-    Lending(HomeLink link, Offer offer, UptimeHistory history, BooleanSupplier mayLend) {
+    public Lending(HomeLink link, Offer offer, UptimeHistory history, BooleanSupplier mayLend) {
         this.link = link;
         this.history = history;
         this.mayLend = mayLend;
@@ -81,16 +89,16 @@ final class Lending {
     }
 
     /** The open term, or 0. */
-    long term() {
+    public long term() {
         return link.nowUs() < boundUntilUs ? term : 0;
     }
 
-    long shard() {
+    public long shard() {
         return shard;
     }
 
     /** Numbers the box's reports, so that its shard can ignore a late or repeated one. */
-    int nextSequence() {
+    public int nextSequence() {
         return ++sequence;
     }
 
@@ -105,7 +113,7 @@ final class Lending {
         link.env().wakeAt(link.nowUs());
     }
 
-    void onWake() {
+    public void onWake() {
         long now = link.nowUs();
         if (term != 0 && now >= boundUntilUs) {
             term = 0;
@@ -123,24 +131,24 @@ final class Lending {
     }
 
     /** A valid lease shows that the shard is alive as well as an ack does. */
-    void onLease() {
+    public void onLease() {
         heardSinceExtension = true;
         confirmed = true;
     }
 
-    void onSpent(long leaseTerm, int number) {
+    public void onSpent(long leaseTerm, int number) {
         if (leaseTerm == term()) {
             pledge(number, unanswered > 0 || link.nowUs() - stampHeardUs > STAMP_VALID_US);
         }
     }
 
     /** Brings the next ack forward. */
-    void checkSoon() {
+    public void checkSoon() {
         nextSendUs = Math.min(nextSendUs, link.nowUs() + 2 * RETRY_US);
         link.env().wakeAt(nextSendUs);
     }
 
-    void onWelcome(WelcomeDecoder welcome) {
+    public void onWelcome(WelcomeDecoder welcome) {
         long now = link.nowUs();
         if (welcome.boxClockUs() != helloUs || now - helloUs > WELCOME_VALID_US) {
             return;
@@ -173,7 +181,7 @@ final class Lending {
     }
 
     /** Returns whether the ack is news about the open term. */
-    boolean onAck(AckDecoder ack) {
+    public boolean onAck(AckDecoder ack) {
         if (ack.term() != term()) {
             return false;
         }
@@ -217,11 +225,11 @@ final class Lending {
             heardSinceExtension = false;
         }
         if (confirmed) {
-            RenewEncoder renew = link.begin(new RenewEncoder()).spent(spent).wantsAck((short) (wantsAck ? 1 : 0));
+            RenewEncoder renew = link.begin(RENEW.get()).spent(spent).wantsAck((short) (wantsAck ? 1 : 0));
             write(renew.pledge(), renew.habits(), now);
             link.send(shard, renew);
         } else {
-            LendEncoder lend = link.begin(new LendEncoder())
+            LendEncoder lend = link.begin(LEND.get())
                     .cookie(cookie)
                     .slots((short) offer.slots())
                     .uplinkBytesPerS(offer.uplinkBytesPerS())
@@ -251,12 +259,13 @@ final class Lending {
         if (now >= outlookUntilUs) {
             long wallS = link.env().wallMs() / 1_000;
             history.alive(wallS);
-            outlook = history.outlook(wallS, OUTLOOK_HORIZON_S);
+            Outlook outlook = history.outlook(wallS, OUTLOOK_HORIZON_S);
+            uptimeS = outlook.uptimeS();
+            departuresPerDay = outlook.departuresPerDay();
+            habit = outlook.habit();
             outlookUntilUs = now + OUTLOOK_VALID_US;
         }
-        habits.uptimeS(outlook.uptimeS())
-                .departuresPerDay(outlook.departuresPerDay())
-                .habit(outlook.habit());
+        habits.uptimeS(uptimeS).departuresPerDay(departuresPerDay).habit(habit);
     }
 
     /** Without a term, tries each shard of the ring twice, from its home on. With one, only looks whether home is back. */
@@ -282,7 +291,7 @@ final class Lending {
     private void hello(long address, long now) {
         helloUs = now;
         helloShard = address;
-        link.sendPadded(address, link.begin(new HelloEncoder()).boxClockUs(now), Sizes.HELLO_BYTES);
+        link.sendPadded(address, link.begin(HELLO.get()).boxClockUs(now), Sizes.HELLO_BYTES);
     }
 
     private long moveDelayUs() {

@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.agrona.IoUtil;
 
 /** Some of a cluster's servers, as processes with default settings, in a folder that is deleted afterwards. */
@@ -26,39 +28,57 @@ public final class BenchCluster implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(100);
 
     private final Children children = new Children();
-    private final Map<Role, List<Child>> started = new EnumMap<>(Role.class);
+    private final Map<Server, Child> started = new HashMap<>();
     private final Path dir;
     private final ClusterDir cluster;
+    private final String host;
 
-    /** Lays out one region, whose one scheduler has so many shards. Nothing runs yet. */
+    /** Lays out one region on loopback, whose one scheduler has so many shards. Nothing runs yet. */
     public BenchCluster(Path under, int shards) throws IOException {
-        ClusterSpec spec = new ClusterBuilder(ClusterBuilder.freePorts())
-                .region(REGION, 1, shards, Region.UNLIMITED)
-                .build();
+        this(under, dir -> ClusterDir.init(dir, oneRegion(1, shards)), ClusterBuilder.LOOPBACK);
+    }
+
+    /** Lays out any cluster in the folder that {@code init} is given. Only this host's servers will run here. */
+    public BenchCluster(Path under, Function<Path, ClusterDir> init, String host) throws IOException {
+        this.host = host;
         dir = Files.createTempDirectory(Files.createDirectories(under), "hearthcast-bench-");
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-        cluster = ClusterDir.init(dir, spec);
+        cluster = init.apply(dir);
+    }
+
+    /** On free loopback ports. */
+    public static ClusterSpec oneRegion(int schedulers, int shardsPerScheduler) {
+        return new ClusterBuilder(ClusterBuilder.freePorts())
+                .region(REGION, schedulers, shardsPerScheduler, Region.UNLIMITED)
+                .build();
     }
 
     public ClusterDir cluster() {
         return cluster;
     }
 
-    /** Starts every server of these roles. */
+    /** Starts this host's servers of these roles. */
     public BenchCluster start(Role... roles) {
         for (Role role : roles) {
-            started.put(
-                    role,
-                    cluster.spec().servers().stream()
-                            .filter(server -> server.role() == role)
-                            .map(this::launch)
-                            .toList());
+            servers(role).forEach(server -> started.put(server, launch(server)));
         }
         return this;
     }
 
+    /** Those of this host. */
+    public List<Server> servers(Role role) {
+        return cluster.spec().servers().stream()
+                .filter(server -> server.role() == role && server.host().equals(host))
+                .toList();
+    }
+
+    /** Of a server that was started. */
+    public Child process(Server server) {
+        return Objects.requireNonNull(started.get(server));
+    }
+
     public List<Child> processes(Role role) {
-        return started.getOrDefault(role, List.of());
+        return servers(role).stream().map(this::process).toList();
     }
 
     /** Of all the role's processes together. */

@@ -1,229 +1,309 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.Counters;
+import hearthcast.core.Env;
+import hearthcast.core.HomeCounter;
 import hearthcast.core.Scatter;
-import hearthcast.core.Tuning;
+import hearthcast.core.Witness;
+import hearthcast.core.auth.HomeId;
+import hearthcast.core.box.Lending;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.scheduler.WarmStart;
+import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
-import hearthcast.net.Loop;
+import hearthcast.harness.bench.placement.Tally.Time;
 import hearthcast.wire.AckDecoder;
-import hearthcast.wire.HabitsEncoder;
-import hearthcast.wire.HelloEncoder;
-import hearthcast.wire.LendEncoder;
-import hearthcast.wire.PledgeEncoder;
-import hearthcast.wire.RenewEncoder;
-import hearthcast.wire.Standing;
 import hearthcast.wire.StockEncoder;
 import hearthcast.wire.WelcomeDecoder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import org.agrona.collections.LongArrayList;
-import org.agrona.sbe.MessageEncoderFlyweight;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 
 /**
- * One thread's boxes, as far as a scheduler can tell them from real ones: they lend, list their shelves, renew when a
- * real box would, and report spent leases. Each turn serves one socket, so that its datagrams share a system call.
+ * One thread's boxes. Each runs the product's own {@link Lending}, so it renews, reports spent leases and fails over
+ * as a real one does. In place of a cache and uploads it has a list of shelves, and checks each lease that it is shown.
  */
 final class Boxes {
-    private static final byte NEW = 0;
-    private static final byte LENT = 1;
-    private static final byte READY = 2;
-    private static final long RETRY_US = 1_500_000;
-    private static final long STAMP_VALID_US = 60_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int TIMER_STEP_US = 1_024;
+    private static final int HISTORIES = 64;
+    private static final int MOST_UPTIME_S = 100_000;
 
     private final Fleet fleet;
     private final Wire wire;
-    private final int thread;
-    private final int threads;
-    private final int termUs;
-
     private final WarmStart warm;
-    private final byte[] states;
-    private final long[] dueUs;
-    private final long[] stampUs;
-    private final long[] stampHeardUs;
-    private final long[] digests;
-    private final LongArrayList[] spent;
+    private final List<Box> boxes = new ArrayList<>();
+    private final Slots slots = new Slots();
+    private final UptimeHistory[] histories = new UptimeHistory[HISTORIES];
+    private final Counters<HomeCounter> unread = new Counters<>(HomeCounter.class);
+    private final Wheel wakes;
+    private final Wheel uploads;
+    private final LongConsumer wake = this::wake;
+    private final LongConsumer spend = this::spend;
 
-    private final HelloEncoder hello = new HelloEncoder();
-    private final LendEncoder lend = new LendEncoder();
-    private final RenewEncoder renew = new RenewEncoder();
     private final StockEncoder stock = new StockEncoder();
     private final WelcomeDecoder welcome = new WelcomeDecoder();
     private final AckDecoder ack = new AckDecoder();
 
-    private int activePerSocket;
-    private int sequence;
-    private long pledgeBeforeUs;
-    private boolean silent;
+    /** Boxes from this number on are switched off. */
+    private int running;
 
-    Boxes(Fleet fleet, Wire wire, int thread, int threads) {
+    private int called;
+    private int wanted;
+    private double nextCallUs;
+    private double callGapUs;
+
+    Boxes(Fleet fleet, Wire wire) {
         this.fleet = fleet;
         this.wire = wire;
-        this.thread = thread;
-        this.threads = threads;
-        this.termUs = fleet.mix == Mix.BARE ? Tuning.MOST_TERM_US : Tuning.DEFAULT.termUs();
-        this.warm = new WarmStart(fleet.library.catalog, fleet.shards.size(), fleet.seed + thread);
-        int count = wire.sockets() * fleet.perSocket;
-        states = new byte[count];
-        dueUs = new long[count];
-        stampUs = new long[count];
-        stampHeardUs = new long[count];
-        digests = new long[count];
-        spent = new LongArrayList[wire.sockets()];
-        Arrays.setAll(spent, _ -> new LongArrayList());
-    }
-
-    /** Boxes beyond this number fall silent. With {@code afresh}, none is ready until it has pledged again. */
-    void keep(int perSocket, boolean afresh) {
-        activePerSocket = perSocket;
-        silent = false;
-        if (afresh) {
-            pledgeBeforeUs = Loop.nowUs();
-            Arrays.fill(dueUs, 0);
+        warm = new WarmStart(
+                fleet.catalog(), fleet.shards().size(), wire.random().nextLong());
+        wakes = new Wheel(TIMER_STEP_US, wire.nowUs());
+        uploads = new Wheel(TIMER_STEP_US, wire.nowUs());
+        for (int at = 0; at < HISTORIES; at++) {
+            histories[at] = new UptimeHistory();
+            histories[at].online(wire.wallMs() / 1_000 - wire.random().nextInt(MOST_UPTIME_S));
         }
     }
 
-    void fallSilent() {
-        silent = true;
+    /** Makes and stocks boxes up to this number, which takes a while. They stay switched off. */
+    void build(int count) {
+        slots.reserve(count);
+        wakes.reserve(3 * count);
+        uploads.reserve(count);
+        while (boxes.size() < count) {
+            boxes.add(new Box(boxes.size()));
+        }
     }
 
+    /** Switches boxes on, evenly over this time, or off. With {@code afresh}, those that were on pledge again. */
+    void run(int count, long overUs, boolean afresh) {
+        wanted = count;
+        running = Math.min(running, count);
+        called = afresh ? 0 : running;
+        callGapUs = (double) overUs / Math.max(1, wanted - called);
+        nextCallUs = (double) wire.nowUs();
+    }
+
+    /** How many are not yet lending with their shelves known. */
     int unready() {
-        int unready = 0;
-        for (int socket = 0; socket < wire.sockets(); socket++) {
-            for (int own = socket * fleet.perSocket, end = own + activePerSocket; own < end; own++) {
-                unready += states[own] == READY && stampHeardUs[own] >= pledgeBeforeUs ? 0 : 1;
-            }
+        int unready = wanted - called;
+        for (int own = 0; own < called; own++) {
+            unready += boxes.get(own).isListed() ? 0 : 1;
         }
         return unready;
     }
 
-    void onSpent(int box, int number) {
-        spent[box / fleet.perSocket / threads].addLong((long) box << 32 | number);
+    int built() {
+        return boxes.size();
     }
 
-    /** Sends what is due behind one socket, with at most {@code most} greetings. */
-    void turn(int socket, int most) {
-        long nowUs = Loop.nowUs();
-        LongArrayList leases = spent[socket];
-        for (int i = 0; i < leases.size(); i++) {
-            int box = (int) (leases.getLong(i) >>> 32);
-            renew(box, (int) leases.getLong(i), nowUs - stampHeardUs[own(box)] > STAMP_VALID_US, nowUs);
+    /** Marks the boxes whose home shard is about to die, to time their failover, and returns their number. */
+    int orphan(IntPredicate dies) {
+        int orphans = 0;
+        for (Box box : boxes.subList(0, wanted)) {
+            box.awaitsMove = dies.test(HomeId.homeShard(box.id, fleet.shards().size()));
+            box.awaitsLease = box.awaitsMove;
+            orphans += box.awaitsMove ? 1 : 0;
         }
-        leases.clear();
-        int first = (socket * threads + thread) * fleet.perSocket;
-        int greetings = most;
-        // Enough for every box to renew within five seconds, which is sooner than any needs to.
-        int renewals = most + activePerSocket * wire.sockets() / 5_000;
-        for (int at = 0; at < activePerSocket && !silent; at++) {
-            int own = socket * fleet.perSocket + at;
-            if (dueUs[own] > nowUs) {
-                continue;
-            }
-            if (states[own] == NEW && greetings-- > 0) {
-                dueUs[own] = nowUs + RETRY_US;
-                send(first + at, wire.outbound.begin(hello).boxClockUs(nowUs), Sizes.HELLO_BYTES);
-            } else if (states[own] != NEW && renewals-- > 0) {
-                renew(first + at, -1, true, nowUs);
-            }
-        }
+        return orphans;
     }
 
-    void onMessage(int box, Inbound inbound) {
-        int own = own(box);
-        long nowUs = Loop.nowUs();
-        if (inbound.type() == WelcomeDecoder.TEMPLATE_ID && states[own] == NEW) {
-            inbound.read(welcome);
-            stampUs[own] = welcome.stampUs();
-            stampHeardUs[own] = nowUs;
-            states[own] = LENT;
-            Offer offer = fleet.offer(box);
-            wire.outbound
-                    .begin(lend)
-                    .cookie(welcome.cookie())
-                    .slots((short) offer.slots())
-                    .uplinkBytesPerS(offer.uplinkBytesPerS())
-                    .cacheBytes(offer.cacheBytes());
-            pledge(box, lend.pledge(), lend.habits(), nowUs);
-            send(box, lend, 0);
-        } else if (inbound.type() == AckDecoder.TEMPLATE_ID) {
-            onAck(box, inbound.read(ack), nowUs);
+    /** Does at most so much of each kind of work, and returns whether more is due. */
+    boolean turn(int most) {
+        long nowUs = wire.nowUs();
+        for (int left = most; left > 0 && called < wanted && nextCallUs <= (double) nowUs; left--) {
+            nextCallUs += callGapUs;
+            running = Math.max(running, called + 1);
+            boxes.get(called++).call();
         }
+        boolean moreEnded = uploads.drain(nowUs, most, spend);
+        return wakes.drain(nowUs, most, wake) || moreEnded;
     }
 
-    private void onAck(int box, AckDecoder said, long nowUs) {
-        int own = own(box);
-        if (said.standing() == Standing.UNKNOWN) {
-            states[own] = NEW;
+    void onMessage(Inbound inbound) {
+        int own = fleet.ownOf(inbound.home());
+        if (own >= running) {
             return;
         }
-        stampUs[own] = said.stampUs();
-        stampHeardUs[own] = nowUs;
-        if (!fleet.isStocked(box) || said.digest() != digests[own]) {
-            list(box);
-            dueUs[own] = nowUs;
-        } else if (said.standing() == Standing.ROLL_CALL) {
-            renew(box, -1, false, nowUs);
-        } else {
-            // A first renewal comes at a random phase, as boxes that started at different times would have.
-            double share = states[own] == READY || fleet.mix == Mix.BARE ? 1 : Scatter.unit(box);
-            dueUs[own] = nowUs + (long) (renewEveryUs() * share);
-            states[own] = READY;
+        Box box = boxes.get(own);
+        if (inbound.type() == WelcomeDecoder.TEMPLATE_ID) {
+            box.lending.onWelcome(inbound.read(welcome));
+        } else if (inbound.type() == AckDecoder.TEMPLATE_ID && box.lending.onAck(inbound.read(ack))) {
+            box.onDigest(ack.digest());
         }
     }
 
-    private void list(int box) {
-        if (!fleet.isStocked(box)) {
-            fleet.stock(box, warm.deal(Fleet.boxId(box), fleet.offer(box)));
+    /** Checks that the box is at that address, lent that term, holds the segment and had a slot free. */
+    void onLease(Lease lease, long fromUs) {
+        int own = fleet.ownOf(lease.box);
+        if (own >= boxes.size()) {
+            wire.counts.increment(Count.WRONG_BOX);
+            return;
         }
-        Catalog catalog = fleet.library.catalog;
-        int[] shelves = fleet.shelves(box);
-        long usedBytes = 0;
-        long digest = 0;
-        StockEncoder.ShelvesEncoder group = wire.outbound
-                .begin(stock)
-                .term(fleet.term)
-                .sequence(++sequence)
-                .page((short) 0)
-                .idle((short) 1)
-                .shelvesCount(shelves.length);
-        for (int shelf : shelves) {
-            group.next().shelf(shelf).titles(catalog.shelfTitles(shelf));
-            usedBytes += catalog.shelfBytes(shelf);
-            digest += Shelf.digest(shelf, catalog.shelfTitles(shelf));
+        if (wire.nowUs() >= lease.expiresUs) {
+            return;
         }
-        digests[own(box)] = digest;
-        send(box, stock.usedBytes(usedBytes), 0);
+        Box box = boxes.get(own);
+        long untilUs = Math.min(fromUs + lease.holdUs, lease.expiresUs);
+        wire.counts.increment(Count.LEASES_CHECKED);
+        if (lease.address != wire.sockets.address(own % wire.sockets.size()) || !box.hasLent(lease.term)) {
+            wire.counts.increment(Count.WRONG_BOX);
+        } else if (Arrays.binarySearch(box.shelves, lease.shelf) < 0) {
+            wire.counts.increment(Count.WRONG_SEGMENT);
+        } else if (lease.use != Lease.Use.PAST && !slots.take(own, box.slotCount, fromUs, untilUs)) {
+            wire.counts.increment(Count.WRONG_SLOT);
+        } else if (lease.use == Lease.Use.UPLOAD) {
+            box.onUpload();
+            uploads.add(untilUs, (long) own << 32 | lease.number);
+        }
     }
 
-    private void renew(int box, int number, boolean wantsAck, long nowUs) {
-        wire.outbound.begin(renew).spent(number).wantsAck((short) (wantsAck ? 1 : 0));
-        pledge(box, renew.pledge(), renew.habits(), nowUs);
-        dueUs[own(box)] = nowUs + (wantsAck ? RETRY_US : renewEveryUs());
-        send(box, renew, 0);
+    private void wake(long own) {
+        Box box = boxes.get((int) own);
+        if (box.wakeUs <= wire.nowUs()) {
+            box.wakeUs = NEVER;
+            if (own < running) {
+                box.lending.onWake();
+            }
+        }
     }
 
-    /** Less the time that a box may wait for its socket's turn. */
-    private long renewEveryUs() {
-        return termUs - Tuning.DEFAULT.termUs() + Tuning.DEFAULT.renewEveryUs() - 1_000L * wire.sockets();
+    /** An upload ends within its lease, and so within the term. */
+    private void spend(long upload) {
+        int own = (int) (upload >>> 32);
+        Lending lending = boxes.get(own).lending;
+        if (own < running && lending.term() != 0) {
+            lending.onSpent(lending.term(), (int) upload);
+        }
     }
 
-    private void pledge(int box, PledgeEncoder pledge, HabitsEncoder habits, long nowUs) {
-        pledge.term(fleet.term)
-                .stampUs(stampUs[own(box)])
-                .heldUs((int) (nowUs - stampHeardUs[own(box)]))
-                .remainingUs(termUs)
-                .boxClockUs(nowUs);
-        habits.uptimeS((float) (1e5 * Scatter.unit(~box))).departuresPerDay(1).habit(1);
-    }
+    private final class Box implements Env {
+        private final int own;
+        private final long id;
+        private final int slotCount;
+        private final Lending lending;
+        private final int[] shelves;
+        private final long digest;
+        private long wakeUs = NEVER;
+        private long listedTerm;
+        private boolean awaitsMove;
+        private boolean awaitsLease;
 
-    private void send(int box, MessageEncoderFlyweight message, int leastBytes) {
-        wire.send(box / fleet.perSocket / threads, fleet.shardOf(box), Fleet.boxId(box), message, leastBytes);
-    }
+        /** Negative while the box starts, so that it has already waited out the term that a restart costs. */
+        private int clockLeadUs;
 
-    private int own(int box) {
-        return box / fleet.perSocket / threads * fleet.perSocket + box % fleet.perSocket;
+        Box(int own) {
+            this.own = own;
+            id = fleet.boxId(wire.lane, own);
+            Offer offer = Library.offer(Scatter.mix(fleet.seed() + id));
+            slotCount = offer.slots();
+            clockLeadUs = -fleet.mix().tuning().termUs();
+            HomeLink link = new HomeLink(
+                    this, fleet.keys().credentials(id), fleet, fleet.mix().tuning(), Witness.NONE, unread);
+            lending = new Lending(link, offer, histories[own % HISTORIES], () -> true);
+            clockLeadUs = 0;
+            shelves = warm.deal(id, offer);
+            Arrays.sort(shelves);
+            long sum = 0;
+            for (int shelf : shelves) {
+                sum += Shelf.digest(shelf, fleet.catalog().shelfTitles(shelf));
+            }
+            digest = sum;
+        }
+
+        void call() {
+            listedTerm = 0;
+            lending.checkSoon();
+            lending.onWake();
+        }
+
+        boolean hasLent(long term) {
+            return term != 0 && term == lending.term();
+        }
+
+        boolean isListed() {
+            return hasLent(listedTerm);
+        }
+
+        void onDigest(long shardDigest) {
+            if (shardDigest != digest) {
+                list();
+                lending.checkSoon();
+                return;
+            }
+            listedTerm = lending.term();
+            if (awaitsMove && hasMoved()) {
+                awaitsMove = false;
+                wire.tally.record(Time.BOX_MOVED, wire.nowUs() - wire.window.killUs());
+            }
+        }
+
+        void onUpload() {
+            lending.onLease();
+            if (awaitsLease && hasMoved()) {
+                awaitsLease = false;
+                wire.tally.record(Time.BOX_LEASED, wire.nowUs() - wire.window.killUs());
+            }
+        }
+
+        private boolean hasMoved() {
+            List<Long> ring = fleet.shards();
+            return wire.nowUs() > wire.window.killUs()
+                    && lending.shard() != ring.get(HomeId.homeShard(id, ring.size()));
+        }
+
+        /** The largest cache holds less than a page of shelves. */
+        private void list() {
+            Catalog catalog = fleet.catalog();
+            long usedBytes = 0;
+            StockEncoder.ShelvesEncoder group = wire.outbound
+                    .begin(stock)
+                    .term(lending.term())
+                    .sequence(lending.nextSequence())
+                    .page((short) 0)
+                    .idle((short) 1)
+                    .shelvesCount(shelves.length);
+            for (int shelf : shelves) {
+                group.next().shelf(shelf).titles(catalog.shelfTitles(shelf));
+                usedBytes += catalog.shelfBytes(shelf);
+            }
+            wire.from(own).sendAs(id, lending.shard(), stock.usedBytes(usedBytes), 0);
+        }
+
+        @Override
+        public long nowUs() {
+            return wire.nowUs() + clockLeadUs;
+        }
+
+        @Override
+        public long wallMs() {
+            return wire.wallMs();
+        }
+
+        @Override
+        public void send(long address, DirectBuffer datagram, int length) {
+            wire.from(own).send(address, datagram, length);
+        }
+
+        @Override
+        public void wakeAt(long atUs) {
+            if (atUs < wakeUs) {
+                wakeUs = atUs;
+                wakes.add(atUs, own);
+            }
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return wire.random();
+        }
     }
 }

@@ -2,80 +2,122 @@ package hearthcast.harness.bench.placement;
 
 import hearthcast.core.auth.Mac;
 import hearthcast.core.wire.Inbound;
+import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import hearthcast.wire.AnswerDecoder;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
+import org.agrona.concurrent.ringbuffer.RingBuffer;
 
-/** One generator thread: its boxes, its viewers, and a turn for each of its sockets in rotation. It polls them,
- * since on loopback the scheduler would pay for waking it, as it never does for a home. */
+/**
+ * One generator thread. Each turn it sends the asks that are due, reads its sockets, and gives its boxes a bounded
+ * share, so that they never hold a viewer up for long. Nothing in a turn makes garbage, since a collection would.
+ */
 final class Driver implements AutoCloseable {
-    /** With its next turn this near, the thread does not sleep. */
-    private static final int SPIN_WITHIN_US = 500;
+    private static final int SPINNING_TURN_US = 50;
+    private static final int SLEEPING_TURN_US = 250;
+    private static final int MOST_PER_TURN = 32;
 
-    private static final int SOCKETS_PER_SPIN = 64;
-
-    final Loop loop;
+    final Wire wire;
     final Boxes boxes;
     final Viewers viewers;
     private final Fleet fleet;
-    private final Wire wire;
-    private final int mostPerTurn;
+    private final Handover handover;
+    private final boolean spins;
     private final Inbound inbound = new Inbound();
     private final Mac mac = new Mac();
-    private final ManyToOneConcurrentArrayQueue<Viewers.Lease> spent = new ManyToOneConcurrentArrayQueue<>(1 << 18);
-    private long nextTurnUs;
-    private int socket;
+    private final DatagramSocket.Receiver receiver = this::onDatagram;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Thread thread;
+    private long polledUs;
+    private volatile boolean closed;
 
-    /** {@code all} is complete before {@link #start}. */
-    Driver(Fleet fleet, int thread, int threads, List<Driver> all) {
+    /** @param spins whether to keep the core between turns during a trial, which is more punctual than sleeping */
+    Driver(Fleet fleet, int number, List<RingBuffer> queues, boolean spins) {
         this.fleet = fleet;
-        this.loop = new Loop("generator-" + thread);
-        this.wire = new Wire(loop, fleet.keys, thread, threads, this::onDatagram);
-        this.boxes = new Boxes(fleet, wire, thread, threads);
-        this.viewers = new Viewers(
-                fleet,
-                wire,
-                thread,
-                threads,
-                lease -> all.get(lease.box() / fleet.perSocket % threads).spent.offer(lease));
-        // Joining and renewing together stay within what a shard can take without dropping any.
-        this.mostPerTurn = Math.clamp(40L * fleet.shards.size() / threads, 4, 100);
+        this.spins = spins;
+        wire = new Wire(fleet, number);
+        boxes = new Boxes(fleet, wire);
+        handover = new Handover(fleet, wire, number, queues, boxes::onLease);
+        viewers = new Viewers(fleet, wire, handover);
+        thread = Thread.ofPlatform()
+                .daemon()
+                .name("generator-" + number)
+                .uncaughtExceptionHandler((_, problem) -> Loop.halt(problem))
+                .start(this::run);
     }
 
-    void start() {
-        loop.execute(this::turn);
+    /** Runs a task on the thread, between turns. */
+    <T> CompletableFuture<T> call(Function<Driver, T> task) {
+        return CompletableFuture.supplyAsync(() -> task.apply(this), tasks::add);
     }
 
     @Override
     public void close() {
-        loop.run(wire::close);
-        loop.close();
+        closed = true;
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
-    private void turn() {
-        long nowUs = Loop.nowUs();
-        if (nowUs >= nextTurnUs) {
-            spent.drain(lease -> boxes.onSpent(lease.box(), lease.number()));
-            viewers.turn();
-            boxes.turn(socket, mostPerTurn);
-            socket = (socket + 1) % wire.sockets();
-            nextTurnUs = Math.max(nextTurnUs + viewers.turnUs(), nowUs);
+    private void run() {
+        while (!closed) {
+            long startUs = wire.tick();
+            boolean behind = turn();
+            if (!tasks.isEmpty()) {
+                tasks.remove().run();
+            } else if (!behind) {
+                rest(startUs);
+            }
         }
-        boolean spins = viewers.turnUs() < SPIN_WITHIN_US;
-        wire.read(spins ? SOCKETS_PER_SPIN : Fleet.SOCKETS);
-        loop.at(spins ? 0 : nextTurnUs, this::turn);
+        wire.sockets.close();
+    }
+
+    /** Timers come after the sockets and use the time from before, so that a stall here is not blamed on a shard. */
+    private boolean turn() {
+        boolean behind = viewers.turn(MOST_PER_TURN);
+        wire.sockets.flush();
+        long pollingUs = wire.tick();
+        wire.sockets.read(receiver);
+        polledUs = pollingUs;
+        wire.tick();
+        behind |= viewers.requests.turn(pollingUs, 4 * MOST_PER_TURN);
+        wire.sockets.flush();
+        behind |= handover.turn(4 * MOST_PER_TURN);
+        behind |= boxes.turn(MOST_PER_TURN);
+        wire.sockets.flush();
+        return behind;
+    }
+
+    private void rest(long sinceUs) {
+        if (spins && wire.nowUs() < wire.window.endUs()) {
+            while (Loop.nowUs() < sinceUs + SPINNING_TURN_US) {
+                Thread.onSpinWait();
+            }
+        } else {
+            LockSupport.parkNanos((sinceUs + SLEEPING_TURN_US - Loop.nowUs()) * 1_000);
+        }
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (!inbound.open(datagram, length, fleet.keys, mac)) {
-            throw new IllegalStateException("the scheduler sent a datagram with a bad seal");
+        long nowUs = wire.tick();
+        if (handover.onDatagram(datagram, length)) {
+            return;
         }
-        if (inbound.type() == AnswerDecoder.TEMPLATE_ID) {
-            viewers.onAnswer(inbound, from);
-        } else {
-            boxes.onMessage(fleet.box(inbound.home()), inbound);
+        wire.counts.increment(Count.RECEIVED);
+        if (!inbound.open(datagram, length, fleet.keys(), mac)) {
+            wire.counts.increment(Count.WRONG_SEAL);
+        } else if (inbound.type() == AnswerDecoder.TEMPLATE_ID) {
+            viewers.requests.onAnswer(inbound, nowUs - polledUs);
+        } else if (fleet.isBox(inbound.home())) {
+            boxes.onMessage(inbound);
         }
     }
 }

@@ -40,7 +40,11 @@ final class Jvm implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
-        connector.close();
+    public void close() {
+        try {
+            connector.close();
+        } catch (IOException killed) {
+            // Nothing is left to close.
+        }
     }
 }

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 final class Library {
     static final int SEGMENT_BYTES = 2_000_000;
     static final int MOST_SLOTS = 3;
+    static final int SEGMENTS = 675;
 
-    private static final int SEGMENTS = 675;
     private static final double ZIPF = 0.9;
     private static final List<Track> LADDER =
             List.of(rung(4_000, 1), rung(2_000, 2), rung(1_000, 3), rung(400, Track.NONE));

@@ -1,39 +1,115 @@
 package hearthcast.harness.bench.placement;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
-/** What became of the requests of one trial. */
+/** The counts and times of one trial, of a thread or of any number of threads and hosts added up. */
 final class Tally {
-    private static final long MOST_US = 10_000_000;
+    /** Stands for a request that was never decided. */
+    static final long UNDECIDED_US = 10_000_000;
 
-    final Histogram latencyUs = new Histogram(MOST_US, 3);
-    long offered;
-    long wrong;
-    long leases;
+    private static final long MOST_US = 4_000_000_000L;
 
-    /** Answers that did not give the whole segment at the rung asked for. */
-    long shortAnswers;
+    enum Time {
+        /** From when a request was due until it had its sources. */
+        DECISION,
 
-    void decided(long us) {
-        latencyUs.recordValue(Math.clamp(us, 0, MOST_US));
+        /** The same in a region that lost a scheduler: from then on, and in the first second alone. */
+        DECISION_AFTER_KILL,
+        DECISION_AT_KILL,
+
+        /** The generator's own part of that: how late the ask left, and the longest that its answer can have waited. */
+        GENERATOR_DELAY,
+
+        /** For each box of a killed scheduler, from the kill until a successor knew its shelves, and first leased it. */
+        BOX_MOVED,
+        BOX_LEASED
+    }
+
+    /** The form in which hosts hand a tally over. */
+    record Packed(Map<Count, Long> counts, Map<Time, byte[]> times) {}
+
+    private final Map<Count, Long> counts = new EnumMap<>(Count.class);
+    private final Map<Time, Histogram> times = new EnumMap<>(Time.class);
+
+    Tally() {
+        for (Time time : Time.values()) {
+            times.put(time, new Histogram(MOST_US, 3));
+        }
+    }
+
+    void record(Time time, long us) {
+        times(time).recordValue(Math.clamp(us, 0, MOST_US));
+    }
+
+    /** Makes up the number of requests with undecided ones. */
+    void expect(Time time, long requests) {
+        times(time).recordValueWithCount(UNDECIDED_US, Math.max(0, requests - total(time)));
+    }
+
+    long total(Time time) {
+        return times(time).getTotalCount();
+    }
+
+    long undecided(Time time) {
+        return times(time).getCountAtValue(UNDECIDED_US);
     }
 
     long decided() {
-        return latencyUs.getTotalCount();
+        return total(Time.DECISION) - undecided(Time.DECISION);
+    }
+
+    double percentileMs(Time time, double percentile) {
+        long us = times(time).getValueAtPercentile(percentile);
+        return (double) (times(time).valuesAreEquivalent(us, UNDECIDED_US) ? UNDECIDED_US : us) / 1e3;
+    }
+
+    void add(Count count, long amount) {
+        counts.merge(count, amount, Long::sum);
+    }
+
+    long get(Count count) {
+        return counts.getOrDefault(count, 0L);
+    }
+
+    long wrong() {
+        return Arrays.stream(Count.values())
+                .filter(Count::isWrong)
+                .mapToLong(this::get)
+                .sum();
     }
 
     Tally add(Tally other) {
-        latencyUs.add(other.latencyUs);
-        offered += other.offered;
-        wrong += other.wrong;
-        leases += other.leases;
-        shortAnswers += other.shortAnswers;
+        other.counts.forEach(this::add);
+        other.times.forEach((time, histogram) -> times(time).add(histogram));
         return this;
     }
 
-    /** Over all requests; one that got no sources counts as slower than any that did. */
-    double percentileMs(double percentile) {
-        double amongDecided = percentile * (double) offered / (double) Math.max(1, decided());
-        return (double) (amongDecided > 100 ? MOST_US : latencyUs.getValueAtPercentile(amongDecided)) / 1e3;
+    Packed pack() {
+        Map<Time, byte[]> packed = new EnumMap<>(Time.class);
+        times.forEach((time, histogram) -> {
+            ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            packed.put(time, Arrays.copyOf(bytes.array(), histogram.encodeIntoCompressedByteBuffer(bytes)));
+        });
+        return new Packed(counts, packed);
+    }
+
+    static Tally unpack(Packed packed) throws DataFormatException {
+        Tally tally = new Tally();
+        packed.counts.forEach(tally::add);
+        for (Map.Entry<Time, byte[]> entry : packed.times.entrySet()) {
+            tally.times(entry.getKey())
+                    .add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(entry.getValue()), MOST_US));
+        }
+        return tally;
+    }
+
+    private Histogram times(Time time) {
+        return Objects.requireNonNull(times.get(time));
     }
 }

@@ -1,59 +1,83 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.core.Address;
+import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.wire.Outbound;
-import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
-import hearthcast.net.LoopEnv;
-import java.util.ArrayList;
-import java.util.List;
+import hearthcast.net.PolledSockets;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** One thread's share of the sockets, each on a loopback address of its own, and the means to speak as any home. */
-final class Wire {
-
+/** What the homes of one thread share: its sockets, clock and counters, and the means to speak as any of them. */
+final class Wire implements Env {
     final Outbound outbound = new Outbound();
+    final Counters<Count> counts = new Counters<>(Count.class);
+    final PolledSockets sockets;
+    final int lane;
+
+    /** The trial in hand, and its times so far. */
+    Window window = Window.NONE;
+
+    Tally tally = new Tally();
+
     private final Keyring keys;
     private final Mac mac = new Mac();
-    private final List<DatagramSocket> owned = new ArrayList<>();
-    private final List<Runnable> readers = new ArrayList<>();
-    private final List<Env> sockets = new ArrayList<>();
+    private final RandomGenerator random;
+    private int socket;
+    private long nowUs = Loop.nowUs();
 
-    private int nextReader;
-
-    /** Socket {@code n} of this thread is socket {@code n * threads + thread} of the fleet. */
-    Wire(Loop loop, Keyring keys, int thread, int threads, DatagramSocket.Receiver receiver) {
-        this.keys = keys;
-        for (int socket = thread; socket < Fleet.SOCKETS; socket += threads) {
-            DatagramSocket bound = DatagramSocket.bind(loop, Address.of(Fleet.ipv4(socket), 0));
-            owned.add(bound);
-            loop.run(() -> bound.receive(receiver));
-            readers.add(loop.call(bound::readByHand));
-            sockets.add(new LoopEnv(loop, bound::send));
-        }
+    Wire(Fleet fleet, int thread) {
+        keys = fleet.keys();
+        lane = fleet.lane(thread);
+        random = new SplittableRandom(fleet.seed() ^ fleet.boxId(lane, 0));
+        sockets = new PolledSockets(fleet.sockets(thread));
     }
 
-    /** Reads the next few sockets in rotation. */
-    void read(int count) {
-        for (int left = Math.min(count, readers.size()); left > 0; left--) {
-            readers.get(nextReader).run();
-            nextReader = (nextReader + 1) % readers.size();
-        }
+    /** Reads the clock. It stands still until the next call, which must come after each datagram arrives. */
+    long tick() {
+        nowUs = Loop.nowUs();
+        return nowUs;
     }
 
-    void close() {
-        owned.forEach(DatagramSocket::close);
+    /** Chooses the socket that {@link #send} uses, by any number that is fixed for a home. */
+    Wire from(int number) {
+        socket = number % sockets.size();
+        return this;
     }
 
-    int sockets() {
-        return sockets.size();
-    }
-
-    void send(int socket, long to, long home, MessageEncoderFlyweight message, int leastBytes) {
+    /** Seals a message from {@link #outbound} as this home, and sends it. */
+    void sendAs(long home, long to, MessageEncoderFlyweight message, int leastBytes) {
         mac.useHomeKey(keys, keys.currentEpoch(), home);
-        outbound.sendPadded(sockets.get(socket), to, message, home, keys.currentEpoch(), mac, leastBytes);
+        outbound.sendPadded(this, to, message, home, keys.currentEpoch(), mac, leastBytes);
+    }
+
+    @Override
+    public void send(long to, DirectBuffer datagram, int length) {
+        counts.increment(Count.SENT);
+        sockets.send(socket, to, datagram, length);
+    }
+
+    @Override
+    public long nowUs() {
+        return nowUs;
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public void wakeAt(long atUs) {
+        throw new UnsupportedOperationException("each home keeps its own timer");
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
     }
 }

@@ -1,0 +1,44 @@
+package hearthcast.harness.bench.placement;
+
+/** What a trial counts. Each adds up over threads and hosts. */
+enum Count {
+    /** Datagrams that homes sent to schedulers, and got from them. */
+    SENT,
+    RECEIVED,
+
+    /** Asks for the same request after the first was overdue or brought too little. */
+    REPEATED_ASKS,
+
+    /** Answers that did not give all that was asked for. */
+    SHORT_ANSWERS,
+
+    /** Leases that reached a viewer, and those of them that their box then checked. */
+    LEASES,
+    LEASES_CHECKED,
+
+    /** Datagrams that the kernel dropped because a socket's buffer was full. */
+    GENERATOR_DROPS,
+    SCHEDULER_DROPS,
+
+    SCHEDULER_CPU_US,
+    SCHEDULER_ALLOCATED_BYTES,
+    SCHEDULER_LIVE_BYTES,
+
+    /** Boxes that were asked to lend, those that were not lending when the warm-up began, and all that ever did. */
+    BOXES,
+    BOXES_UNREADY,
+    BOXES_EVER,
+
+    /** Boxes whose home shard was killed. */
+    BOXES_ORPHANED,
+
+    /** Wrong grants, by what was wrong. These count from the start, in or out of a trial. */
+    WRONG_SEAL,
+    WRONG_BOX,
+    WRONG_SEGMENT,
+    WRONG_SLOT;
+
+    boolean isWrong() {
+        return compareTo(WRONG_SEAL) >= 0;
+    }
+}

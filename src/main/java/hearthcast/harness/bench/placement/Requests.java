@@ -1,0 +1,261 @@
+package hearthcast.harness.bench.placement;
+
+import hearthcast.core.Tuning;
+import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.viewer.Route;
+import hearthcast.core.wire.Inbound;
+import hearthcast.harness.bench.placement.Tally.Time;
+import hearthcast.wire.AnswerDecoder;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+
+/**
+ * Sees each request through to its sources. In the full mix it walks the product's route, on the product's timer, past
+ * shards that are overdue or have too little, and pauses between rounds. It never turns to the origin or another region.
+ */
+final class Requests {
+    /** Shares on an ordinary evening: of asks that are hedged because a datagram was lost, and of sources that fail. */
+    private static final double HEDGED_ASKS = 0.002;
+
+    private static final double FAILURES = 0.005;
+
+    private static final int SILENCE_US = 1_000_000;
+    private static final int PAUSE_US = 50_000;
+    private static final int TIMER_STEP_US = 256;
+
+    private final Fleet fleet;
+    private final Wire wire;
+    private final Asks asks;
+    private final Handover handover;
+    private final List<Viewer> viewers;
+    private final Wheel timers;
+    private final LongConsumer onTimer;
+    private final Mac mac = new Mac();
+    private final AnswerDecoder answer = new AnswerDecoder();
+    private final Lease lease = new Lease();
+    private final Suspects suspects = new Suspects();
+    private final int[] places;
+    private long periodUs;
+
+    Requests(Fleet fleet, Wire wire, Asks asks, Handover handover, List<Viewer> viewers) {
+        this.fleet = fleet;
+        this.wire = wire;
+        this.asks = asks;
+        this.handover = handover;
+        this.viewers = viewers;
+        timers = new Wheel(TIMER_STEP_US, wire.nowUs());
+        onTimer = own -> advance(viewers.get((int) own));
+        places = new int[fleet.shards().size()];
+    }
+
+    /** Says how often each viewer asks. */
+    void expect(long everyUs) {
+        periodUs = everyUs;
+        timers.reserve(viewers.size() / 8);
+    }
+
+    /** Opens a request for the viewer's segment. In the bare mix it goes to this shard and no other. */
+    void start(Viewer viewer, long dueUs, int bareShard) {
+        viewer.dueUs = dueUs;
+        viewer.missingChunks = Chunks.COUNT;
+        viewer.decided = false;
+        viewer.failsUs = Viewer.NEVER;
+        if (fleet.mix() == Mix.BARE) {
+            asks.ask(viewer, bareShard, true);
+            return;
+        }
+        plan(viewer);
+        askNext(viewer, true);
+        if (wire.random().nextDouble() < HEDGED_ASKS) {
+            if (viewer.route == 0) {
+                plan(viewer);
+            }
+            askNext(viewer, false);
+        }
+    }
+
+    /** Acts on timers up to the time until which all answers have been read, and returns whether more are due. */
+    boolean turn(long readUntilUs, int most) {
+        return timers.drain(readUntilUs, most, onTimer);
+    }
+
+    /** {@code waitedUs} is the longest that the answer can have lain in its socket. */
+    void onAnswer(Inbound inbound, long waitedUs) {
+        Viewer viewer = viewers.get(fleet.ownOf(inbound.home()));
+        Asks.Open ask = asks.close(viewer, inbound.read(answer).number());
+        if (ask == null) {
+            return;
+        }
+        viewer.clear(ask.shard);
+        viewer.roundTrip.sample(wire.nowUs() - ask.sentUs);
+        boolean isOpen = ask.dueUs == viewer.dueUs && viewer.missingChunks > 0;
+        boolean wasMissing = isOpen && !viewer.decided;
+        long segment = SegmentKey.onTrack(ask.segment, answer.track());
+        int chunks = 0;
+        for (AnswerDecoder.GrantsDecoder grant : answer.grants()) {
+            wire.counts.increment(Count.LEASES);
+            if (!fleet.isBox(grant.box()) || !isSigned(grant, inbound, segment)) {
+                wire.counts.increment(Count.WRONG_SEAL);
+            } else if (ask.sentUs + Tuning.discountDrift(grant.durationUs()) > wire.nowUs()) {
+                take(viewer, ask, grant, segment, isOpen && viewer.missingChunks > 0);
+                chunks += grant.chunks();
+            }
+        }
+        if (chunks < ask.chunks || segment != ask.segment) {
+            wire.counts.increment(Count.SHORT_ANSWERS);
+        }
+        if (wasMissing && viewer.missingChunks == 0) {
+            viewer.decided = true;
+            if (segment == ask.segment) {
+                score(viewer.dueUs);
+            }
+        }
+        if (wire.window.scores(ask.dueUs) && ask.first) {
+            wire.tally.record(Time.GENERATOR_DELAY, ask.sentUs - ask.dueUs + waitedUs);
+        }
+        if (isOpen && fleet.mix() == Mix.FULL && (chunks > 0 || ask.shard == viewer.awaitedShard)) {
+            viewer.awaitedShard = Viewer.NO_SHARD;
+            viewer.nextAskUs = wire.nowUs();
+            if (chunks > 0) {
+                viewer.route = 0;
+            } else if (viewer.route == 0) {
+                pause(viewer, Math.max(1_000, answer.retryUs()));
+            }
+            advance(viewer);
+        }
+    }
+
+    private boolean isSigned(AnswerDecoder.GrantsDecoder grant, Inbound inbound, long segment) {
+        long holder = inbound.home();
+        int terms = Ticket.terms(grant.chunks(), inbound.epoch());
+        return mac.useHomeKey(fleet.keys(), inbound.epoch(), grant.box())
+                && mac.seal(grant.term(), grant.number(), holder, segment, grant.expiresUs(), terms, grant.mint())
+                        == grant.seal()
+                && mac.useMasterKey(fleet.keys(), inbound.epoch())
+                && mac.mint(grant.box(), grant.term(), grant.number(), holder) == grant.mint();
+    }
+
+    /** Shows the lease to its box, and settles what becomes of it. */
+    private void take(Viewer viewer, Asks.Open ask, AnswerDecoder.GrantsDecoder grant, long segment, boolean needed) {
+        boolean fails = needed
+                && fleet.mix() == Mix.FULL
+                && !viewer.decided
+                && viewer.failsUs == Viewer.NEVER
+                && wire.random().nextDouble() < FAILURES;
+        lease.box = grant.box();
+        lease.address = grant.address();
+        lease.term = grant.term();
+        lease.expiresUs = grant.expiresUs();
+        lease.number = grant.number();
+        lease.shelf = Shelf.of(segment);
+        lease.use = Lease.Use.HOLD;
+        if (!needed || fails) {
+            lease.holdUs = needed ? SILENCE_US : 0;
+        } else if (fleet.mix() == Mix.BARE) {
+            lease.holdUs = (int) (ask.dueUs + periodUs - wire.nowUs());
+        } else {
+            lease.use = Lease.Use.UPLOAD;
+            lease.holdUs = (int) (1e6 * Library.SEGMENT_BYTES * grant.chunks() / Chunks.COUNT / grant.bytesPerS());
+        }
+        handover.show(lease);
+        if (!needed) {
+            if (fleet.mix() == Mix.FULL) {
+                asks.reportUnused(viewer, ask.shard, grant);
+            }
+            return;
+        }
+        viewer.missingChunks = Math.max(0, viewer.missingChunks - grant.chunks());
+        if (fails) {
+            viewer.noteFailed(ask.shard, grant.box(), grant.number(), grant.mint());
+            viewer.failedChunks = grant.chunks();
+            viewer.failsUs = wire.nowUs() + SILENCE_US;
+            timers.add(viewer.failsUs, viewer.own);
+        } else {
+            viewer.praise(ask.shard, grant.box(), grant.number(), grant.mint(), grant.bytesPerS());
+        }
+    }
+
+    private void score(long dueUs) {
+        Window window = wire.window;
+        long tookUs = wire.nowUs() - dueUs;
+        if (window.scores(dueUs)) {
+            wire.tally.record(Time.DECISION, tookUs);
+            if (dueUs >= window.killUs()) {
+                wire.tally.record(Time.DECISION_AFTER_KILL, tookUs);
+            }
+            if (dueUs >= window.killUs() && dueUs < window.killUs() + Window.AT_KILL_US) {
+                wire.tally.record(Time.DECISION_AT_KILL, tookUs);
+            }
+        }
+    }
+
+    private void advance(Viewer viewer) {
+        long nowUs = wire.nowUs();
+        if (nowUs >= viewer.failsUs) {
+            viewer.failsUs = Viewer.NEVER;
+            asks.reportFailed(viewer);
+            viewer.missingChunks = Math.min(Chunks.COUNT, viewer.missingChunks + viewer.failedChunks);
+            viewer.awaitedShard = Viewer.NO_SHARD;
+            plan(viewer);
+            askNext(viewer, false);
+        }
+        if (viewer.missingChunks == 0
+                || nowUs < viewer.nextAskUs
+                || nowUs >= Math.min(viewer.dueUs + Asks.REQUEST_US, wire.window.endUs())) {
+            return;
+        }
+        if (viewer.awaitedShard != Viewer.NO_SHARD) {
+            viewer.suspect(viewer.awaitedShard, nowUs);
+            viewer.awaitedShard = Viewer.NO_SHARD;
+            if (viewer.route == 0) {
+                pause(viewer, PAUSE_US);
+                return;
+            }
+        } else if (viewer.route == 0) {
+            plan(viewer);
+        }
+        wire.counts.increment(Count.REPEATED_ASKS);
+        askNext(viewer, false);
+    }
+
+    private void plan(Viewer viewer) {
+        suspects.viewer = viewer;
+        int first = Shelf.firstShard(Shelf.of(viewer.segment), places.length);
+        int length = Route.walk(first, places.length > 1 && wire.random().nextBoolean(), suspects, places);
+        viewer.route = 0;
+        for (int step = length - 1; step >= 0; step--) {
+            viewer.route = viewer.route << 8 | places[step] + 1;
+        }
+    }
+
+    private void askNext(Viewer viewer, boolean first) {
+        viewer.awaitedShard = (int) (viewer.route & 0xff) - 1;
+        viewer.route >>>= 8;
+        asks.ask(viewer, viewer.awaitedShard, first);
+        wakeAfter(viewer, viewer.roundTrip.overdueUs());
+    }
+
+    private void pause(Viewer viewer, int aboutUs) {
+        wakeAfter(viewer, wire.random().nextInt(aboutUs / 2, aboutUs * 3 / 2 + 1));
+    }
+
+    private void wakeAfter(Viewer viewer, long delayUs) {
+        viewer.nextAskUs = wire.nowUs() + delayUs;
+        timers.add(viewer.nextAskUs, viewer.own);
+    }
+
+    /** Reused, where a lambda would be made for each request. */
+    private final class Suspects implements IntPredicate {
+        private Viewer viewer = new Viewer(0, 0, 0);
+
+        @Override
+        public boolean test(int shard) {
+            return viewer.isSuspect(shard, wire.nowUs());
+        }
+    }
+}
