@@ -47,7 +47,8 @@ final class Asker {
             int leaseUs,
             List<Long> avoid) {}
 
-    private record Open(long number, long sentUs, Step step, Query query, Consumer<Reply> listener) {}
+    private record Open(
+            long number, long sentUs, boolean wasReceiving, Step step, Query query, Consumer<Reply> listener) {}
 
     private record Review(Grant grant, Outcome outcome, float bytesPerS) {}
 
@@ -77,7 +78,7 @@ final class Asker {
             open.removeFirst();
         }
         long number = nextNumber++;
-        open.addLast(new Open(number, now, step, query, listener));
+        open.addLast(new Open(number, now, congestion.isReceiving(), step, query, listener));
 
         AskEncoder ask = link.begin(new AskEncoder())
                 .number(number)
@@ -172,7 +173,7 @@ final class Asker {
         if (ask.query.purpose != Purpose.FOLLOW) {
             (ask.step.abroad() ? abroad : atHome).sample(now - ask.sentUs);
             if (!ask.step.abroad()) {
-                congestion.onAnswer(ask.number, now - ask.sentUs, now);
+                congestion.onAnswer(ask.number, now - ask.sentUs, ask.wasReceiving, now);
             }
         }
         boolean hot = answer.flags().hot();

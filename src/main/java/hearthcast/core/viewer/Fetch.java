@@ -43,12 +43,6 @@ final class Fetch {
     /** The handshake, the request, and at least one more for the bytes. */
     private static final int TRANSFER_ROUND_TRIPS = 3;
 
-    /** So many asks in a row may go unanswered before the next one waits longer: each shard of a route, once. */
-    private static final int PROMPT_ASKS = 3;
-
-    private static final long FIRST_BACK_OFF_US = 12_000;
-    private static final long MOST_BACK_OFF_US = 600_000;
-
     private final HomeLink link;
     private final Asker asker;
     private final Downlink downlink;
@@ -60,6 +54,7 @@ final class Fetch {
     private final boolean mayDowngrade;
     private final Requester requester;
     private final Search search;
+    private final AskPace pace;
     private final long wished;
     private final long allowedUs;
     private final long deadlineUs;
@@ -69,15 +64,13 @@ final class Fetch {
     private Legs legs;
     private @Nullable Step awaited;
     private long awaitedNumber;
-    private long nextAskUs;
     private int retryUs = 50_000;
-    private long quietUntilUs;
-    private int asks;
-    private int unanswered;
-    private int overdueAsks;
     private boolean answered;
     private boolean granted;
+
+    /** Whether to give up unless the first answer comes promptly. */
     private boolean expendable;
+
     private boolean overLimit;
     private boolean done;
 
@@ -100,13 +93,14 @@ final class Fetch {
         this.mayDowngrade = mayDowngrade;
         this.requester = requester;
         this.search = new Search(link, asker, purpose, title.live());
+        this.pace = new AskPace(congestion, link.env().random());
         this.allowedUs = timeUs;
         this.deadlineUs = link.nowUs() + timeUs;
         this.endUs = link.nowUs() + (long) (timeUs * (1 - TIMER_MARGIN));
         this.wished = segment;
         this.segment = mayDowngrade ? fitting(restrained(), timeUs) : segment;
         this.legs = newLegs();
-        this.expendable = isForPlayer() && congestion.sheds(link.env().random());
+        this.expendable = isForPlayer() && congestion.drawExpendable(link.env().random());
     }
 
     boolean isDone() {
@@ -123,7 +117,7 @@ final class Fetch {
         endUs = Math.min(endUs, deadlineUs - (long) marginUs);
         legs.observe(now);
         if ((answered || congestion.queueUs(now) > 0) && isForPlayer() && (legs.isComplete() || now >= endUs)) {
-            congestion.onEnd(legs.isComplete(), overdueAsks, legs.failures(), now);
+            congestion.onEnd(legs.isComplete(), pace.overdue(), legs.failures(), now);
         }
         if (legs.isComplete()) {
             finish();
@@ -131,12 +125,13 @@ final class Fetch {
         } else if (now >= endUs) {
             finish();
             requester.onRefused(reason(), link.env().random().nextInt(500, 2_000));
-        } else if (expendable && (answered || (asks > 0 && now >= nextAskUs))) {
+        } else if (expendable && (answered || (pace.hasAsked() && now >= pace.dueUs()))) {
             finish();
             link.counters().increment(HomeCounter.REQUESTS_SHED);
             requester.onRefused(Refusal.NO_CAPACITY, link.env().random().nextInt(2_000, 4_000));
         } else {
-            int missing = hasTimeFor(1 + TRANSFER_ROUND_TRIPS, now) ? missing(now) : 0;
+            // The first ask always goes, since only its answer can show that a queue has gone.
+            int missing = !pace.hasAsked() || hasTimeFor(1 + TRANSFER_ROUND_TRIPS, now) ? missing(now) : 0;
             if (missing != 0 && now >= askDueUs(now)) {
                 ask(missing, now);
             }
@@ -149,19 +144,12 @@ final class Fetch {
     }
 
     private long askDueUs(long now) {
-        return nextAskUs + (awaited == null ? 0 : congestion.graceUs(1, now));
+        return pace.dueUs() + (awaited == null ? 0 : congestion.graceUs(now));
     }
 
     /** Work that queues would hold up beyond the deadline only lengthens them. */
     private boolean hasTimeFor(int roundTrips, long now) {
         return endUs - now > roundTrips * congestion.queueUs(now);
-    }
-
-    /** The least time until the next ask. It grows while nobody answers, and with every ask in congestion. */
-    private long backOffUs() {
-        int doublings = congestion.isRestrained() ? asks + 3 : unanswered - PROMPT_ASKS;
-        long pauseUs = Math.min(MOST_BACK_OFF_US, FIRST_BACK_OFF_US << Math.clamp(doublings, 0, Byte.SIZE));
-        return doublings < 0 ? 0 : link.env().random().nextLong(pauseUs / 2, pauseUs);
     }
 
     private int missing(long now) {
@@ -171,7 +159,7 @@ final class Fetch {
 
     private void ask(int missing, long now) {
         if (awaited != null && purpose != Purpose.FOLLOW) {
-            overdueAsks++;
+            pace.onOverdue();
             asker.onOverdue(awaited);
         }
         long leftUs = endUs - now;
@@ -186,7 +174,7 @@ final class Fetch {
             requester.onRefused(Refusal.NOT_PUBLISHED, track().segmentMs());
             return;
         } else if (step == null) {
-            nextAskUs = now + link.env().random().nextInt(retryUs / 2, retryUs * 3 / 2 + 1);
+            pace.rest(retryUs, now);
             return;
         }
         int leaseUs = (int) Math.min(leftUs, link.tuning().maxLeaseUs());
@@ -204,23 +192,18 @@ final class Fetch {
                 segment,
                 runLength(missing, first),
                 purpose == Purpose.STARTUP && congestion.isEvident(now) ? Purpose.PLAY : purpose,
-                asks == 0,
+                !pace.hasAsked(),
                 mayDowngrade && !granted,
                 rescue,
                 Math.max(1, budgetUs),
                 leaseUs,
                 legs.avoid());
         awaitedNumber = asker.ask(step, query, this::onReply);
-        asks++;
-        unanswered++;
-        long pauseUs = backOffUs();
-        quietUntilUs = congestion.isRestrained() ? now + pauseUs : 0;
-        nextAskUs = now + Math.max(pauseUs, asker.overdueUs(step)) + (purpose == Purpose.FOLLOW ? Sizes.PARK_US : 0);
+        pace.onAsk(asker.overdueUs(step) + (purpose == Purpose.FOLLOW ? Sizes.PARK_US : 0), now);
     }
 
     private void onReply(Reply reply) {
         long now = link.nowUs();
-        unanswered = 0;
         if (!answered && !done) {
             answered = true;
             requester.onDecision();
@@ -240,10 +223,9 @@ final class Fetch {
         overLimit = reply.overLimit();
         retryUs = Math.max(1_000, reply.retryUs());
         search.onReply(reply);
-        if (used || (awaited != null && reply.number() == awaitedNumber)) {
-            awaited = null;
-            nextAskUs = Math.max(now, quietUntilUs);
-        }
+        boolean settles = used || (awaited != null && reply.number() == awaitedNumber);
+        pace.onAnswer(settles, now);
+        awaited = settles ? null : awaited;
         if (done) {
             return;
         }
@@ -291,10 +273,11 @@ final class Fetch {
         return purpose == Purpose.PLAY || purpose == Purpose.STARTUP;
     }
 
-    /** The wished segment on the rung that congestion allows now. */
+    /** The wished segment on the rung that congestion allows now. Of live rungs, only the lowest has relays ready. */
     private long restrained() {
         int rungs = congestion.rungs(Scatter.unit(link.me().id() + deadlineUs));
-        return SegmentKey.onTrack(wished, title.descend(SegmentKey.track(wished), rungs));
+        return SegmentKey.onTrack(
+                wished, title.descend(SegmentKey.track(wished), title.live() && rungs > 0 ? Integer.MAX_VALUE : rungs));
     }
 
     /** Starts again on a lower rung, if congestion has grown and that rung is less than what is left to fetch. */

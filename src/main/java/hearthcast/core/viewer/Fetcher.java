@@ -84,6 +84,7 @@ public final class Fetcher implements Viewer {
         } else if (fetches.size() >= MAX_OPEN - (isCopy ? KEPT_FOR_PLAYER : 0)) {
             requester.onRefused(Refusal.OVER_LIMIT, 1_000);
         } else {
+            congestion.forgetIfOld(link.nowUs());
             Fetch fetch = new Fetch(this, title, segment, timeUs, purpose, mayDowngrade, requester);
             fetches.add(fetch);
             fetch.advance();

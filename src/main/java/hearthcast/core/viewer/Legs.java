@@ -164,6 +164,7 @@ final class Legs {
                 }
             }
         }
+        congestion.addTransfers(1);
         open.add(new Leg(grant, assembly, first, end, segmentBytes, nowUs, this::onEnd));
     }
 
@@ -180,7 +181,7 @@ final class Legs {
                 ? CENTRAL_SILENCE_US + connectingUs
                 : (long) (downlink.patience()
                         * (double) Math.max(LEAST_SILENCE_US, connectingUs + LEAST_SILENCE_US / 4));
-        long graceUs = congestion.graceUs(leg.hasStarted() ? 1 : CONNECTING_ROUND_TRIPS, nowUs);
+        long graceUs = congestion.graceUs(nowUs) * (leg.hasStarted() ? 1 : CONNECTING_ROUND_TRIPS);
         return Math.max(usualUs + graceUs, congestion.isRestrained() ? RESTRAINED_SILENCE_US : 0);
     }
 
@@ -217,6 +218,7 @@ final class Legs {
     /** Keeps the chunks that were verified, and proves them, whatever became of the rest. */
     private void close(Leg leg, Outcome outcome) {
         open.remove(leg);
+        congestion.addTransfers(-1);
         Ticket ticket = leg.grant.ticket();
         verified |= Chunks.mask(leg.first, leg.reached());
         int bytes = leg.transfer.verifiedBytes();
