@@ -2,7 +2,7 @@
 """Measures one box's memory and CPU while it fills a 20 Mbps uplink and plays a 4 Mbps stream. Linux only.
 
 Starts a whole cluster on loopback. The box enrols, copies a third of a film and sees the catalogue grow. Then it restarts
-with a full cache and is measured under load, while a title is published every 5 s and all popularities change every 60 s.
+with a full cache and is measured under load, while a title is published every 5 s and all popularities change every 300 s.
 Only the film has bytes: the other titles are catalogue entries, and their segments in the cache are sparse files.
 """
 import argparse
@@ -27,7 +27,7 @@ SEGMENTS, SEGMENT_BYTES, SEGMENT_S = 128, 2_000_000, 4
 FILM_CACHE_GB = 0.1  # a third of the film, so that the box has the rest to play from the network
 FILL_S, WARM_UP_S = 25, 20
 DOWNLOADERS = 3
-PUBLISH_EVERY_S, RERANK_EVERY_S = 5, 60
+PUBLISH_EVERY_S, RERANK_EVERY_S = 5, 300
 FIRST_ID, TITLES_PER_CALL = 256, 1_000
 LADDER_KBPS = 4000, 2000, 1000, 400
 
