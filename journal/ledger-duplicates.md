@@ -34,6 +34,32 @@ The first version answered "expired" for any key epoch that the replica did not 
 But just after a rotation, a viewer can have the new key before the ledger does, and the box would have discarded a good
 receipt. An epoch ahead of the replica's now gets no verdict, and the box sends the batch again.
 
+## Keeping terms in order
+
+Remembering only the highest terms needs ids that rise, through restarts and lost disks. They were first taken from the
+shard's calendar, so a box that restarted and met a scheduler running behind had its honest receipts expired.
+
+| Option | Why not alone |
+|---|---|
+| The box's calendar | Boxes without a clock battery are less trustworthy than schedulers. |
+| The highest term, on the box's disk | The disk can be old or empty. |
+| More terms in the ledger | 20 bytes a box for each, and it only widens the skew that is survived. |
+| Ask the ledger before lending | Playback would wait for the ledger. |
+
+The box now takes the greater of its disk and the ledger's answer, which it gets during the 12 s that it must wait anyway.
+The question goes through the log, since a deposed leader's answer could be low. With that answer ids are plain counts. They
+could have gone on following the calendar, but then one start without disk or ledger would be enough to lose credit. As
+counts they stay far below any calendar, so it takes two. Closing that last gap needs either a ledger that forgets nothing or
+a box that will not lend while the ledger is down.
+
+## Bounding a receipt
+
+The holder's proof named any number of bytes up to 2 GB. The ledger has no catalogue and a receipt names no segment, so the
+bound has to come from the scheduler. A field of its own would have changed the answer, the ticket, the batch and the receipt
+file. Instead it replaces the mint's lowest byte and fills spare bits of a word that the mint already covers: no more bytes,
+no more MAC rounds, and 56 bits left to guess, one datagram a try. A multiple of the mean segment size would have needed no
+change to the catalogue, but would reject honest receipts for a film's busiest scene.
+
 ## Payout periods
 
 Calendar months in the state machine would let one leader's wrong clock discard a month. A frozen file for each period

@@ -229,4 +229,11 @@
     <field name="leader" id="2" type="int8" description="Index of the replica to try, or -1 if unknown."/>
     <field name="retryMs" id="3" type="int32"/>
   </sbe:message>
+  <sbe:message name="Recall" id="33" description="A box asks for its highest credited term. Padded to the size of the answer.">
+    <field name="batch" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Recalled" id="34" description="Sent after commit, so it covers every receipt settled before the Recall.">
+    <field name="batch" id="1" type="int64"/>
+    <field name="term" id="2" type="int64" description="0 if the box has no credit."/>
+  </sbe:message>
 </sbe:messageSchema>

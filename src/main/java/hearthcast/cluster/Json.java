@@ -1,5 +1,7 @@
 package hearthcast.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import hearthcast.core.catalog.Track;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -11,7 +13,14 @@ public final class Json {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .addMixIn(Track.class, TrackSinceFirstVersion.class)
             .build();
+
+    /** A title from before this field must keep its bytes, since its page is known by its hash. */
+    interface TrackSinceFirstVersion {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int largestBytes();
+    }
 
     private Json() {}
 }

@@ -79,6 +79,7 @@ final class PackedPage {
             put(out, track.segmentMs());
             put(out, track.segments());
             put(out, track.lower() - (long) Track.NONE);
+            put(out, track.largestBytes());
         }
         put(out, title.live() ? 1 : 0);
         put(out, Double.doubleToLongBits(title.popularity()));
@@ -93,7 +94,7 @@ final class PackedPage {
         }
         Track[] tracks = new Track[getInt(in)];
         for (int i = 0; i < tracks.length; i++) {
-            tracks[i] = new Track(getInt(in), getInt(in), getInt(in), getInt(in), getInt(in) + Track.NONE);
+            tracks[i] = new Track(getInt(in), getInt(in), getInt(in), getInt(in), getInt(in) + Track.NONE, getInt(in));
         }
         return new Title(
                 ids[at], new String(name), List.of(tracks), get(in) == 1, Double.longBitsToDouble(get(in)), getInt(in));

@@ -34,6 +34,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     // Guarded by this.
     private final Set<Receipt> held;
     private final List<Change> unwritten = new ArrayList<>();
+    private long highestTerm;
     private int journalled;
     private boolean needsRewrite;
     private boolean flushQueued;
@@ -41,9 +42,10 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     // The writer's own.
     private boolean failing;
 
-    private FileReceiptStore(Path file, Set<Receipt> held) {
+    private FileReceiptStore(Path file, ReceiptJournal.Contents contents) {
         this.file = file;
-        this.held = held;
+        this.held = contents.held();
+        this.highestTerm = contents.highestTerm();
         this.needsRewrite = true; // so that nothing is appended to a torn tail
     }
 
@@ -62,7 +64,13 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     }
 
     @Override
+    public synchronized long highestTerm() {
+        return highestTerm;
+    }
+
+    @Override
     public synchronized void add(Receipt receipt) {
+        highestTerm = Math.max(highestTerm, receipt.term());
         held.add(receipt);
         journal(new Change(receipt, true));
     }
@@ -105,7 +113,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         byte[] bytes;
         synchronized (this) {
             rewrite = needsRewrite;
-            bytes = rewrite ? ReceiptJournal.whole(held) : ReceiptJournal.tail(unwritten);
+            bytes = rewrite ? ReceiptJournal.whole(held, highestTerm) : ReceiptJournal.tail(unwritten);
             journalled = rewrite ? held.size() : journalled;
             unwritten.clear();
             needsRewrite = false;

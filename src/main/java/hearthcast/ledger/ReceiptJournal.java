@@ -9,7 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.zip.CRC32C;
 
-/** The format of a box's receipt file: a magic number, a version, then fixed-size changes, each with a checksum. */
+/** The format of a box's receipt file: a magic number, a version, then fixed-size changes, each with a checksum. A
+ * rewritten file starts by removing a blank receipt of the highest term, so that the term outlasts its receipts. */
 final class ReceiptJournal {
     private static final int MAGIC = 0x48435243; // HCRC
     private static final int VERSION = 1;
@@ -19,11 +20,14 @@ final class ReceiptJournal {
 
     record Change(Receipt receipt, boolean held) {}
 
+    record Contents(Set<Receipt> held, long highestTerm) {}
+
     private ReceiptJournal() {}
 
-    static byte[] whole(Collection<Receipt> held) {
-        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + held.size() * CHANGE_BYTES);
+    static byte[] whole(Collection<Receipt> held, long highestTerm) {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + (1 + held.size()) * CHANGE_BYTES);
         out.putInt(MAGIC).putInt(VERSION);
+        put(out, new Change(new Receipt(0, highestTerm, 0, 0, 0, 0, 0, 0), false));
         held.forEach(receipt -> put(out, new Change(receipt, true)));
         return out.array();
     }
@@ -35,13 +39,14 @@ final class ReceiptJournal {
     }
 
     /** Skips whatever is torn or damaged, which at worst loses or repeats that one receipt. */
-    static Set<Receipt> replay(byte[] journal, Path file) {
+    static Contents replay(byte[] journal, Path file) {
         ByteBuffer in = ByteBuffer.wrap(journal);
         if (journal.length >= HEADER_BYTES && in.getInt(0) == MAGIC && in.getInt(Integer.BYTES) != VERSION) {
             throw new BadInput(
                     file + " has format version " + in.getInt(Integer.BYTES) + "; this program reads " + VERSION);
         }
         Set<Receipt> held = new LinkedHashSet<>();
+        long highestTerm = 0;
         for (int at = HEADER_BYTES; at + CHANGE_BYTES <= journal.length; at += CHANGE_BYTES) {
             if (in.getInt(at + BODY_BYTES) != checksum(in, at)) {
                 continue;
@@ -56,13 +61,14 @@ final class ReceiptJournal {
                     in.getInt(),
                     in.getLong(),
                     in.getLong());
+            highestTerm = Math.max(highestTerm, receipt.term());
             if (isHeld) {
                 held.add(receipt);
             } else {
                 held.remove(receipt);
             }
         }
-        return held;
+        return new Contents(held, highestTerm);
     }
 
     private static void put(ByteBuffer out, Change change) {

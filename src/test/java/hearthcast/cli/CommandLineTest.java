@@ -59,7 +59,7 @@ class CommandLineTest {
 
         assertThat(Manual.read(Path.of("CHANGELOG.md"))
                         .lines()
-                        .filter(line -> line.startsWith("## "))
+                        .filter(line -> line.startsWith("## ") && !line.equals("## Unreleased"))
                         .findFirst())
                 .hasValue("## " + version);
     }

@@ -10,10 +10,14 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.viewer.Fetcher;
 import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.FollowEncoder;
+import hearthcast.wire.RecallDecoder;
+import hearthcast.wire.RecalledEncoder;
 import java.time.Duration;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** A home among peers that lie and shards that err. */
@@ -77,6 +81,24 @@ class HomeTest {
             assertThat(next).isGreaterThan(term);
             term = next;
         }
+    }
+
+    @Test
+    void aBoxLeavesItsTermForAHigherOneWhenTheLedgerKnowsBetter() {
+        stage.shard(SHARD_A);
+        long highest = termOfANewBox() + (1L << 50);
+        Stage.Datagram recall = stage.sent(RecallDecoder.TEMPLATE_ID).getLast();
+        Inbound inbound = new Inbound();
+        inbound.frame(new UnsafeBuffer(recall.bytes()), recall.bytes().length);
+        ServerLink ledger = new ServerLink(stage.env(recall.to()), () -> Stage.KEYS);
+        long id = inbound.read(new RecallDecoder()).batch();
+        ledger.send(
+                recall.from(),
+                Stage.id(1),
+                0,
+                ledger.begin(new RecalledEncoder()).batch(id).term(highest));
+        stage.runMs(15_000);
+        assertThat(lease().term()).isGreaterThan(highest);
     }
 
     @Test

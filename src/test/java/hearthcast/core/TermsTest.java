@@ -8,6 +8,7 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.box.Offer;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.wire.LendDecoder;
+import hearthcast.wire.RecallEncoder;
 import hearthcast.wire.RenewDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class TermsTest {
         Shard shard = stage.shard(SHARD_A);
         stage.box(1, 1);
         stage.runMs(TERM_MS - 1);
-        assertThat(stage.sent).isEmpty();
+        assertThat(stage.sent).allMatch(datagram -> datagram.type() == RecallEncoder.TEMPLATE_ID);
         stage.runMs(500);
         assertThat(shard.explainBox(BOX).lending()).isTrue();
         assertThat(shard.explainBox(BOX).shelves()).isOne();

@@ -23,7 +23,7 @@ import net.jqwik.api.Provide;
 /** Homes and servers keep the catalogue in different forms, and must read the same from them. */
 class PagesTest {
     private static final int IDS = 3 * Page.IDS;
-    private static final List<Track> LADDER = List.of(new Track(800, 400_000, 4_000, 300, Track.NONE));
+    private static final List<Track> LADDER = List.of(new Track(800, 400_000, 4_000, 300, Track.NONE, 900_000));
 
     @Property(tries = 60, seed = "1")
     void aHomeReadsWhatAServerDoes(@ForAll("titles") List<Title> titles) throws IOException {

@@ -35,13 +35,26 @@ class FileReceiptStoreTest {
     @Test
     void aTornTailOrDamagedRecordCostsOnlyThatReceipt() throws IOException {
         Path file = dir.resolve("receipts");
-        byte[] journal = ReceiptJournal.whole(List.of(receipt(0), receipt(1), receipt(2)));
-        journal[20] ^= 1;
+        byte[] journal = ReceiptJournal.whole(List.of(receipt(0), receipt(1), receipt(2)), 0);
+        journal[80] ^= 1;
         Files.write(file, Arrays.copyOf(journal, journal.length - 3));
         try (FileReceiptStore store = FileReceiptStore.open(file)) {
             store.add(receipt(3));
         }
         assertThat(reopened(file)).containsExactly(receipt(1), receipt(3));
+    }
+
+    @Test
+    void theHighestTermOutlastsItsReceiptsAndAnyRewrite() {
+        Path file = dir.resolve("receipts");
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.add(receipt(0));
+            store.remove(List.of(receipt(0)));
+        }
+        assertThat(reopened(file)).isEmpty();
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            assertThat(store.highestTerm()).isEqualTo(receipt(0).term());
+        }
     }
 
     @Test
@@ -59,7 +72,7 @@ class FileReceiptStoreTest {
 
     @Test
     void refusesAnotherVersionRatherThanOverwriteIt() throws IOException {
-        byte[] journal = ReceiptJournal.whole(List.of(receipt(0)));
+        byte[] journal = ReceiptJournal.whole(List.of(receipt(0)), 0);
         journal[7] = 2;
         Path file = Files.write(dir.resolve("receipts"), journal);
         assertThatThrownBy(() -> FileReceiptStore.open(file))

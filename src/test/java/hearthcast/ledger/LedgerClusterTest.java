@@ -10,7 +10,9 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Worth;
 import hearthcast.core.ledger.Submitter;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Inbound;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
@@ -157,7 +159,7 @@ class LedgerClusterTest {
         Keyring keys = cluster.initialKeyring();
         Mac mac = new Mac();
         mac.useMasterKey(keys, 0);
-        long mint = mac.mint(box, 1, number, 9);
+        long mint = mac.mint(box, 1, number, 9, Worth.of(1_000, Chunks.COUNT));
         mac.useHomeKey(keys, 0, 9);
         List<Receipt> receipt = List.of(new Receipt(box, 1, number, 9, 0, 1_000, mint, mac.proof(mint, 1_000)));
         long batch = batches++;

@@ -11,6 +11,7 @@ import hearthcast.core.wire.Inbound;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
+import hearthcast.wire.SettledDecoder;
 import hearthcast.wire.SubmitDecoder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -44,11 +45,15 @@ final class WatchedLedger {
             loop.run(() -> {
                 LoopEnv env = new LoopEnv(loop, (to, datagram, length) -> {
                     long box = Inbound.claimedHome(datagram, length);
-                    Runnable trap = traps.remove(box);
+                    Inbound answer = new Inbound();
+                    boolean settles = answer.frame(datagram, length) && answer.type() == SettledDecoder.TEMPLATE_ID;
+                    Runnable trap = settles ? traps.remove(box) : null;
                     if (trap != null) {
                         trap.run();
                     } else if (!isCutOff.test(box)) {
-                        answered.add(box);
+                        if (settles) {
+                            answered.add(box);
+                        }
                         socket.send(to, datagram, length);
                     }
                 });
@@ -97,7 +102,7 @@ final class WatchedLedger {
 
     private void note(DirectBuffer datagram, int length) {
         Inbound inbound = new Inbound();
-        if (inbound.open(datagram, length, keys, new Mac())) {
+        if (inbound.open(datagram, length, keys, new Mac()) && inbound.type() == SubmitDecoder.TEMPLATE_ID) {
             for (SubmitDecoder.ReceiptsDecoder receipt :
                     inbound.read(new SubmitDecoder()).receipts()) {
                 submitted.add(new Claim(inbound.home(), receipt.term(), receipt.number(), receipt.bytes()));

@@ -65,9 +65,22 @@ public final class Mac {
                 .end(0);
     }
 
-    /** Under the master key of the holder's epoch: lets the ledger check that a scheduler granted this lease. */
-    public long mint(long box, long term, int number, long holder) {
-        return begin().word(MINT).word(box).word(term).word(number).word(holder).end(0);
+    /**
+     * Under the master key of the holder's epoch: lets the ledger check that a scheduler granted this lease, and for how
+     * much. The lowest byte is the {@link Worth} itself.
+     */
+    public long mint(long box, long term, int number, long holder, int worth) {
+        long worthAndNumber = (worth + 1L) << Integer.SIZE | Integer.toUnsignedLong(number);
+        return (mintMac(box, term, worthAndNumber, holder) & ~Worth.MASK) | worth;
+    }
+
+    /** The most bytes that the lease can earn, or -1 if the mint is forged. Mints of version 0.1.0 name no worth. */
+    public long mintedBytes(long box, long term, int number, long holder, long mint) {
+        int worth = (int) mint & Worth.MASK;
+        if (mint(box, term, number, holder, worth) == mint) {
+            return Worth.bytes(worth);
+        }
+        return mintMac(box, term, number, holder) == mint ? Worth.UNKNOWN_SEGMENT_BYTES : -1;
     }
 
     /** Under the holder's key: says how many bytes it verified under the lease with this mint. */
@@ -97,6 +110,10 @@ public final class Mac {
 
     Key key() {
         return new Key(k0, k1);
+    }
+
+    private long mintMac(long box, long term, long number, long holder) {
+        return begin().word(MINT).word(box).word(term).word(number).word(holder).end(0);
     }
 
     private Mac begin() {

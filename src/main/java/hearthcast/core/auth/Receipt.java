@@ -1,7 +1,7 @@
 package hearthcast.core.auth;
 
 /**
- * A box's claim to credit for one lease. The ledger checks {@link Mac#mint} and {@link Mac#proof}.
+ * A box's claim to credit for one lease. The ledger checks {@link Mac#mintedBytes} and {@link Mac#proof}.
  *
  * <p>A box's terms rise with time, and leases are numbered from 0 within a term.
  *

@@ -44,6 +44,7 @@ public final class BoxAgent implements Source {
                 link,
                 box.offer(),
                 box.history(),
+                outbox.terms(),
                 () -> link.directory().topology().peerUpload() && !outbox.isFull());
         this.shelves = new Shelves(link, lending, cache);
         this.uploads = new Uploads(link, lending, outbox, this::holds);

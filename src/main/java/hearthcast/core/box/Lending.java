@@ -2,6 +2,7 @@ package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
 import hearthcast.core.auth.HomeId;
+import hearthcast.core.ledger.TermIds;
 import hearthcast.core.predict.Outlook;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.wire.HomeLink;
@@ -32,12 +33,6 @@ public final class Lending {
     private static final long MOVE_SPREAD_US = 20_000_000;
     private static final long OUTLOOK_VALID_US = 30_000_000;
     private static final int OUTLOOK_HORIZON_S = 600;
-    private static final int TERM_RANDOM_BITS = 20;
-    private static final long MOST_CALENDAR_LEAD_MS = 3_600_000;
-
-    /** A calendar that reads before 2026 has not been set. */
-    private static final long EARLIEST_CALENDAR_MS = 1_767_225_600_000L;
-
     private static final long NEVER = Long.MAX_VALUE;
 
     /** Per thread, so that pledging makes no garbage: the placement benchmark runs millions of these in one process. */
@@ -48,13 +43,14 @@ public final class Lending {
 
     private final HomeLink link;
     private final UptimeHistory history;
+    private final TermIds termIds;
     private final BooleanSupplier mayLend;
     private Offer wanted;
     private Offer offer;
 
     private long boundUntilUs;
     private long term;
-    private long lastTerm;
+    private boolean hasLent;
     private long shard;
     private long cookie;
     private long stampUs;
@@ -77,9 +73,10 @@ public final class Lending {
     private float habit;
     private long outlookUntilUs;
 
-    public Lending(HomeLink link, Offer offer, UptimeHistory history, BooleanSupplier mayLend) {
+    public Lending(HomeLink link, Offer offer, UptimeHistory history, TermIds termIds, BooleanSupplier mayLend) {
         this.link = link;
         this.history = history;
+        this.termIds = termIds;
         this.mayLend = mayLend;
         this.wanted = offer;
         this.offer = offer;
@@ -120,7 +117,7 @@ public final class Lending {
             greetings = 0;
             nextHelloUs = now;
         }
-        leaving |= now >= leaveAtUs || !mayLend.getAsBoolean();
+        leaving |= now >= leaveAtUs || termIds.isOutranked() || !mayLend.getAsBoolean();
         if (term != 0 && now >= nextSendUs) {
             pledge(-1, true);
         }
@@ -158,14 +155,12 @@ public final class Lending {
             leaving = true; // The home shard is back.
             return;
         }
-        if (lastTerm == 0 || offer.slots() != wanted.slots()) {
+        if (!hasLent || offer.slots() != wanted.slots()) {
             link.witness().slotsAdvertised(wanted.slots());
         }
         offer = wanted;
-        // Ordered by the shard's calendar, for the ledger; unique by chance, even if the box's disk or clock went back.
-        long termMs = Math.max(calendarMs(welcome.wallMs()), (lastTerm >>> TERM_RANDOM_BITS) + 1);
-        term = termMs << TERM_RANDOM_BITS | link.env().random().nextInt(1 << TERM_RANDOM_BITS);
-        lastTerm = term;
+        term = termIds.next(welcome.wallMs());
+        hasLent = true;
         shard = helloShard;
         cookie = welcome.cookie();
         stampUs = welcome.stampUs();
@@ -210,12 +205,6 @@ public final class Lending {
             pledge(-1, false);
         }
         return true;
-    }
-
-    /** The shard's calendar, unless it is far ahead of the box's: the ledger would expire every later term's receipts. */
-    private long calendarMs(long shardMs) {
-        long ownMs = link.env().wallMs();
-        return ownMs >= EARLIEST_CALENDAR_MS && shardMs - ownMs > MOST_CALENDAR_LEAD_MS ? ownMs : shardMs;
     }
 
     private void pledge(int spent, boolean wantsAck) {

@@ -6,12 +6,18 @@ package hearthcast.core.catalog;
  * @param segmentBytes the mean size of a segment
  * @param segments how many there are, numbered from 0; unused while the title is live
  * @param lower the track that may stand in for this one at the same segment number, or {@link #NONE}
+ * @param largestBytes no segment is larger, which bounds the credit for a lease; 0 if unknown
  */
-public record Track(int kbps, int segmentBytes, int segmentMs, int segments, int lower) {
+public record Track(int kbps, int segmentBytes, int segmentMs, int segments, int lower, int largestBytes) {
     public static final int NONE = -1;
 
     /** The track of a title's decryption keys. It is in no title's list, and only the origin ever holds or sends it. */
     public static final int KEYS = SegmentKey.MAX_TRACKS - 1;
 
     static final Track OF_KEYS = new Track(1, 16, 1, 0, NONE);
+
+    /** A track whose largest segment is unknown. */
+    public Track(int kbps, int segmentBytes, int segmentMs, int segments, int lower) {
+        this(kbps, segmentBytes, segmentMs, segments, lower, 0);
+    }
 }

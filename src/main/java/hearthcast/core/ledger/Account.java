@@ -69,6 +69,10 @@ public final class Account {
         return age < 0 ? 0 : words[at + PERIOD_BYTES + age];
     }
 
+    long highestTerm() {
+        return words[at + TERM];
+    }
+
     /** A cheap check that reads the first, a middle and the last word. */
     boolean isSound(long box) {
         return box() == box

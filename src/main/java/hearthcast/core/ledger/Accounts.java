@@ -47,15 +47,21 @@ public final class Accounts {
                 scan.beforeChange(slots[run]);
             }
         }
-        byte[] outcomes = new byte[entry.claims];
+        byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
         for (int run = 0, claim = 0; run < entry.runs; run++) {
             Account account = table.at(slots[run]);
             for (; claim < entry.ends[run]; claim++) {
-                outcomes[claim] = (byte) credit(account, entry.terms[run], entry.numbers[claim], entry.bytes[claim])
+                result[claim] = (byte) credit(account, entry.terms[run], entry.numbers[claim], entry.bytes[claim])
                         .ordinal();
             }
         }
-        return outcomes;
+        ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
+        for (int recall = 0; recall < entry.recalls; recall++) {
+            int slot = table.find(entry.recalled[recall]);
+            highestTerms.putLong(
+                    slot == AccountTable.ABSENT ? 0 : table.at(slot).highestTerm());
+        }
+        return result;
     }
 
     public Balance balance(long box) {

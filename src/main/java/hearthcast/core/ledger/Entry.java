@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * CLOSE   atMs i64, then the period's name in UTF-8
  * </pre>
  *
- * Claims are receipts whose mint and proof have been checked; neither is logged.
+ * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
+ * changes nothing, and asks for the box's highest term. An entry's result is an outcome byte for each claim, then that
+ * term for each recall.
  */
 public final class Entry {
     static final int MAX_CLAIMS = 8_192;
@@ -58,6 +60,11 @@ public final class Entry {
         out.put(runCountAt, (byte) ++runCount).putInt(number).putInt(bytes);
     }
 
+    void recall(long box) {
+        out.putLong(box).putLong(0).put((byte) 0);
+        runCount = 0;
+    }
+
     /** Returns the claims so far as an entry, and starts the next. */
     byte[] take() {
         byte[] entry = Arrays.copyOf(out.array(), out.position());
@@ -76,6 +83,8 @@ public final class Entry {
 
         final int[] numbers = new int[MAX_CLAIMS];
         final int[] bytes = new int[MAX_CLAIMS];
+        final long[] recalled = new long[MAX_CLAIMS];
+        int recalls;
         int runs;
         int claims;
         Periods.@Nullable Closed closing;
@@ -94,11 +103,20 @@ public final class Entry {
                 closing = new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs);
             }
             claims = 0;
-            for (runs = 0; in.hasRemaining(); runs++) {
-                boxes[runs] = in.getLong();
-                terms[runs] = in.getLong();
-                ends[runs] = claims + Byte.toUnsignedInt(in.get());
-                for (; claims < ends[runs]; claims++) {
+            recalls = 0;
+            runs = 0;
+            while (in.hasRemaining()) {
+                long box = in.getLong();
+                long term = in.getLong();
+                int end = claims + Byte.toUnsignedInt(in.get());
+                if (end == claims) {
+                    recalled[recalls++] = box;
+                    continue;
+                }
+                boxes[runs] = box;
+                terms[runs] = term;
+                ends[runs++] = end;
+                for (; claims < end; claims++) {
                     numbers[claims] = in.getInt();
                     bytes[claims] = in.getInt();
                 }

@@ -8,10 +8,13 @@ import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Outbound;
+import hearthcast.wire.RecallDecoder;
+import hearthcast.wire.RecalledEncoder;
 import hearthcast.wire.RedirectEncoder;
 import hearthcast.wire.SettledEncoder;
 import hearthcast.wire.SubmitDecoder;
 import hearthcast.wire.Verdict;
+import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,8 @@ public final class Front implements Node {
     private final Outbound outbound = new Outbound();
     private final SubmitDecoder submit = new SubmitDecoder();
     private final SettledEncoder settled = new SettledEncoder();
+    private final RecallDecoder recall = new RecallDecoder();
+    private final RecalledEncoder recalled = new RecalledEncoder();
     private final RedirectEncoder redirect = new RedirectEncoder();
     private final Mac mac = new Mac();
     private final Entry entry = new Entry();
@@ -66,27 +71,19 @@ public final class Front implements Node {
             counters.increment(FrontCounter.UNAUTHENTIC);
             return;
         }
-        SubmitDecoder.ReceiptsDecoder receipts = readReceipts();
-        if (receipts == null) {
-            counters.increment(FrontCounter.MALFORMED);
-            return;
-        }
-        Waiting.Batch batch =
-                new Waiting.Batch(from, inbound.home(), inbound.epoch(), submit.batch(), receipts.count(), env.nowUs());
-        if (HomeId.ledgerGroup(batch.box()) != group) {
-            counters.increment(FrontCounter.WRONG_GROUP);
-        } else if (log.leader() != replica) {
-            turnAway(batch, FrontCounter.REDIRECTED);
-        } else if (uncommittedEntries >= MAX_UNCOMMITTED_ENTRIES) {
-            turnAway(batch, FrontCounter.SHED);
+        if (inbound.type() == RecallDecoder.TEMPLATE_ID) {
+            onRecall(length, from);
         } else {
-            gather(batch, receipts, keyring);
+            onSubmit(from, keyring);
+        }
+        if (gathering.size() > Entry.MAX_CLAIMS - Submitter.MAX_RECEIPTS) {
+            append();
         }
     }
 
     @Override
     public void onWake() {
-        if (gathering.batches.isEmpty()) {
+        if (gathering.size() == 0) {
             return;
         }
         if (env.nowUs() < appendAtUs) {
@@ -94,6 +91,62 @@ public final class Front implements Node {
         } else {
             append();
         }
+    }
+
+    private void onSubmit(long from, Keyring keyring) {
+        SubmitDecoder.ReceiptsDecoder receipts = readReceipts();
+        if (receipts == null) {
+            counters.increment(FrontCounter.MALFORMED);
+            return;
+        }
+        Waiting.Batch batch = arrived(from, submit.batch(), receipts.count());
+        if (admit(batch)) {
+            gather(batch, receipts, keyring);
+        }
+    }
+
+    /** Goes through the log like a batch, so that a deposed leader cannot answer from stale accounts. */
+    private void onRecall(int length, long from) {
+        if (length < Submitter.RECALL_BYTES || !readRecall()) {
+            counters.increment(FrontCounter.MALFORMED);
+            return;
+        }
+        Waiting.Batch request = arrived(from, recall.batch(), 0);
+        if (admit(request)) {
+            gathering.recalls.add(request);
+            entry.recall(request.box());
+        }
+    }
+
+    private boolean readRecall() {
+        try {
+            inbound.read(recall);
+            return true;
+        } catch (IndexOutOfBoundsException _) {
+            return false;
+        }
+    }
+
+    private Waiting.Batch arrived(long from, long id, int receipts) {
+        return new Waiting.Batch(from, inbound.home(), inbound.epoch(), id, receipts, env.nowUs());
+    }
+
+    /** Whether the batch may join the entry that is being gathered. */
+    private boolean admit(Waiting.Batch batch) {
+        if (HomeId.ledgerGroup(batch.box()) != group) {
+            counters.increment(FrontCounter.WRONG_GROUP);
+        } else if (log.leader() != replica) {
+            turnAway(batch, FrontCounter.REDIRECTED);
+        } else if (uncommittedEntries >= MAX_UNCOMMITTED_ENTRIES) {
+            turnAway(batch, FrontCounter.SHED);
+        } else {
+            if (gathering.size() == 0) {
+                appendAtUs = env.nowUs() + LINGER_US;
+                env.wakeAt(appendAtUs);
+            }
+            return true;
+        }
+        return false;
     }
 
     /** Null unless the datagram is a whole, non-empty batch, so that reading it cannot fail halfway. */
@@ -112,10 +165,6 @@ public final class Front implements Node {
     }
 
     private void gather(Waiting.Batch batch, SubmitDecoder.ReceiptsDecoder receipts, Keyring keyring) {
-        if (gathering.batches.isEmpty()) {
-            appendAtUs = env.nowUs() + LINGER_US;
-            env.wakeAt(appendAtUs);
-        }
         gathering.batches.add(batch);
         while (receipts.hasNext()) {
             Verdict fault = check(batch.box(), receipts.next(), keyring);
@@ -124,22 +173,21 @@ public final class Front implements Node {
                 entry.claim(batch.box(), receipts.term(), receipts.number(), receipts.bytes());
             }
         }
-        if (gathering.verdicts.size() > Entry.MAX_CLAIMS - Submitter.MAX_RECEIPTS) {
-            append();
-        }
     }
 
-    /** Null if a scheduler minted the lease for this box and its holder vouches for the bytes. */
+    /** Null if a scheduler minted the lease for this box, it covers the bytes, and its holder vouches for them. */
     private @Nullable Verdict check(long box, SubmitDecoder.ReceiptsDecoder receipt, Keyring keyring) {
         if (!mac.useMasterKey(keyring, receipt.epoch())) {
             // A retired epoch is no ground for rejection: the receipt may have been credited before. An epoch ahead of
             // ours (they wrap, like a byte) means that our keys are stale, and is no ground for any verdict.
             return (byte) (receipt.epoch() - keyring.currentEpoch()) > 0 ? UNDECIDED : Verdict.EXPIRED;
         }
-        boolean genuine = mac.mint(box, receipt.term(), receipt.number(), receipt.holder()) == receipt.mint()
+        long mostBytes = mac.mintedBytes(box, receipt.term(), receipt.number(), receipt.holder(), receipt.mint());
+        boolean genuine = receipt.bytes() >= 0
+                && receipt.bytes() <= mostBytes
                 && mac.useHomeKey(keyring, receipt.epoch(), receipt.holder())
                 && mac.proof(receipt.mint(), receipt.bytes()) == receipt.proof();
-        return genuine && receipt.bytes() >= 0 ? null : Verdict.REJECTED;
+        return genuine ? null : Verdict.REJECTED;
     }
 
     /** Append, commit, acknowledge. */
@@ -158,11 +206,12 @@ public final class Front implements Node {
             public void onFailed() {
                 uncommittedEntries--;
                 waiting.batches.forEach(batch -> turnAway(batch, FrontCounter.UNCOMMITTED));
+                waiting.recalls.forEach(request -> turnAway(request, FrontCounter.UNCOMMITTED));
             }
         });
     }
 
-    private void acknowledge(Waiting waiting, byte[] outcomes) {
+    private void acknowledge(Waiting waiting, byte[] result) {
         Keyring keyring = keys.get();
         int receipt = 0;
         int claim = 0;
@@ -176,7 +225,7 @@ public final class Front implements Node {
                     isDecided = false;
                     continue;
                 }
-                verdicts.next().verdict(fault == null ? verdict(OUTCOMES[outcomes[claim++]]) : counted(fault));
+                verdicts.next().verdict(fault == null ? verdict(OUTCOMES[result[claim++]]) : counted(fault));
             }
             if (!isDecided) {
                 turnAway(batch, FrontCounter.KEYS_BEHIND);
@@ -184,6 +233,14 @@ public final class Front implements Node {
                 outbound.send(env, batch.from(), settled, batch.box(), batch.epoch(), mac);
                 counters.increment(FrontCounter.SETTLED);
                 counters.add(FrontCounter.SETTLE_US, env.nowUs() - batch.arrivedUs());
+            }
+        }
+        ByteBuffer highestTerms = ByteBuffer.wrap(result).position(claim);
+        for (Waiting.Batch request : waiting.recalls) {
+            outbound.begin(recalled).batch(request.id()).term(highestTerms.getLong());
+            if (mac.useHomeKey(keyring, request.epoch(), request.box())) {
+                outbound.send(env, request.from(), recalled, request.box(), request.epoch(), mac);
+                counters.increment(FrontCounter.RECALLED);
             }
         }
     }

@@ -15,6 +15,8 @@ public enum FrontCounter {
     UNCOMMITTED,
     /** Batches turned away because they name a key epoch that this replica has yet to learn. */
     KEYS_BEHIND,
+    /** Boxes told their highest term. */
+    RECALLED,
     SETTLED,
     /** Microseconds from arrival to answer, summed over settled batches. */
     SETTLE_US,

@@ -7,6 +7,7 @@ import java.util.List;
 /** Stands for a box's disk in a harness, which keeps it while the box is away. */
 public final class MemoryReceiptStore implements ReceiptStore {
     private final List<Receipt> receipts = new ArrayList<>();
+    private long highestTerm;
 
     @Override
     public List<Receipt> load() {
@@ -14,7 +15,13 @@ public final class MemoryReceiptStore implements ReceiptStore {
     }
 
     @Override
+    public long highestTerm() {
+        return highestTerm;
+    }
+
+    @Override
     public void add(Receipt receipt) {
+        highestTerm = Math.max(highestTerm, receipt.term());
         receipts.add(receipt);
     }
 

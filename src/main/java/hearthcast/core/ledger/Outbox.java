@@ -7,6 +7,7 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.wire.Inbound;
+import hearthcast.wire.RecalledDecoder;
 import hearthcast.wire.RedirectDecoder;
 import hearthcast.wire.SettledDecoder;
 import hearthcast.wire.Verdict;
@@ -17,8 +18,7 @@ import java.util.List;
  * A box's side of the ledger: stores receipts, submits them one batch at a time, and resends until answered. Belongs to
  * the box's thread.
  *
- * <p>Silence moves it to the next replica, and a redirect to the leader. Once every replica has been tried, waits
- * double up to a ceiling, so a fleet that outlasts an outage knocks at about its usual rate and returns spread out.
+ * <p>It also asks the ledger for the box's highest term, at start and whenever a receipt expires, for {@link TermIds}.
  */
 public final class Outbox {
     /** The most receipts that a box holds: over three hours of uploading at 20 Mbps. */
@@ -35,9 +35,9 @@ public final class Outbox {
     private static final int ROOM_FOR_OPEN_UPLOADS = 512;
     private static final long RESTART_SPREAD_US = 10_000_000;
     private static final long BATCH_GAP_US = 60_000;
-    private static final long FIRST_WAIT_US = 1_500_000;
-    private static final long LONGEST_WAIT_US = 20_000_000;
-    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Leaves time to try every replica before the box first lends. */
+    private static final long RECALL_SPREAD_US = 3_000_000;
 
     private final Env env;
     private final Credentials me;
@@ -45,15 +45,11 @@ public final class Outbox {
     private final ReceiptStore store;
     private final Witness witness;
     private final Backlog backlog = new Backlog();
+    private final TermIds terms;
+    private final Errand submission;
+    private final Errand recall;
 
     private List<Receipt> inFlight = List.of();
-    private long batch;
-    private long dueUs = NEVER;
-    private long waitUs;
-    private int attempts;
-    private int asked;
-    private int askNext;
-    private boolean followedRedirect;
 
     public Outbox(Env env, Credentials me, Directory directory, ReceiptStore store, Witness witness) {
         this.env = env;
@@ -61,12 +57,20 @@ public final class Outbox {
         this.directory = directory;
         this.store = store;
         this.witness = witness;
+        this.terms = new TermIds(env, store.highestTerm());
+        this.submission = new Errand(env, this::replicas, this::submit);
+        this.recall = new Errand(env, this::replicas, (replica, id) -> new Submitter().recall(env, replica, me, id));
+        recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
         for (Receipt receipt : store.load()) {
             backlog.add(receipt, env.nowUs() - MOST_HOLD_US);
         }
         if (backlog.size() > 0) {
-            dueUs = env.nowUs() + env.random().nextLong(RESTART_SPREAD_US);
+            submission.startBy(env.nowUs() + env.random().nextLong(RESTART_SPREAD_US));
         }
+    }
+
+    public TermIds terms() {
+        return terms;
     }
 
     /** Takes charge of a receipt. A second one for the same lease, or one past {@link #CAPACITY}, is dropped. */
@@ -77,9 +81,9 @@ public final class Outbox {
         store.add(receipt);
         witness.receiptHeld(receipt);
         if (backlog.size() == 1) {
-            dueAt(env.nowUs() + holdUs());
-        } else if (inFlight.isEmpty() && backlog.size() == Submitter.MAX_RECEIPTS) {
-            dueAt(Math.min(dueUs, backlog.fullBatchAtUs()));
+            submission.startBy(env.nowUs() + holdUs());
+        } else if (backlog.size() == Submitter.MAX_RECEIPTS) {
+            submission.startBy(backlog.fullBatchAtUs());
         }
     }
 
@@ -97,7 +101,12 @@ public final class Outbox {
     public boolean onMessage(Inbound opened) {
         switch (opened.type()) {
             case SettledDecoder.TEMPLATE_ID -> onSettled(opened.read(new SettledDecoder()));
-            case RedirectDecoder.TEMPLATE_ID -> onRedirect(opened.read(new RedirectDecoder()));
+            case RecalledDecoder.TEMPLATE_ID -> onRecalled(opened.read(new RecalledDecoder()));
+            case RedirectDecoder.TEMPLATE_ID -> {
+                RedirectDecoder redirect = opened.read(new RedirectDecoder());
+                submission.onRedirect(redirect);
+                recall.onRedirect(redirect);
+            }
             default -> {
                 return false;
             }
@@ -106,52 +115,30 @@ public final class Outbox {
     }
 
     public void onWake() {
-        if (dueUs == NEVER) {
-            return;
+        submission.onWake();
+        // A batch in flight already tests whether the ledger is back, and one knock is enough.
+        if (inFlight.isEmpty()) {
+            recall.onWake();
         }
-        if (env.nowUs() < dueUs) {
-            env.wakeAt(dueUs);
-            return;
-        }
+    }
+
+    private void submit(long replica, long batch) {
         if (inFlight.isEmpty()) {
             inFlight = backlog.cut(env.nowUs());
-            batch = env.random().nextLong();
-            attempts = 0;
-            waitUs = FIRST_WAIT_US;
-        } else if (++attempts >= replicas().size()) {
-            waitUs = Math.min(2 * waitUs, LONGEST_WAIT_US);
         }
-        followedRedirect = false;
-        submit();
+        // Made afresh, because a batch is rare and a fleet has a million outboxes.
+        new Submitter().send(env, replica, me, batch, inFlight);
     }
 
-    private void submit() {
-        List<Long> replicas = replicas();
-        if (!replicas.isEmpty()) {
-            asked = askNext % replicas.size();
-            askNext = asked + 1;
-            // Made afresh, because a batch is rare and a fleet has a million outboxes.
-            new Submitter().send(env, replicas.get(asked), me, batch, inFlight);
-        }
-        dueAt(env.nowUs() + jittered(waitUs));
-    }
-
-    private void onRedirect(RedirectDecoder redirect) {
-        if (inFlight.isEmpty() || redirect.batch() != batch || redirect.leader() < 0) {
-            return;
-        }
-        askNext = redirect.leader();
-        if (askNext != asked && !followedRedirect) {
-            followedRedirect = true;
-            submit();
-        } else {
-            long retryUs = Math.clamp(redirect.retryMs() * 1_000L, 1, LONGEST_WAIT_US);
-            dueAt(Math.max(dueUs, env.nowUs() + jittered(retryUs)));
+    private void onRecalled(RecalledDecoder recalled) {
+        if (recall.awaits(recalled.batch())) {
+            recall.finish();
+            terms.onRecalled(recalled.term());
         }
     }
 
     private void onSettled(SettledDecoder settled) {
-        if (inFlight.isEmpty() || settled.batch() != batch) {
+        if (!submission.awaits(settled.batch())) {
             return;
         }
         List<Verdict> verdicts = new ArrayList<>();
@@ -163,20 +150,24 @@ public final class Outbox {
         }
         List<Receipt> answered = inFlight;
         inFlight = List.of();
-        askNext = asked;
+        submission.finish();
         answered.forEach(backlog::remove);
         store.remove(answered);
         scheduleNextBatch();
+        if (verdicts.contains(Verdict.EXPIRED)) {
+            recall.startBy(env.nowUs());
+        }
+        recall.onWake();
         for (int i = 0; i < answered.size(); i++) {
             witness.receiptSettled(answered.get(i), verdicts.get(i));
         }
     }
 
     private void scheduleNextBatch() {
-        dueUs = NEVER;
         if (backlog.size() > 0) {
             long readyUs = Math.min(backlog.oldestSinceUs() + holdUs(), backlog.fullBatchAtUs());
-            dueAt(Math.max(readyUs, env.nowUs() + jittered(BATCH_GAP_US)));
+            long gapUs = env.random().nextLong(BATCH_GAP_US / 2, BATCH_GAP_US + 1);
+            submission.startBy(Math.max(readyUs, env.nowUs() + gapUs));
         }
     }
 
@@ -188,14 +179,5 @@ public final class Outbox {
 
     private long holdUs() {
         return env.random().nextLong(LEAST_HOLD_US, MOST_HOLD_US);
-    }
-
-    private long jittered(long mostUs) {
-        return env.random().nextLong(mostUs / 2, mostUs + 1);
-    }
-
-    private void dueAt(long atUs) {
-        dueUs = atUs;
-        env.wakeAt(atUs);
     }
 }

@@ -12,6 +12,9 @@ public interface ReceiptStore {
     /** What the store held when the box started, in any order. */
     List<Receipt> load();
 
+    /** The highest term of any receipt that was ever added, or 0. */
+    long highestTerm();
+
     void add(Receipt receipt);
 
     void remove(List<Receipt> settled);

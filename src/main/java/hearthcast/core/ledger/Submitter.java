@@ -5,10 +5,12 @@ import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.wire.Outbound;
+import hearthcast.wire.RecallEncoder;
+import hearthcast.wire.RecalledEncoder;
 import hearthcast.wire.SubmitEncoder;
 import java.util.List;
 
-/** Seals a batch of one box's receipts and sends it. One thread owns an instance. */
+/** Seals a box's requests to the ledger and sends them. One thread owns an instance. */
 public final class Submitter {
     /** As many as fit one datagram. */
     public static final int MAX_RECEIPTS = (Outbound.MAX_BYTES
@@ -16,6 +18,9 @@ public final class Submitter {
                     - SubmitEncoder.BLOCK_LENGTH
                     - SubmitEncoder.ReceiptsEncoder.sbeHeaderSize())
             / SubmitEncoder.ReceiptsEncoder.sbeBlockLength();
+
+    /** As large as its answer, so that a forged source address amplifies nothing. */
+    static final int RECALL_BYTES = Outbound.OVERHEAD_BYTES + RecalledEncoder.BLOCK_LENGTH;
 
     private final Outbound outbound = new Outbound();
     private final SubmitEncoder submit = new SubmitEncoder();
@@ -35,5 +40,10 @@ public final class Submitter {
                     .proof(receipt.proof());
         }
         outbound.send(env, replica, submit, box.id(), box.epoch(), mac.use(box.key()));
+    }
+
+    void recall(Env env, long replica, Credentials box, long id) {
+        RecallEncoder recall = outbound.begin(new RecallEncoder()).batch(id);
+        outbound.sendPadded(env, replica, recall, box.id(), box.epoch(), mac.use(box.key()), RECALL_BYTES);
     }
 }

@@ -4,7 +4,9 @@ import hearthcast.core.Tuning;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Track;
 import hearthcast.wire.AnswerEncoder;
 
 /** Writes one answer at a time, taking a slot for each lease in it and signing the lease for box and ledger. */
@@ -78,7 +80,11 @@ final class Answers {
     /** Under an epoch that has just been retired the lease is worthless, and its slot frees itself. */
     private AnswerEncoder.GrantsEncoder write(
             long box, int boxEpoch, long term, int number, long expiresUs, int chunks) {
-        long mint = mac.useMasterKey(context.link.keyring(), wish.epoch) ? mac.mint(box, term, number, wish.home) : 0;
+        Track track = context.catalog().track(segment);
+        int worth = Worth.of(track == null ? 0 : track.largestBytes(), chunks);
+        long mint = mac.useMasterKey(context.link.keyring(), wish.epoch)
+                ? mac.mint(box, term, number, wish.home, worth)
+                : 0;
         long seal = mac.useHomeKey(context.link.keyring(), boxEpoch, box)
                 ? mac.seal(term, number, wish.home, segment, expiresUs, Ticket.terms(chunks, wish.epoch), mint)
                 : 0;

@@ -81,7 +81,7 @@ final class Reputation {
         if (box == null
                 || !mac.useMasterKey(
                         context.link.keyring(), context.link.inbound().epoch())
-                || mac.mint(box.id, box.term, review.number(), viewer) != review.mint()) {
+                || mac.mintedBytes(box.id, box.term, review.number(), viewer, review.mint()) < 0) {
             context.count(ShardCounter.REVIEWS_FORGED);
             return null;
         }

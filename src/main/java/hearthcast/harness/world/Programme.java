@@ -48,12 +48,14 @@ public final class Programme {
         Library library = scenario.catalog();
         int rungs = library.ladderKbps().size();
         for (int rung = 0; rung < rungs; rung++) {
+            int bytes = Math.max(1, library.segmentBytes(rung) / shrink);
             tracks.add(new Track(
                     library.ladderKbps().get(rung),
-                    Math.max(1, library.segmentBytes(rung) / shrink),
+                    bytes,
                     library.segmentUs() / 1_000,
                     library.segmentsPerTitle(),
-                    rung + 1 < rungs ? rung + 1 : Track.NONE));
+                    rung + 1 < rungs ? rung + 1 : Track.NONE,
+                    bytes));
         }
         titleOfRank = new int[library.titles()];
         Arrays.setAll(titleOfRank, rank -> dice.shuffle(Use.RANKS, 0, rank, library.titles()));
@@ -148,7 +150,8 @@ public final class Programme {
 
     private Catalog edition(List<Title> onDemand, long atUs) {
         List<Track> ladder = tracks.stream()
-                .map(track -> new Track(track.kbps(), track.segmentBytes(), track.segmentMs(), 0, track.lower()))
+                .map(track -> new Track(
+                        track.kbps(), track.segmentBytes(), track.segmentMs(), 0, track.lower(), track.largestBytes()))
                 .toList();
         List<Title> titles = new ArrayList<>(onDemand);
         for (LiveTitle title : live) {

@@ -45,6 +45,7 @@ public final class Edition {
     private final List<Part> parts = new ArrayList<>();
     private final int[] segments = new int[Layout.KEY_TRACK + 1];
     private final long[] bytes = new long[Layout.KEY_TRACK + 1];
+    private final int[] largestBytes = new int[Layout.KEY_TRACK + 1];
     private final Set<Integer> numbered = new HashSet<>();
 
     /** Reads the package whose top playlist this is. Throws {@link BadInput} if any of it cannot be published. */
@@ -100,9 +101,9 @@ public final class Edition {
         return (int) Math.max(1, Math.round(mean));
     }
 
-    static Track track(long meanBytes, int segmentMs, int segments, int lower) {
+    static Track track(long meanBytes, int largestBytes, int segmentMs, int segments, int lower) {
         int size = Math.clamp(meanBytes, 1, Layout.MAX_PIECE_BYTES);
-        return new Track(Math.max(1, size * Byte.SIZE / segmentMs), size, segmentMs, segments, lower);
+        return new Track(Math.max(1, size * Byte.SIZE / segmentMs), size, segmentMs, segments, lower, largestBytes);
     }
 
     /** A key's bytes, wherever they were written. */
@@ -118,7 +119,8 @@ public final class Edition {
     }
 
     private Track track(int track, int segmentMs, int lower) {
-        return track(bytes[track] / Math.max(1, segments[track]), segmentMs, segments[track], lower);
+        return track(
+                bytes[track] / Math.max(1, segments[track]), largestBytes[track], segmentMs, segments[track], lower);
     }
 
     private List<Reference> references(Kind kind) {
@@ -191,6 +193,7 @@ public final class Edition {
     private int addPart(int track, int length, Supplier<byte[]> content) {
         parts.add(new Part(track, segments[track], length, content));
         bytes[track] += length;
+        largestBytes[track] = Math.max(largestBytes[track], length);
         return segments[track]++;
     }
 

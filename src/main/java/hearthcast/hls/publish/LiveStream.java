@@ -228,7 +228,8 @@ public final class LiveStream {
                     .average()
                     .orElse(1);
             Playlist pace = source.media().get(Math.max(0, track - Layout.FIRST_MEDIA_TRACK));
-            tracks.add(Edition.track((long) meanBytes, Edition.meanSegmentMs(pace), 0, Track.NONE));
+            tracks.add(Edition.track(
+                    (long) meanBytes, Layout.MAX_PIECE_BYTES, Edition.meanSegmentMs(pace), 0, Track.NONE));
         }
         return tracks;
     }

@@ -10,25 +10,37 @@ import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Worth;
 import hearthcast.core.ledger.LedgerWorld.Box;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Outbound;
+import hearthcast.media.Manifest;
 import hearthcast.wire.SubmitEncoder;
 import hearthcast.wire.Verdict;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Outbox, front and accounts together. */
 class CreditTest {
+    private static final long NOW_MS = 1_800_000_000_000L;
+    private static final long YEAR_MS = 31_536_000_000L;
+
     private final LedgerWorld world = new LedgerWorld(1);
     private final Box box = world.new Box(10);
 
     @Test
     void aHealthyBoxFindsTheLeaderAndIsAnsweredWithinThirtySeconds() {
+        world.run(5 * SECOND);
+        world.datagramsToLedger = 0;
         box.earn(1, 0);
         box.earn(1, 5);
         world.run(30 * SECOND);
@@ -128,6 +140,99 @@ class CreditTest {
         assertThat(box.verdicts.get(receipt(10, 4, 0))).isEqualTo(Verdict.CREDITED);
     }
 
+    @Property(tries = 200, seed = "5")
+    void noSkewBetweenSchedulersExpiresAReceiptWhateverBecomesOfTheDisk(@ForAll long seed) {
+        LedgerWorld skewed = new LedgerWorld(seed);
+        Box honest = skewed.new Box(10);
+        List<MemoryReceiptStore> disks = new ArrayList<>(List.of(new MemoryReceiptStore()));
+        Set<Receipt> earned = new HashSet<>();
+        int blindStart = skewed.random.nextInt(8);
+        for (int start = 0; start < 8; start++) {
+            boolean keepsDisk = skewed.random.nextBoolean();
+            honest.store = keepsDisk ? honest.store : disks.remove(skewed.random.nextInt(disks.size()));
+            skewed.leader = start == blindStart || (keepsDisk && start > blindStart) ? CreditLog.NO_LEADER : 1;
+            honest.restart();
+            for (int terms = 0; terms < 3; terms++) {
+                skewed.run(12 * SECOND);
+                honest.lend(NOW_MS + skewed.random.nextLong(-YEAR_MS, YEAR_MS));
+            }
+            MemoryReceiptStore old = new MemoryReceiptStore();
+            honest.store.load().forEach(old::add);
+            disks.add(old);
+            skewed.leader = 1;
+            skewed.run(100 * SECOND);
+            honest.verdicts.forEach((receipt, verdict) -> {
+                if (earned.add(receipt)) {
+                    assertThat(verdict).isEqualTo(Verdict.CREDITED);
+                }
+            });
+        }
+        assertThat(earned).hasSize(24);
+        assertThat(skewed.accounts.receipts()).isEqualTo(24);
+    }
+
+    @Test
+    void aBoxThatStartedBelowItsOldTermsMovesAboveThemOnceTheLedgerAnswers() {
+        for (long shardMs : new long[] {NOW_MS + YEAR_MS, NOW_MS}) {
+            world.leader = CreditLog.NO_LEADER;
+            box.store = new MemoryReceiptStore();
+            box.restart();
+            box.lend(shardMs);
+            box.lend(shardMs);
+            world.leader = 0;
+            world.run(60 * SECOND);
+        }
+        assertThat(box.outbox.terms().isOutranked()).isTrue();
+        box.verdicts.clear();
+        box.lend(NOW_MS);
+        world.run(30 * SECOND);
+        assertThat(box.outbox.terms().isOutranked()).isFalse();
+        assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aRecallOpensNoAccount() {
+        world.run(5 * SECOND);
+        assertThat(world.count(FrontCounter.RECALLED)).isEqualTo(1);
+        assertThat(world.accounts.boxes()).isZero();
+    }
+
+    @Property(tries = 300, seed = "6")
+    void aLeaseEarnsAnyRangeThatItCoversAndLittleMore(@ForAll long seed) {
+        LedgerWorld fresh = new LedgerWorld(seed);
+        Box claimant = fresh.new Box(10);
+        int size = fresh.random.nextInt(1, 2 << fresh.random.nextInt(29));
+        int chunks = fresh.random.nextInt(1, Chunks.COUNT + 1);
+        int covered = size - Chunks.offset(size, Chunks.COUNT - chunks);
+        claimant.outbox.add(receipt(10, 1, 0, Worth.of(size, chunks), covered));
+        claimant.outbox.add(receipt(10, 1, 1, Worth.of(size, chunks), covered + covered / 8 + 10));
+        claimant.outbox.add(receipt(10, 1, 2, Worth.of(size, chunks), Integer.MAX_VALUE));
+        fresh.run(30 * SECOND);
+        assertThat(fresh.count(FrontCounter.RECEIPTS_REJECTED)).isEqualTo(2);
+        assertThat(fresh.accounts.balance(10)).isEqualTo(new Balance(10, 1, covered));
+    }
+
+    @Test
+    void aHolderCannotRaiseTheWorthOfItsLease() {
+        box.outbox.add(proven(0, receipt(10, 1, 0).mint() | 0xff, 2_000_000));
+        world.run(30 * SECOND);
+        assertThat(box.verdicts.values()).containsExactly(Verdict.REJECTED);
+    }
+
+    @Test
+    void aLeaseMintedWithoutAWorthEarnsAtMostTheLargestSegment() {
+        Mac mac = new Mac();
+        mac.useMasterKey(LedgerWorld.KEYS, 0);
+        for (int number = 0; number < 2; number++) {
+            ByteBuffer words = ByteBuffer.allocate(40).order(ByteOrder.LITTLE_ENDIAN);
+            words.putLong(-4).putLong(10).putLong(1).putLong(number).putLong(77);
+            long mint = mac.of(new UnsafeBuffer(words.array()), 40);
+            box.outbox.add(proven(number, mint, Manifest.MAX_SEGMENT_BYTES + number));
+        }
+        world.run(30 * SECOND);
+        assertThat(world.accounts.balance(10)).isEqualTo(new Balance(10, 1, Manifest.MAX_SEGMENT_BYTES));
+    }
+
     @Test
     void forgedReceiptsAreRejectedAndDoNotAgeGoodOnes() {
         Receipt good = receipt(10, 1, 0);
@@ -203,6 +308,11 @@ class CreditTest {
 
     private void submit(Credentials from, List<Receipt> receipts) {
         new Submitter().send(world.env(from.id()), 2, from, 1, receipts);
+    }
+
+    private static Receipt proven(int number, long mint, int bytes) {
+        Mac holder = new Mac().use(LedgerWorld.KEYS.credentials(77).key());
+        return new Receipt(10, 1, number, 77, 0, bytes, mint, holder.proof(mint, bytes));
     }
 
     private static Receipt edited(Receipt r, int number, int epoch, int bytes) {

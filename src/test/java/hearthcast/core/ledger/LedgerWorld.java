@@ -8,9 +8,11 @@ import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Topology;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Inbound;
 import hearthcast.wire.Verdict;
 import java.nio.ByteBuffer;
@@ -59,12 +61,16 @@ final class LedgerWorld implements Directory, CreditLog {
     }
 
     static Receipt receipt(long box, long term, int number) {
+        return receipt(box, term, number, Worth.of(1_000, Chunks.COUNT), 1_000);
+    }
+
+    static Receipt receipt(long box, long term, int number, int worth, int bytes) {
         long holder = 77;
         Mac mac = new Mac();
         mac.useMasterKey(KEYS, 0);
-        long mint = mac.mint(box, term, number, holder);
+        long mint = mac.mint(box, term, number, holder, worth);
         mac.useHomeKey(KEYS, 0, holder);
-        return new Receipt(box, term, number, holder, 0, 1_000, mint, mac.proof(mint, 1_000));
+        return new Receipt(box, term, number, holder, 0, bytes, mint, mac.proof(mint, bytes));
     }
 
     void run(long forUs) {
@@ -178,6 +184,11 @@ final class LedgerWorld implements Directory, CreditLog {
         void restart() {
             outbox = new Outbox(env(me.id()), me, LedgerWorld.this, store, this);
             outbox.onWake();
+        }
+
+        /** Opens a term at a shard with this calendar, and earns one receipt in it. */
+        void lend(long shardMs) {
+            earn(outbox.terms().next(shardMs), 0);
         }
 
         void earn(long term, int number) {

@@ -5,8 +5,10 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Worth;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.Outbox;
+import hearthcast.core.transfer.Chunks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -129,7 +131,7 @@ final class Earnings {
         int bytes = SEGMENT_BYTES - (int) (mixed >>> 20 & 0xffff);
         int epoch = keys.currentEpoch();
         mac.useMasterKey(keys, epoch);
-        long mint = mac.mint(box, term, number, holder);
+        long mint = mac.mint(box, term, number, holder, Worth.of(SEGMENT_BYTES, Chunks.COUNT));
         mac.useHomeKey(keys, epoch, holder);
         return new Receipt(box, term, number, holder, epoch, bytes, mint, mac.proof(mint, bytes));
     }

@@ -10,6 +10,7 @@ import hearthcast.core.box.Lending;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.ledger.TermIds;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.scheduler.WarmStart;
 import hearthcast.core.wire.HomeLink;
@@ -208,7 +209,7 @@ final class Boxes {
             clockLeadUs = -fleet.mix().tuning().termUs();
             HomeLink link = new HomeLink(
                     this, fleet.keys().credentials(id), fleet, fleet.mix().tuning(), Witness.NONE, unread);
-            lending = new Lending(link, offer, histories[own % HISTORIES], () -> true);
+            lending = new Lending(link, offer, histories[own % HISTORIES], new TermIds(this, 0), () -> true);
             clockLeadUs = 0;
             shelves = warm.deal(id, offer);
             Arrays.sort(shelves);

@@ -137,7 +137,7 @@ final class Requests {
                 && mac.seal(grant.term(), grant.number(), holder, segment, grant.expiresUs(), terms, grant.mint())
                         == grant.seal()
                 && mac.useMasterKey(fleet.keys(), inbound.epoch())
-                && mac.mint(grant.box(), grant.term(), grant.number(), holder) == grant.mint();
+                && mac.mintedBytes(grant.box(), grant.term(), grant.number(), holder, grant.mint()) >= 0;
     }
 
     /** Shows the lease to its box, and settles what becomes of it. */
