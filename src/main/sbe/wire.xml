@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram: an envelope, one message, an 8-byte MAC, then optional zero padding. See docs/protocols.md. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="0" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -109,6 +109,7 @@
     <field name="standing" id="2" type="Standing"/>
     <field name="stampUs" id="3" type="int64"/>
     <field name="digest" id="4" type="int64" description="Of the shelves that the shard has on record for the box."/>
+    <field name="patienceUs" id="5" type="int32" sinceVersion="1" description="How long an idle box may go on renewing without asking for an ack."/>
   </sbe:message>
   <sbe:message name="Stock" id="6" description="Shelves that the box holds.">
     <field name="term" id="1" type="int64"/>

@@ -23,7 +23,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Everything rests on {@code boundUntilUs}. No pledge reaches beyond it, and no new term opens before it. It starts
  * one term ahead, since the box may have pledged just before it restarted. A term is extended only if the shard has
- * been heard from since the last extension, so retries to a dead shard do not keep the box tied to it.
+ * been heard from since the last extension, or within the box's {@link Patience}, so retries to a dead shard do not
+ * keep the box tied to it.
  */
 public final class Lending {
     private static final long RETRY_US = 250_000;
@@ -45,6 +46,7 @@ public final class Lending {
     private final UptimeHistory history;
     private final TermIds termIds;
     private final BooleanSupplier mayLend;
+    private final Patience patience = new Patience();
     private Offer wanted;
     private Offer offer;
 
@@ -119,7 +121,9 @@ public final class Lending {
         }
         leaving |= now >= leaveAtUs || termIds.isOutranked() || !mayLend.getAsBoolean();
         if (term != 0 && now >= nextSendUs) {
-            pledge(-1, true);
+            boolean answered = unanswered == 0;
+            heardSinceExtension |= answered && patience.lasts(now);
+            pledge(-1, !answered || !patience.lasts(now + link.tuning().renewEveryUs()));
         }
         if (now >= nextHelloUs) {
             greet(now);
@@ -129,8 +133,8 @@ public final class Lending {
 
     /** A valid lease shows that the shard is alive as well as an ack does. */
     public void onLease() {
-        heardSinceExtension = true;
-        confirmed = true;
+        patience.onLease(link.nowUs());
+        onHeard();
     }
 
     public void onSpent(long leaseTerm, int number) {
@@ -141,6 +145,7 @@ public final class Lending {
 
     /** Brings the next ack forward. */
     public void checkSoon() {
+        patience.reset();
         nextSendUs = Math.min(nextSendUs, link.nowUs() + 2 * RETRY_US);
         link.env().wakeAt(nextSendUs);
     }
@@ -166,6 +171,7 @@ public final class Lending {
         stampUs = welcome.stampUs();
         stampHeardUs = now;
         confirmed = false;
+        patience.reset();
         heardSinceExtension = true;
         leaving = false;
         leaveAtUs = NEVER;
@@ -198,13 +204,19 @@ public final class Lending {
             stampUs = ack.stampUs();
             stampHeardUs = now;
         }
-        onLease();
+        onHeard();
+        patience.onAck(ack.patienceUs(), now);
         unanswered = 0;
         nextSendUs = renewalDueUs();
         if (ack.standing() == Standing.ROLL_CALL) {
             pledge(-1, false);
         }
         return true;
+    }
+
+    private void onHeard() {
+        heardSinceExtension = true;
+        confirmed = true;
     }
 
     private void pledge(int spent, boolean wantsAck) {

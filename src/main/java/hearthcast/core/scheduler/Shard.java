@@ -68,10 +68,11 @@ public final class Shard implements Node {
         this.context = new Context(env, region, index, directory, tuning, new ServerLink(env, keys));
         this.roster = new Roster(context);
         Slots slots = new Slots(context, roster);
-        this.terms = new Terms(env, context, roster, slots);
+        this.load = new Load(context, roster, slots);
+        this.terms = new Terms(env, context, roster, slots, load);
         this.reputation = new Reputation(context, roster, slots, terms);
         this.index = new ShelfIndex(context, roster);
-        this.load = new Load(context, roster, slots);
+
         this.central = new Central(context);
         this.abroad = new Abroad(context);
         Answers answers = new Answers(context, slots, central);

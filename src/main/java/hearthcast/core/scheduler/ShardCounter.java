@@ -21,6 +21,7 @@ public enum ShardCounter {
     TERMS,
     TERMS_REFUSED,
     RENEWALS,
+    ACKS,
     REVIEWS,
     REVIEWS_BAD,
     REVIEWS_FORGED,

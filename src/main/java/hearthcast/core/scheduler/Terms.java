@@ -37,6 +37,15 @@ final class Terms {
     /** A box that is back within this time keeps its reputation. */
     private static final long REMEMBER_US = 600_000_000;
 
+    /** Idle boxes ask for an ack with every fourth renewal, and so take longer to leave a dead shard. */
+    private static final int PATIENCE_US = 30_000_000;
+
+    /** In a smaller shard acks cost next to nothing, and every box counts. */
+    private static final int MANY_BOXES = 1_000;
+
+    /** Above this, a successor would need the idle boxes too. */
+    private static final double LIGHT_SLOT_SHARE = 0.3;
+
     /** Every box is looked at once in this many ticks. */
     private static final int SWEEP_TICKS = 8;
 
@@ -44,6 +53,7 @@ final class Terms {
     private final Context context;
     private final Roster roster;
     private final Slots slots;
+    private final Load load;
     private final Mac cookies = new Mac();
     private final StayPredictor predictor = new StayPredictor(STAY_HORIZON_S);
     private final WelcomeEncoder welcome = new WelcomeEncoder();
@@ -51,7 +61,8 @@ final class Terms {
     private boolean draining;
     private int cursor;
 
-    Terms(Env env, Context context, Roster roster, Slots slots) {
+    Terms(Env env, Context context, Roster roster, Slots slots, Load load) {
+        this.load = load;
         this.env = env;
         this.context = context;
         this.roster = roster;
@@ -142,6 +153,8 @@ final class Terms {
     private void review(Lender box) {
         long leaseEndUs = slots.expire(box);
         long dueUs = box.termEndUs - roster.leastRoomUs() + 1;
+        // One lost renewal is no departure.
+        long goneUs = box.termEndUs + context.tuning.renewEveryUs() / 2;
         if (context.nowUs - box.termEndUs >= REMEMBER_US) {
             roster.remove(box);
             return;
@@ -149,11 +162,11 @@ final class Terms {
             learn(box, false);
             roster.forgetShelves(box);
             dueUs = box.termEndUs + REMEMBER_US;
-        } else if (box.termEndUs <= context.nowUs) {
+        } else if (goneUs <= context.nowUs) {
             learn(box, false);
             dueUs = box.termEndUs + HOLDS_ON_US;
         } else if (dueUs <= context.nowUs) {
-            dueUs = box.termEndUs;
+            dueUs = goneUs;
         }
         roster.setDue(box, Math.min(dueUs, leaseEndUs));
         roster.rescore(box);
@@ -217,6 +230,7 @@ final class Terms {
     }
 
     private void acknowledge(Lender box, Standing standing) {
+        context.count(ShardCounter.ACKS);
         context.send(
                 box,
                 context.link
@@ -224,7 +238,12 @@ final class Terms {
                         .term(box.term)
                         .stampUs(context.nowUs)
                         .digest(box.digest)
+                        .patienceUs(hasBoxesToSpare() ? PATIENCE_US : 0)
                         .standing(draining && standing == Standing.GOOD ? Standing.DRAINING : standing));
+    }
+
+    private boolean hasBoxesToSpare() {
+        return load.boxes() >= MANY_BOXES && load.slotShare() < LIGHT_SLOT_SHARE && !load.isFull();
     }
 
     private void replyUnknown(long term) {
@@ -233,7 +252,8 @@ final class Terms {
                 .term(term)
                 .standing(Standing.UNKNOWN)
                 .stampUs(0)
-                .digest(0));
+                .digest(0)
+                .patienceUs(0));
     }
 
     private long cookie(long stampUs) {
