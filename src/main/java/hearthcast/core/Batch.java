@@ -5,7 +5,7 @@ import org.agrona.DirectBuffer;
 /** Datagrams that arrived together. They are untrusted. */
 public interface Batch {
     /** No batch is larger. */
-    int CAPACITY = 64;
+    int CAPACITY = 256;
 
     int size();
 

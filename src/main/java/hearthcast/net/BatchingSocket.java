@@ -16,19 +16,25 @@ import org.jspecify.annotations.Nullable;
 /** UDP on Linux: one system call for a batch each way, and no allocation. Netty's epoll only says when to read. */
 final class BatchingSocket implements DatagramSocket {
     /** Bounds a turn, so that timers and TCP are served under a flood. */
-    private static final int BATCHES_PER_TURN = 8;
+    private static final int DATAGRAMS_PER_TURN = 512;
+
+    /** From linux/in.h. A datagram that may never be split needs no fragment id, which all threads draw from one table. */
+    private static final int IPPROTO_IP = 0;
+
+    private static final int IP_MTU_DISCOVER = 10;
+    private static final int IP_PMTUDISC_DO = 2;
 
     private final Loop loop;
     private final Socket socket;
     private final long address;
 
-    private final MessageVector in = new MessageVector();
     private final MessageVector out = new MessageVector();
     private final Received received = new Received();
     private final Runnable onReadable = this::onReadable;
     private final Runnable poll = this::poll;
     private final Runnable flushAtEndOfTurn = this::flushAtEndOfTurn;
 
+    private MessageVector in = new MessageVector();
     private Receiver receiver = (_, _, _) -> {};
     private Consumer<Batch> expectant = _ -> {};
     private int readEveryUs;
@@ -75,8 +81,14 @@ final class BatchingSocket implements DatagramSocket {
     }
 
     @Override
-    public void moderate(int everyUs) {
+    public void dedicate(int everyUs) {
         readEveryUs = everyUs;
+        in = new MessageVector(Batch.CAPACITY);
+        try {
+            socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+        } catch (IOException e) {
+            loop.fail(e);
+        }
     }
 
     @Override
@@ -136,7 +148,7 @@ final class BatchingSocket implements DatagramSocket {
         readUs = Loop.nowUs();
         int datagrams = read();
         if (datagrams > 0) {
-            loop.at(datagrams == BATCHES_PER_TURN * MessageVector.CAPACITY ? 0 : readUs + readEveryUs, poll);
+            loop.at(datagrams >= DATAGRAMS_PER_TURN ? 0 : readUs + readEveryUs, poll);
         } else if (socket.isOpen()) {
             watch();
         }
@@ -145,9 +157,9 @@ final class BatchingSocket implements DatagramSocket {
     private int read() {
         int datagrams = 0;
         for (int batch = 0;
-                batch < BATCHES_PER_TURN && datagrams == batch * MessageVector.CAPACITY && socket.isOpen();
+                datagrams < DATAGRAMS_PER_TURN && datagrams == batch * in.capacity && socket.isOpen();
                 batch++) {
-            received.size = Math.max(0, Libc.recvmmsg(socket.intValue(), in.headers(0), MessageVector.CAPACITY));
+            received.size = Math.max(0, Libc.recvmmsg(socket.intValue(), in.headers(0), in.capacity));
             datagrams += received.size;
             expectant.accept(received);
             reading = true;

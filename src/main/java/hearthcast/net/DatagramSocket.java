@@ -56,10 +56,11 @@ public interface DatagramSocket extends AutoCloseable {
     default void announce(Consumer<Batch> expectant) {}
 
     /**
-     * Call on the loop. Where datagrams are read in batches, a busy socket is read at this interval rather than whenever
-     * it is readable, as a network card moderates its interrupts. The caller must close it, as the loop may not.
+     * Call on the loop, for a socket that sends only datagrams small enough for any path. Where datagrams are read in
+     * batches, these become larger, and a busy socket is read at this interval rather than whenever it is readable, as a
+     * network card moderates its interrupts. The caller must close it, as the loop may not.
      */
-    default void moderate(int readEveryUs) {}
+    default void dedicate(int readEveryUs) {}
 
     /** Copies the datagram, which leaves no later than the end of the loop's turn. */
     void send(long to, DirectBuffer datagram, int length);

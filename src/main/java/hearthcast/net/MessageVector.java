@@ -1,7 +1,6 @@
 package hearthcast.net;
 
 import hearthcast.core.Address;
-import hearthcast.core.Batch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -9,7 +8,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, {@code sockaddr_in} and payload. */
 final class MessageVector {
-    static final int CAPACITY = Batch.CAPACITY;
+    /** Enough to make a system call's own cost small. */
+    static final int CAPACITY = 64;
 
     /** More than any valid datagram, so that one which was cut short is seen to be too long. */
     private static final int PAYLOAD_BYTES = 1_472;
@@ -32,13 +32,20 @@ final class MessageVector {
     private static final short AF_INET = 2;
     private static final int SOCKADDR_IN_BYTES = 16;
 
-    private final UnsafeBuffer memory =
-            new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
+    final int capacity;
+
+    private final UnsafeBuffer memory;
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
     MessageVector() {
+        this(CAPACITY);
+    }
+
+    MessageVector(int capacity) {
+        this.capacity = capacity;
+        memory = new UnsafeBuffer(ByteBuffer.allocateDirect(capacity * (HEADER_BYTES + SLOT_BYTES)));
         long base = memory.addressOffset();
-        for (int i = 0; i < CAPACITY; i++) {
+        for (int i = 0; i < capacity; i++) {
             int header = i * HEADER_BYTES;
             memory.putLong(header + MSG_NAME, base + slot(i) + SIN_FAMILY);
             memory.putInt(header + MSG_NAMELEN, SOCKADDR_IN_BYTES);
@@ -82,7 +89,7 @@ final class MessageVector {
         memory.putBytes(slot + PAYLOAD, datagram, 0, length);
     }
 
-    private static int slot(int index) {
-        return CAPACITY * HEADER_BYTES + index * SLOT_BYTES;
+    private int slot(int index) {
+        return capacity * HEADER_BYTES + index * SLOT_BYTES;
     }
 }

@@ -79,7 +79,7 @@ final class ShardHost implements AutoCloseable {
         } else {
             shard = Hosted.start(
                     loop, socket, wiring, env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
-            socket.moderate(READ_EVERY_US);
+            socket.dedicate(READ_EVERY_US);
             admin.metrics().counters("scheduler", shard.counters(), Set.of(), "shard", name);
         }
     }

@@ -103,10 +103,11 @@ final class Feeder {
 
     private boolean feedOne(Spread spread, Track track, Spread.Queue queue) {
         Wish wish = queue.waiting.element();
-        shortlist.clear(3 + wish.avoided, 0);
+        int draw = context.random.nextInt();
+        shortlist.clear(3 + wish.avoided, 0, draw);
         shortlist.sample(spread, SegmentKey.sequence(wish.segment));
         if (!spread.live) {
-            shortlist.sample(index.holders(Shelf.of(wish.segment)), wish.segment, context.random.nextInt());
+            shortlist.sample(index.holders(Shelf.of(wish.segment)), wish.segment, draw);
         }
         Lender box = shortlist.poll(wish);
         if (box != null && isQuick(box, wish)) {

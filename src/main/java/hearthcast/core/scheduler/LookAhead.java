@@ -1,9 +1,8 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Batch;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.ShelfIndex.Holders;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Sizes;
@@ -16,18 +15,19 @@ import org.agrona.DirectBuffer;
  *
  * <p>One decision follows some twenty pointers into memory that no cache holds, and waits for each in turn. The same
  * step for a whole batch is a short loop of independent loads, which the processor overlaps (group prefetching: Chen and
- * others, ICDE 2004). Java has no prefetch instruction, so the values are added up to keep the loads from being
- * optimised away. The datagrams are not yet authenticated; a forged one wastes a few loads.
+ * others, ICDE 2004). It does so only if the loop is short and rarely branches on what it loads, so each loop here takes
+ * one step. Java has no prefetch instruction, so the values are added up to keep the loads from being optimised away.
+ * The datagrams are not yet authenticated; a forged one wastes a few loads.
  */
 final class LookAhead {
-    /** About as many holders as an ordinary ask looks at, and a cache line of them. */
-    private static final int HOLDERS = 8;
+    /** About as many holders as an ordinary ask looks at. */
+    private static final int HOLDERS = 6;
 
     private final Context context;
     private final Roster roster;
-    private final Slots slots;
     private final ShelfIndex index;
     private final AskGuard guard;
+    private final Placer placer;
     private final Shortlist shortlist;
     private final Inbound inbound = new Inbound();
     private final AskDecoder ask = new AskDecoder();
@@ -37,21 +37,26 @@ final class LookAhead {
     private final int[] draws = new int[Batch.CAPACITY];
     private final int[] budgetsUs = new int[Batch.CAPACITY];
     private final int[] segmentBytes = new int[Batch.CAPACITY];
-
+    private final Holders[] holders = new Holders[Batch.CAPACITY];
+    private final int[] firstHolders = new int[Batch.CAPACITY];
     private final long[] named = new long[Batch.CAPACITY * Sizes.MAX_REVIEWS];
-    private final int[] indexes = new int[named.length];
+
+    /** Of the named boxes, then of those that the asks will get; -1 for none. */
+    private final int[] indexes = new int[named.length + Batch.CAPACITY];
+
+    private final Lender[] boxes = new Lender[indexes.length];
     private int asks;
     private int names;
 
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    LookAhead(Context context, Roster roster, Slots slots, ShelfIndex index, AskGuard guard) {
+    LookAhead(Context context, Roster roster, ShelfIndex index, AskGuard guard, Placer placer) {
         this.context = context;
         this.roster = roster;
-        this.slots = slots;
         this.index = index;
         this.guard = guard;
+        this.placer = placer;
         this.shortlist = new Shortlist(context, roster);
     }
 
@@ -65,7 +70,11 @@ final class LookAhead {
         } catch (IndexOutOfBoundsException _) {
             // The shard counts the malformed datagram when it gets there.
         }
-        sum += namedBoxes() + askers() + titles() + holders() + marks() + chosenBoxes();
+        findNamedBoxes();
+        findShelves();
+        sum += askers() + holders();
+        chooseBoxes();
+        sum += boxes();
     }
 
     private void note(DirectBuffer datagram) {
@@ -90,90 +99,82 @@ final class LookAhead {
         }
     }
 
-    private long namedBoxes() {
-        for (int i = 0; i < names; i++) {
-            Lender box = roster.byId(named[i]);
-            indexes[i] = box == null ? -1 : box.index;
-        }
-        return boxes(names);
-    }
-
     private long askers() {
         long read = 0;
         for (int i = 0; i < asks; i++) {
-            read += guard.highest(homes[i]) + slots.allowance(homes[i]);
+            read += guard.highest(homes[i]);
+        }
+        for (int i = 0; i < asks; i++) {
+            read += placer.peek(homes[i], segments[i]);
         }
         return read;
     }
 
-    private long titles() {
-        long read = 0;
-        for (int i = 0; i < asks; i++) {
-            Title title = context.catalog().title(SegmentKey.title(segments[i]));
-            int track = SegmentKey.track(segments[i]);
-            if (title != null && track < title.tracks().size()) {
-                segmentBytes[i] = title.tracks().get(track).segmentBytes();
-                read += title.tracks().getLast().lower();
-            }
+    private void findNamedBoxes() {
+        for (int i = 0; i < names; i++) {
+            indexes[i] = roster.indexOf(named[i]);
         }
-        return read;
+    }
+
+    private void findShelves() {
+        for (int i = 0; i < asks; i++) {
+            Track track = context.catalog().track(segments[i]);
+            segmentBytes[i] = track == null ? 0 : track.segmentBytes();
+        }
+        for (int i = 0; i < asks; i++) {
+            holders[i] = index.holders(Shelf.of(segments[i]));
+        }
+        for (int i = 0; i < asks; i++) {
+            firstHolders[i] = holders[i].drawn(draws[i]);
+        }
     }
 
     private long holders() {
         long read = 0;
         for (int i = 0; i < asks; i++) {
-            Holders holders = index.holders(Shelf.of(segments[i]));
-            if (holders != null && holders.size > 0) {
-                int first = holders.drawn(draws[i]);
-                read += holders.entries[first] + holders.entries[Math.min(first + HOLDERS, holders.size) - 1];
+            read += holder(i, 0) + holder(i, HOLDERS - 1);
+        }
+        for (int i = 0; i < asks; i++) {
+            for (int step = 0; step < HOLDERS; step++) {
+                read += roster.mark(Holders.box(holder(i, step)));
             }
         }
         return read;
     }
 
-    private long marks() {
-        long read = 0;
-        for (int i = 0; i < asks; i++) {
-            Holders holders = index.holders(Shelf.of(segments[i]));
-            if (holders != null) {
-                int first = holders.drawn(draws[i]);
-                for (int at = first; at < Math.min(first + HOLDERS, holders.size); at++) {
-                    read += roster.mark(Holders.box(holders.entries[at]));
-                }
-            }
-        }
-        return read;
+    private long holder(int of, int step) {
+        long[] entries = holders[of].entries;
+        return entries[Math.min(firstHolders[of] + step, entries.length - 1)];
     }
 
     /** The box that each ask will get, unless it is out of the ordinary or an earlier datagram changes the choice. */
-    private long chosenBoxes() {
+    private void chooseBoxes() {
         for (int i = 0; i < asks; i++) {
-            shortlist.clear(Placer.SAMPLES, segmentBytes[i] * 1e6f / budgetsUs[i]);
-            shortlist.sample(index.holders(Shelf.of(segments[i])), segments[i], draws[i]);
-            indexes[i] = shortlist.bestIndex();
+            shortlist.clear(Placer.SAMPLES, segmentBytes[i] * 1e6f / budgetsUs[i], draws[i]);
+            shortlist.sample(holders[i], segments[i], draws[i]);
+            indexes[names + i] = shortlist.bestIndex();
         }
-        return boxes(asks);
     }
 
-    private long boxes(int count) {
+    private long boxes() {
         long read = 0;
-        for (int i = 0; i < count; i++) {
-            Lender box = indexes[i] < 0 ? null : roster.at(indexes[i]);
-            read += box == null ? 0 : whole(box);
+        int found = 0;
+        for (int i = 0; i < names + asks; i++) {
+            int at = Math.max(0, indexes[i]);
+            read += roster.mark(at) + roster.dueUs(at);
+            Lender box = roster.at(at);
+            if (box != null) {
+                boxes[found++] = box;
+            }
+        }
+        // The JVM lays fields out by size, so these few reach every cache line of the box.
+        for (int i = 0; i < found; i++) {
+            read += boxes[i].id + boxes[i].unreviewed + boxes[i].epoch + boxes[i].relays;
+        }
+        for (int i = 0; i < found; i++) {
+            long[] leases = boxes[i].slots;
+            read += leases.length == 0 ? 0 : leases[leases.length - 1];
         }
         return read;
-    }
-
-    /** The JVM lays fields out by size, so these few reach every cache line of the box. */
-    private long whole(Lender box) {
-        return box.id
-                + box.unreviewed
-                + box.fillingUntilUs
-                + box.epoch
-                + box.relays
-                + box.slots.length
-                + (box.slots.length == 0 ? 0 : box.slots[box.slots.length - 1])
-                + roster.mark(box.index)
-                + roster.dueUs(box.index);
     }
 }

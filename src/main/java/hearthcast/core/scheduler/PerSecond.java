@@ -11,6 +11,11 @@ final class PerSecond {
     /** A cell is a count under a tag made of the key and the second, so old counts lose their place by themselves. */
     private final long[] cells = new long[CELLS];
 
+    /** See {@link LookAhead}. */
+    long peek(long key) {
+        return cells[(int) Scatter.mix(key) & (CELLS - 1)];
+    }
+
     /** Returns the count, which may be too low but is never too high. */
     int count(long key, long nowUs) {
         long hash = Scatter.mix(key);

@@ -70,6 +70,11 @@ final class Placer {
         this.shortlist = new Shortlist(context, roster);
     }
 
+    /** See {@link LookAhead}. */
+    long peek(long home, long segment) {
+        return asksByHome.peek(home) + slots.allowance(home) + spreads.peek(segment);
+    }
+
     void place(Wish wish) {
         Title title = context.catalog().title(SegmentKey.title(wish.segment));
         int asked = SegmentKey.track(wish.segment);
@@ -166,12 +171,13 @@ final class Placer {
                 && !load.isFull()
                 && (spread == null || spread.queues.size() < 2 && title.live());
         int aimUs = hurry ? (int) (wish.budgetUs * STARTUP_SHARE) : wish.budgetUs;
-        shortlist.clear(hurry ? STARTUP_SAMPLES : SAMPLES + wish.avoided, (float) (bytes * 1e6 / wish.budgetUs));
+        int draw = context.draw(wish.home, wish.number);
+        shortlist.clear(hurry ? STARTUP_SAMPLES : SAMPLES + wish.avoided, (float) (bytes * 1e6 / wish.budgetUs), draw);
         if (spread != null) {
             shortlist.sample(spread, SegmentKey.sequence(segment));
         }
         if (!title.live()) {
-            shortlist.sample(index.holders(Shelf.of(segment)), segment, context.draw(wish.home, wish.number));
+            shortlist.sample(index.holders(Shelf.of(segment)), segment, draw);
         }
         held |= shortlist.isHeld();
         if (wish.purpose == Purpose.STOCK && load.isStrained()) {

@@ -2,7 +2,7 @@ package hearthcast.core.scheduler;
 
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ final class Roster {
     private static final long LEAST_ROOM_US = 3_000_000;
 
     private final Context context;
-    private final Long2ObjectHashMap<Lender> byId = new Long2ObjectHashMap<>();
+    private final Long2LongHashMap indexById = new Long2LongHashMap(-1);
     private final IntArrayList vacant = new IntArrayList();
     private @Nullable Lender[] byIndex = new Lender[64];
     private int[] marks = new int[64];
@@ -39,7 +39,13 @@ final class Roster {
 
     @Nullable
     Lender byId(long id) {
-        return byId.get(id);
+        int index = indexOf(id);
+        return index < 0 ? null : byIndex[index];
+    }
+
+    /** -1 for a box that is not here. */
+    int indexOf(long id) {
+        return (int) indexById.get(id);
     }
 
     @Nullable
@@ -72,12 +78,12 @@ final class Roster {
         }
         Lender box = new Lender(id, index);
         byIndex[index] = box;
-        byId.put(id, box);
+        indexById.put(id, index);
         return box;
     }
 
     void remove(Lender box) {
-        byId.remove(box.id);
+        indexById.remove(box.id);
         byIndex[box.index] = null;
         marks[box.index] = (marks[box.index] + 1) & GENERATION_MASK;
         dueUs[box.index] = Long.MAX_VALUE;

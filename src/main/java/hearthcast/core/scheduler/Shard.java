@@ -84,7 +84,7 @@ public final class Shard implements Node {
                 new Feeder(context, roster, slots, this.index, central, answers));
         this.stocker = new Stocker(context, roster, this.index, load);
         this.placer = new Placer(context, roster, slots, this.index, spreads, central, abroad, load, answers);
-        this.lookAhead = new LookAhead(context, roster, slots, this.index, guard);
+        this.lookAhead = new LookAhead(context, roster, this.index, guard, placer);
         this.tickedUs = context.nowUs;
     }
 

@@ -3,7 +3,6 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.wire.StockDecoder;
 import java.util.Arrays;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Which boxes hold each shelf, at eight bytes for a holding. It is rebuilt from what boxes say. */
@@ -46,16 +45,18 @@ final class ShelfIndex {
 
     private final Context context;
     private final Roster roster;
-    private final Int2ObjectHashMap<Holders> byShelf = new Int2ObjectHashMap<>();
+    private final Holders none = new Holders();
+
+    /** Title ids count up from 0, and so do shelves. */
+    private Holders[] byShelf = {};
 
     ShelfIndex(Context context, Roster roster) {
         this.context = context;
         this.roster = roster;
     }
 
-    @Nullable
     Holders holders(int shelf) {
-        return byShelf.get(shelf);
+        return shelf >= 0 && shelf < byShelf.length ? byShelf[shelf] : none;
     }
 
     /** The box that an entry names, or null if the entry is out of date. */
@@ -108,14 +109,19 @@ final class ShelfIndex {
         if (titles == 0 || box.shelves >= Shelf.MAX_PER_BOX) {
             return;
         }
-        Holders holders = byShelf.get(shelf);
-        if (holders == null) {
+        Holders holders = holders(shelf);
+        if (holders == none) {
             // A shelf that is not in the catalogue stays out of the digest too, so the box will offer it again.
             if (shelf < 0 || context.catalog().shelfTitles(shelf) == 0) {
                 return;
             }
+            if (shelf >= byShelf.length) {
+                int known = byShelf.length;
+                byShelf = Arrays.copyOf(byShelf, shelf + 1 + shelf / 8);
+                Arrays.fill(byShelf, known, byShelf.length, none);
+            }
             holders = new Holders();
-            byShelf.put(shelf, holders);
+            byShelf[shelf] = holders;
         }
         if (holders.size == holders.entries.length) {
             purge(holders);
@@ -135,9 +141,9 @@ final class ShelfIndex {
     }
 
     private void drop(Lender box, int shelf) {
-        Holders holders = byShelf.get(shelf);
-        int at = holders == null ? -1 : find(holders, box);
-        if (holders != null && at >= 0) {
+        Holders holders = holders(shelf);
+        int at = find(holders, box);
+        if (at >= 0) {
             box.digest -= Shelf.digest(shelf, Holders.titles(holders.entries[at]));
             box.shelves--;
             holders.removeAt(at);

@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Scatter;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.scheduler.ShelfIndex.Holders;
@@ -34,20 +35,18 @@ final class Shortlist {
     }
 
     /** Starts afresh. Sampling stops after so many free holders, provided that the best scores at least {@code good}. */
-    void clear(int samples, float good) {
+    void clear(int samples, float good, int draw) {
         size = 0;
         taken = 0;
         sampled = 0;
         wantedSamples = samples;
         goodMark = Float.floatToRawIntBits(good);
         held = false;
-        luck = context.random.nextInt();
+        luck = (int) Scatter.mix(draw);
     }
 
-    void sample(@Nullable Holders holders, long segment, int draw) {
-        if (holders == null || holders.size == 0) {
-            return;
-        }
+    void sample(Holders holders, long segment, int draw) {
+
         int titleBit = Shelf.titleBit(SegmentKey.title(segment));
         int at = holders.drawn(draw);
         for (int left = Math.min(holders.size, MOST_LOOKED_AT); left > 0 && !isEnough(); left--) {

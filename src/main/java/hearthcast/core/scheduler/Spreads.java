@@ -55,6 +55,11 @@ final class Spreads {
         return live != null ? live : byKey.get(segment);
     }
 
+    /** See {@link LookAhead}. */
+    long peek(long segment) {
+        return crowds.peek(segment);
+    }
+
     boolean isPublished(long segment) {
         Spread spread = of(segment);
         return spread != null && SegmentKey.sequence(segment) <= spread.edge;
@@ -207,14 +212,13 @@ final class Spreads {
     }
 
     private int holderCount(long segment) {
-        Holders holders = index.holders(Shelf.of(segment));
-        return holders == null ? 0 : holders.size;
+        return index.holders(Shelf.of(segment)).size;
     }
 
     private double shelfBytesPerS(long segment) {
         Holders holders = index.holders(Shelf.of(segment));
         double bytesPerS = 0;
-        for (int at = 0; holders != null && at < holders.size; at++) {
+        for (int at = 0; at < holders.size; at++) {
             long entry = holders.entries[at];
             Lender box = index.holder(entry);
             if (box != null

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Directs background copies. It walks round the shard's shelves, telling holders to fetch titles that they lack, and
@@ -107,7 +106,7 @@ final class Stocker {
     int copies(int shelf, int title) {
         Holders holders = index.holders(shelf);
         int copies = 0;
-        for (int at = 0; holders != null && at < holders.size; at++) {
+        for (int at = 0; at < holders.size; at++) {
             Lender box = index.holder(holders.entries[at]);
             if (box != null
                     && roster.isLending(box)
@@ -148,7 +147,7 @@ final class Stocker {
         int complete = 0;
         int known = 0;
         Lender behind = null;
-        for (int entry = holders == null ? -1 : holders.size - 1; holders != null && entry >= 0; entry--) {
+        for (int entry = holders.size - 1; entry >= 0; entry--) {
             Lender box = index.holder(holders.entries[entry]);
             if (box == null) {
                 holders.removeAt(entry);
@@ -184,7 +183,7 @@ final class Stocker {
         return complete < Math.min(LEAST_COPIES, load.boxes());
     }
 
-    private boolean recruit(int at, @Nullable Holders holders) {
+    private boolean recruit(int at, Holders holders) {
         for (int sample = 0; sample < RECRUIT_SAMPLES; sample++) {
             Lender box = roster.anyOne();
             if (box != null && plan.hasRoom(box.cacheBytes, box.usedBytes, box.shelves) && mayTake(box, holders)) {
@@ -196,7 +195,7 @@ final class Stocker {
     }
 
     /** Has a holder of a rich shelf swap it for this one, if this one is starved. */
-    private void displace(int at, @Nullable Holders holders) {
+    private void displace(int at, Holders holders) {
         Holders rich = richest < 0 ? null : index.holders(plan.shelves[richest]);
         if (rich == null
                 || rich.size == 0
@@ -212,10 +211,8 @@ final class Stocker {
     }
 
     /** A guest from a failed shard will leave again, so it is given nothing new. */
-    private boolean mayTake(Lender box, @Nullable Holders holders) {
-        return isIdle(box)
-                && HomeId.homeShard(box.id, plan.shards) == context.index
-                && (holders == null || index.find(holders, box) < 0);
+    private boolean mayTake(Lender box, Holders holders) {
+        return isIdle(box) && HomeId.homeShard(box.id, plan.shards) == context.index && index.find(holders, box) < 0;
     }
 
     private void order(Lender box, int at, int evict) {
@@ -254,7 +251,6 @@ final class Stocker {
     }
 
     private int holderCount(int at) {
-        Holders holders = index.holders(plan.shelves[at]);
-        return holders == null ? 0 : holders.size;
+        return index.holders(plan.shelves[at]).size;
     }
 }
