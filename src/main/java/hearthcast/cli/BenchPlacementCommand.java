@@ -5,14 +5,19 @@ import static hearthcast.cli.BenchCommand.checkRange;
 import hearthcast.BadInput;
 import hearthcast.cluster.Json;
 import hearthcast.harness.bench.placement.Mix;
+import hearthcast.harness.bench.placement.Part;
 import hearthcast.harness.bench.placement.PlacementBench;
 import hearthcast.harness.bench.placement.Settings;
+import hearthcast.harness.bench.placement.Spread;
+import hearthcast.harness.bench.placement.SpreadBench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -68,33 +73,97 @@ final class BenchPlacementCommand implements Callable<Integer> {
     @Option(
             names = "--generators",
             paramLabel = "N",
-            description = "Threads that generate load; by default, as the cores allow.")
+            description = "Threads that generate load; by default, as the cores allow, or 2 on each of --hosts.")
     @Nullable
     Integer generators;
 
+    @Option(
+            names = "--hosts",
+            split = ",",
+            paramLabel = "HOST",
+            description = "Every machine, in the same order on each: one for control, schedulers', then generators.")
+    List<String> hosts = List.of();
+
+    @Option(names = "--host-index", paramLabel = "I", description = "This machine's place in --hosts, from 0.")
+    @Nullable
+    Integer hostIndex;
+
+    @Option(names = "--start-at", paramLabel = "EPOCH_S", description = "When the load starts: 60 s or so ahead.")
+    @Nullable
+    Long startAt;
+
+    @Option(names = "--regions", paramLabel = "N", description = "With --hosts: how many share the rate.")
+    int regions = 1;
+
+    @Option(
+            names = "--scheduler-hosts",
+            paramLabel = "N",
+            description = "With --hosts: how many run schedulers; by default, one for each.")
+    @Nullable
+    Integer schedulerHosts;
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "With --hosts: the first of about 1,100 ports.")
+    int basePort = 12_000;
+
+    @Option(
+            names = "--merge",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Runs nothing, and adds up what the hosts of one run printed.")
+    List<Path> parts = List.of();
+
     @Override
     public Integer call() {
-        Settings settings = settings();
+        Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+        Consumer<String> progress = command.commandLine().getErr()::println;
         try {
-            Map<String, Object> result = PlacementBench.run(
-                    Path.of(System.getProperty("java.io.tmpdir")),
-                    settings,
-                    command.commandLine().getErr()::println);
-            command.commandLine().getOut().println(Json.MAPPER.writeValueAsString(result));
-            return Objects.equals(result.get("wrong"), 0L) ? 0 : 1;
+            if (!parts.isEmpty()) {
+                return judge(Part.merge(parts.stream().map(Part::read).toList()));
+            }
+            if (hosts.isEmpty() && hostIndex == null && startAt == null && regions == 1 && schedulerHosts == null) {
+                return judge(PlacementBench.run(scratch, settings(), progress));
+            }
+            if (hosts.isEmpty() || hostIndex == null || startAt == null) {
+                throw new BadInput("several machines need --hosts, --host-index and --start-at together");
+            }
+            checkRange("--host-index", hostIndex, 0, hosts.size() - 1);
+            print(SpreadBench.run(scratch, settings(), spread(startAt), hostIndex, progress));
+            return 0;
         } catch (IOException e) {
             throw new BadInput("the benchmark cannot go on: " + e, e);
         }
     }
 
+    private int judge(Map<String, Object> result) throws IOException {
+        print(result);
+        return Objects.equals(result.get("wrong"), 0L) ? 0 : 1;
+    }
+
+    private void print(Object result) throws IOException {
+        command.commandLine().getOut().println(Json.MAPPER.writeValueAsString(result));
+    }
+
+    private Spread spread(long startAtS) {
+        if (rate == null || mix != Mix.FULL) {
+            throw new BadInput("--hosts needs the full mix and a --rate");
+        }
+        checkRange("--regions", regions, 1, 200);
+        int servers = Objects.requireNonNullElse(schedulerHosts, regions * schedulers);
+        checkRange("--scheduler-hosts", servers, 1, (long) regions * schedulers);
+        checkRange("--base-port", basePort, 1_024, 60_000);
+        return new Spread(HostList.resolve(hosts, (double) startAtS), regions, servers, basePort, startAtS);
+    }
+
     private Settings settings() {
         int cores = Runtime.getRuntime().availableProcessors();
         int spare = cores - cores / 16 - threads;
-        int loaders = Objects.requireNonNullElse(generators, Math.clamp(spare, 1, Math.max(1, 4 * threads)));
+        // Hosts must agree on the number, whatever their sizes.
+        int usual = hosts.isEmpty() ? Math.clamp(spare, 1, Math.max(1, 4 * threads)) : 2;
+        int loaders = Objects.requireNonNullElse(generators, usual);
         checkRange("--threads", threads, 1, 64);
         checkRange("--schedulers", schedulers, 1, threads);
         checkRange("--generators", loaders, 1, 256);
-        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, 3_000_000);
+        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, 3_000_000L * Math.max(1, regions));
         checkRange("--boxes", boxes, 1, 15_000_000);
         checkRange("--titles", titles, 1, 100_000);
         checkRange("--seconds", seconds, 1, mix == Mix.BARE ? 30 : 3_600);

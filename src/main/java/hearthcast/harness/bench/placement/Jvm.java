@@ -6,6 +6,7 @@ import com.sun.tools.attach.VirtualMachine;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.util.Map;
 import javax.management.remote.JMXConnector;
 import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
@@ -20,7 +21,10 @@ final class Jvm implements AutoCloseable {
     Jvm(long pid) throws IOException {
         try {
             VirtualMachine machine = VirtualMachine.attach(Long.toString(pid));
-            connector = JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()));
+            // No heartbeat, which would complain of a scheduler that is killed on purpose.
+            connector = JMXConnectorFactory.connect(
+                    new JMXServiceURL(machine.startLocalManagementAgent()),
+                    Map.of("jmx.remote.x.client.connection.check.period", 0L));
             machine.detach();
         } catch (AttachNotSupportedException e) {
             throw new IOException(e);
