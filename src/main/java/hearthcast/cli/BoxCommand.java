@@ -1,6 +1,5 @@
 package hearthcast.cli;
 
-import hearthcast.BadInput;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Mbps;
 import hearthcast.net.Addresses;
@@ -73,31 +72,32 @@ final class BoxCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Options.requireWithin("--upload-mbps", uploadMbps, 0, MAX_MBPS);
         Household household = new Household(
                 slots,
-                Mbps.toBytesPerS(checked("--upload-mbps", uploadMbps, MAX_MBPS)),
+                Mbps.toBytesPerS(uploadMbps),
                 bytes("--cache-gb", cacheGb),
                 hours == null ? Hours.ALWAYS : Hours.parse(hours),
                 monthlyGb == null ? Household.UNLIMITED : bytes("--monthly-gb", monthlyGb));
         HeapKeeper.start();
         BoxProcess box = BoxProcess.start(new BoxSettings(
-                join, data, region, Addresses.parse(listen), socket(gateway), socket(metrics), household));
+                join,
+                data,
+                region,
+                Addresses.of(Options.address("--listen", listen)),
+                socket("--gateway", gateway),
+                socket("--metrics", metrics),
+                household));
         System.out.println(Json.MAPPER.writeValueAsString(box.info()));
         return Signals.runUntilSignalled(box::close);
     }
 
-    private static @Nullable InetSocketAddress socket(@Nullable String address) {
-        return address == null ? null : Addresses.toSocket(Addresses.parse(address));
+    private static @Nullable InetSocketAddress socket(String option, @Nullable String address) {
+        return address == null ? null : Options.address(option, address);
     }
 
     private static long bytes(String option, BigDecimal gigabytes) {
-        return checked(option, gigabytes, MAX_GB).scaleByPowerOfTen(9).longValue();
-    }
-
-    private static BigDecimal checked(String option, BigDecimal value, long most) {
-        if (value.signum() < 0 || value.compareTo(BigDecimal.valueOf(most)) > 0) {
-            throw new BadInput(option + " must be from 0 to " + most + ", not " + value);
-        }
-        return value;
+        Options.requireWithin(option, gigabytes, 0, MAX_GB);
+        return gigabytes.scaleByPowerOfTen(9).longValue();
     }
 }

@@ -2,25 +2,45 @@ package hearthcast.cli;
 
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Role;
+import hearthcast.control.ControlBackup;
+import hearthcast.control.ControlClient;
 import hearthcast.control.ControlServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
+import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "control", description = "Runs one of the three replicas that keep the catalogue, settings and keys.")
-final class ControlCommand implements Callable<Integer> {
-    @Mixin
-    ServerOptions options;
+@Command(
+        name = "control",
+        description =
+                "Runs one of the three replicas that keep the catalogue, settings and keys; or, with a command, backs them up.",
+        subcommands = {ControlCommand.TakeBackup.class, RestoreCommand.OfControl.class})
+final class ControlCommand extends ReplicaCommand {
+    ControlCommand() {
+        super(Role.CONTROL);
+    }
 
     @Override
-    public Integer call() throws IOException {
-        ClusterDir cluster = options.cluster.open();
-        Path data = options.dataDir(cluster, cluster.spec().server(Role.CONTROL, "", options.index));
-        ControlServer server = ControlServer.start(cluster, options.index, data, options.raftPeers());
+    void serve(ClusterDir cluster, int index, Path data, List<InetSocketAddress> peers) throws IOException {
+        ControlServer server = ControlServer.start(cluster, index, data, peers);
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.failure().join();
-        return 0;
+    }
+
+    @Command(
+            name = "backup",
+            description = "Saves control to a new file while it runs. Guard it: it holds master keys.")
+    static final class TakeBackup extends OperatorCommand {
+        @Parameters(paramLabel = "FILE", description = "A file that does not exist yet.")
+        Path file;
+
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException {
+            ControlBackup.save(control, file);
+            say("Saved " + file + ".");
+            return DONE;
+        }
     }
 }

@@ -4,7 +4,6 @@ import hearthcast.BadInput;
 import hearthcast.admin.Listener;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.dashboard.Dashboard;
-import hearthcast.net.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -41,8 +40,7 @@ final class DashboardCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<URI> sample = homes.stream()
-                .map(Addresses::parse)
-                .map(Addresses::toSocket)
+                .map(home -> Options.address("--homes", home))
                 .distinct()
                 .map(home -> url(home, home.getPort()))
                 .toList();
@@ -50,7 +48,7 @@ final class DashboardCommand implements Callable<Integer> {
             throw new BadInput("--homes takes at most " + Dashboard.MAX_HOMES + " addresses, not " + sample.size());
         }
         ClusterDir opened = cluster.open();
-        InetSocketAddress address = Addresses.toSocket(Addresses.parse(listen));
+        InetSocketAddress address = Options.address("--listen", listen);
         Listener listener = Listener.plain(address);
         Dashboard dashboard = new Dashboard(opened, sample, listener, "/");
         command.commandLine().getOut().println(url(address, listener.port()));

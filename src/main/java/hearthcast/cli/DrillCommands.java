@@ -112,10 +112,10 @@ final class DrillCommands {
             if (hosts.isEmpty() != (hostIndex == null) || hosts.isEmpty() != (startAt == null)) {
                 throw new BadInput("--hosts, --host-index and --start-at go together");
             }
-            requireWithin("--shrink", shrink, 1, LARGEST_SHRINK);
-            requireWithin("--host-index", hostIndex, 0, hosts.size() - 1);
-            requireWithin("--base-port", basePort, 1_024, 65_535 - 2 * Plan.SERVER_PORTS);
-            requireWithin("--sample", sample, 1, 1_000_000);
+            Options.requireWithin("--shrink", shrink, 1, LARGEST_SHRINK);
+            Options.requireWithin("--host-index", hostIndex, 0, hosts.size() - 1);
+            Options.requireWithin("--base-port", basePort, 1_024, 65_535 - 2 * Plan.SERVER_PORTS);
+            Options.requireWithin("--sample", sample, 1, 1_000_000);
             double startAtS = startAt == null ? 0 : startAt;
             if (!(startAtS < System.currentTimeMillis() / 1e3 + 86_400)) {
                 throw new BadInput("--start-at is in seconds since 1970, and at most a day ahead");
@@ -137,12 +137,6 @@ final class DrillCommands {
                         .getHostAddress();
             } catch (UnknownHostException e) {
                 throw new BadInput("--hosts: " + host + " has no IPv4 address", e);
-            }
-        }
-
-        private static void requireWithin(String option, @Nullable Integer value, int least, int most) {
-            if (value != null && (value < least || value > most)) {
-                throw new BadInput(option + " must be from " + least + " to " + most + ", not " + value);
             }
         }
     }

@@ -23,6 +23,7 @@ import picocli.CommandLine.Spec;
 /** The subcommands of {@code ledger} that call a running ledger. */
 final class LedgerTasks {
     private static final int OUTPUT_BUFFER_CHARS = 1 << 16;
+    private static final int MOST_WAIT_S = 86_400;
 
     private LedgerTasks() {}
 
@@ -43,6 +44,7 @@ final class LedgerTasks {
         /** Output is buffered, and a header written before a failure never appears. */
         @Override
         public final void run() {
+            Options.requireWithin("--wait-s", waitS, 0, MOST_WAIT_S);
             PrintWriter standard = command.commandLine().getOut();
             PrintWriter out = new PrintWriter(new BufferedWriter(standard, OUTPUT_BUFFER_CHARS));
             try (LedgerClient ledger = new LedgerClient(cluster.open(), Duration.ofSeconds(waitS))) {

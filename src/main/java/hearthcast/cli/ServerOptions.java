@@ -2,8 +2,8 @@ package hearthcast.cli;
 
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Server;
-import hearthcast.net.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -36,7 +36,12 @@ final class ServerOptions {
 
     /** Empty unless given. */
     List<InetSocketAddress> raftPeers() {
-        return raftPeers.stream().map(Addresses::parse).map(Addresses::toSocket).toList();
+        if (!raftPeers.isEmpty() && raftPeers.size() != ClusterSpec.REPLICAS) {
+            throw new BadInput("--raft-peers takes " + ClusterSpec.REPLICAS + " addresses, not " + raftPeers.size());
+        }
+        return raftPeers.stream()
+                .map(peer -> Options.address("--raft-peers", peer))
+                .toList();
     }
 
     /** Makes the folder if need be. A running server waits out trouble with its disk, so a wrong path has to fail here. */

@@ -87,9 +87,7 @@ final class SettingsCommands {
             if (capMbps == null && peerUpload == null) {
                 throw new BadInput("give --cap-mbps or --peer-upload");
             }
-            if (capMbps != null && (capMbps.signum() < 0 || capMbps.compareTo(BigDecimal.valueOf(Mbps.MAX)) > 0)) {
-                throw new BadInput("--cap-mbps must be from 0 to " + Mbps.MAX);
-            }
+            Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
             if (peerUpload != null) {
                 boolean on = peerUpload == Switch.ON;
                 spread(

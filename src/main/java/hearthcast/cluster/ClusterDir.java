@@ -190,7 +190,8 @@ public final class ClusterDir {
                             Ed25519.publicHalf(manifest),
                             hex.formatHex(secrets.apply("enrolment")),
                             JoinFile.uris("https", spec.controls()),
-                            JoinFile.directories(spec))
+                            JoinFile.directories(spec),
+                            spec.regionNames())
                     .write(path.resolve(JOIN));
         } catch (IOException e) {
             throw new BadInput("cannot write the cluster folder " + path + ": " + e, e);

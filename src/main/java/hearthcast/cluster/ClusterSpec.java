@@ -51,8 +51,12 @@ public record ClusterSpec(
         return servers.get(index);
     }
 
+    public List<String> regionNames() {
+        return regions.stream().map(RegionSpec::name).toList();
+    }
+
     public int regionIndex(String name) {
-        List<String> names = regions.stream().map(RegionSpec::name).toList();
+        List<String> names = regionNames();
         if (!names.contains(name)) {
             throw new BadInput("there is no region '" + name + "': the cluster has " + String.join(", ", names));
         }

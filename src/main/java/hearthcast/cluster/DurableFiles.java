@@ -1,5 +1,6 @@
 package hearthcast.cluster;
 
+import hearthcast.BadInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,6 +22,15 @@ public final class DurableFiles {
     /** Whether this is a write in progress, or what a crash left of one. */
     public static boolean isDraft(Path file) {
         return String.valueOf(file.getFileName()).startsWith(DRAFT);
+    }
+
+    /** Refuses a name that a user gave for a new file, if it is taken or its folder is missing. Returns the folder. */
+    public static Path requireNew(Path file) {
+        Path folder = file.toAbsolutePath().getParent();
+        if (folder == null || !Files.isDirectory(folder) || Files.exists(file)) {
+            throw new BadInput(file + (Files.exists(file) ? " exists already" : " is in no existing folder"));
+        }
+        return folder;
     }
 
     /** Afterwards the file has its old content or the new, never part of either. Only its owner can read it. */

@@ -1,5 +1,7 @@
 package hearthcast.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +19,7 @@ import tools.jackson.core.JacksonException;
  * @param authority the certificate of the cluster's authority
  * @param controls where to enrol
  * @param regions where each region's boxes find their first directory
+ * @param regionNames in the same order; empty in a file from version 0.1.0
  */
 public record JoinFile(
         int format,
@@ -26,7 +29,8 @@ public record JoinFile(
         byte[] manifestPublicKey,
         String enrolmentToken,
         List<URI> controls,
-        List<List<URI>> regions) {
+        List<List<URI>> regions,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> regionNames) {
     static final int FORMAT = 1;
 
     public static JoinFile read(Path file) {
@@ -89,7 +93,8 @@ public record JoinFile(
                 manifestPublicKey,
                 token,
                 uris("https", spec.controls()),
-                directories(spec));
+                directories(spec),
+                spec.regionNames());
     }
 
     public void write(Path file) throws IOException {

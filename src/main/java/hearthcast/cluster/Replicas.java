@@ -44,7 +44,7 @@ public final class Replicas {
                         .formatted(cluster.path(), me.role().label(), me.index(), dataDir));
     }
 
-    private static String group(Server server) {
+    static String group(Server server) {
         return server.role() == Role.CONTROL ? "control" : "ledger-" + server.index() / ClusterSpec.REPLICAS;
     }
 

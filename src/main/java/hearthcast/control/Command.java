@@ -13,7 +13,7 @@ import java.util.Map;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 sealed interface Command {
-    /** The first command of a new cluster, which its leader makes from the cluster's folder. */
+    /** The first command of a new cluster, which its leader makes from the cluster's folder. After a restore only its time counts. */
     record Found(ClusterSpec spec, Key master, String enrolmentTokenHash) implements Command {}
 
     /** Takes the next serial; an empty region means the first. */

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlClient implements AutoCloseable {
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(6);
+    private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     /** Batches of these sizes fit one log entry, whatever their names. */
@@ -179,6 +180,12 @@ public final class ControlClient implements AutoCloseable {
         });
         known = newest;
         return newest;
+    }
+
+    /** The content of a {@link ControlBackup}, with every change made before this call. */
+    byte[] backup() throws IOException {
+        return atLeader(
+                control -> client.withTimeout(BACKUP_TIMEOUT).send(control, "GET", ControlServer.BACKUP, new byte[0]));
     }
 
     /** Waits until every server uses this version or a later one, and returns those that do not in time. */

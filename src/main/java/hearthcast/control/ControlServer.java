@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlServer implements AutoCloseable {
     static final String COMMAND = "/control/command";
     static final String VERSION = "/control/version";
+    static final String BACKUP = "/control/backup";
 
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
     private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
@@ -41,6 +43,7 @@ public final class ControlServer implements AutoCloseable {
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Resources resources;
+    private final UUID clusterId;
     private final Command.Found founding;
     private final PrivateKey signingKey;
     private final AdminServer admin;
@@ -56,6 +59,7 @@ public final class ControlServer implements AutoCloseable {
             Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers)
             throws IOException {
         this.resources = resources;
+        clusterId = cluster.clusterId();
         founding = new Command.Found(
                 cluster.spec(),
                 cluster.initialMasterKey(),
@@ -110,6 +114,7 @@ public final class ControlServer implements AutoCloseable {
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
         admin.route("POST", DirectorySync.CONFIRM_SHARE, Access.SERVER, 0, this::confirmShare);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
+        admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
         supply.serveServers(admin);
         supply.serveHomes(homes);
         homes.reportTo(admin.metrics(), "homes");
@@ -135,6 +140,11 @@ public final class ControlServer implements AutoCloseable {
             throw new IOException("the directory is not signed yet");
         }
         return Reply.json(version);
+    }
+
+    private Reply backup() throws IOException, InterruptedException {
+        view();
+        return Reply.bytes(ControlBackup.encode(clusterId, log.read(() -> state.toBackup(System.currentTimeMillis()))));
     }
 
     /** A replica that is replaying its log, or is cut off, could give out keys and settings that no longer hold. */

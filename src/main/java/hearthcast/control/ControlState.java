@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Json;
 import hearthcast.core.auth.HomeId;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.directory.Page;
 import hearthcast.directory.Settings;
 import hearthcast.replica.StateMachine;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -24,19 +26,43 @@ final class ControlState implements StateMachine {
 
     private static final int REMEMBERED_OUTCOMES = 4_096;
 
+    /**
+     * Ids given out after a backup are still in use, by homes and by bytes on origins and boxes. So a restored state skips
+     * this many, and more for the backup's age, which also keeps two restores of one backup apart.
+     */
+    private static final long SKIPPED_SERIALS = 1L << 28;
+
+    private static final long SKIPPED_SERIALS_PER_S = 512;
+    private static final long SKIPPED_TITLES = 1L << 16;
+    private static final long SECONDS_PER_SKIPPED_TITLE = 60;
+
     /** The state that goes into the directory. */
     record View(long version, Settings settings, Map<Integer, Page> pages) {}
 
-    private record Image(int format, View view, int nextTitle, long nextSerial, List<Outcome> outcomes) {}
+    /** @param backedUpMs when a backup was taken, until a leader has resumed from it; otherwise 0 */
+    record Image(int format, View view, int nextTitle, long nextSerial, List<Outcome> outcomes, long backedUpMs) {}
 
     private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
     private final Runnable onChange;
     private volatile @Nullable View view;
     private Titles titles = new Titles(Map.of(), 0);
     private long nextSerial = FIRST_SERIAL;
+    private @Nullable Image backup;
 
     ControlState(Runnable onChange) {
         this.onChange = onChange;
+    }
+
+    /** It has no view until its first {@link Command.Found}, which brings the time. */
+    static ControlState fromBackup(Image backup) {
+        ControlState state = new ControlState(() -> {});
+        state.backup = backup;
+        return state;
+    }
+
+    /** Call on the apply thread, once there is a view. */
+    Image toBackup(long nowMs) {
+        return new Image(Entry.FORMAT, Objects.requireNonNull(view), titles.nextId(), nextSerial, List.of(), nowMs);
     }
 
     /** Null until the cluster has been founded. */
@@ -64,10 +90,12 @@ final class ControlState implements StateMachine {
     @Override
     public Snapshot capture() {
         View now = view;
-        if (now == null) {
+        Image image = now == null
+                ? backup
+                : new Image(Entry.FORMAT, now, titles.nextId(), nextSerial, List.copyOf(outcomes.values()), 0);
+        if (image == null) {
             return _ -> {};
         }
-        Image image = new Image(Entry.FORMAT, now, titles.nextId(), nextSerial, List.copyOf(outcomes.values()));
         return out -> out.write(Json.MAPPER.writeValueAsBytes(image));
     }
 
@@ -75,9 +103,10 @@ final class ControlState implements StateMachine {
     public void restore(InputStream in) throws IOException {
         byte[] json = in.readAllBytes();
         outcomes.clear();
+        titles = new Titles(Map.of(), 0);
+        nextSerial = FIRST_SERIAL;
+        backup = null;
         if (json.length == 0) {
-            titles = new Titles(Map.of(), 0);
-            nextSerial = FIRST_SERIAL;
             view = null;
             return;
         }
@@ -89,6 +118,11 @@ final class ControlState implements StateMachine {
         }
         if (image.format != Entry.FORMAT) {
             throw new IOException("control's snapshot has format " + image.format + ": upgrade this replica");
+        }
+        if (image.backedUpMs != 0) {
+            view = null;
+            backup = image;
+            return;
         }
         image.outcomes.forEach(this::remember);
         titles = new Titles(image.view.pages, image.nextTitle);
@@ -102,6 +136,9 @@ final class ControlState implements StateMachine {
      * still outranks the directories that servers and homes hold.
      */
     private Outcome decide(Entry entry) {
+        if (backup != null && entry.command() instanceof Command.Found) {
+            return resume(backup, entry);
+        }
         View old = view;
         long oldVersion = old == null ? 0 : old.version;
         long version = Math.max(oldVersion + 1, entry.atMs());
@@ -123,6 +160,18 @@ final class ControlState implements StateMachine {
         } catch (BadInput refusal) {
             return new Outcome(entry.request(), oldVersion, 0, String.valueOf(refusal.getMessage()));
         }
+    }
+
+    private Outcome resume(Image image, Entry entry) {
+        long ageS = Math.max(0, entry.atMs() - image.backedUpMs) / 1_000;
+        long nextTitle = image.nextTitle + SKIPPED_TITLES + ageS / SECONDS_PER_SKIPPED_TITLE;
+        titles = new Titles(image.view.pages, (int) Math.min(nextTitle, SegmentKey.MAX_TITLES));
+        nextSerial = image.nextSerial + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S;
+        long version = Math.max(image.view.version + 1, entry.atMs());
+        backup = null;
+        view = new View(version, image.view.settings, titles.pages());
+        onChange.run();
+        return new Outcome(entry.request(), version, 0, "");
     }
 
     private static Settings found(Command command, long version) {

@@ -6,6 +6,7 @@ import hearthcast.cluster.DurableFiles;
 import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Json;
 import hearthcast.core.auth.Credentials;
+import hearthcast.core.auth.HomeId;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -36,8 +37,16 @@ public final class Enrolment {
 
     /** The stored credentials, or else new ones, for which it waits as long as control is down. */
     public static Credentials credentials(JoinFile join, @Nullable String region, Path dataDir) throws IOException {
+        List<String> names = join.regionNames();
         if (Files.exists(dataDir.resolve(FILE))) {
-            return read(join, dataDir);
+            Credentials stored = read(join, dataDir);
+            if (region != null && !names.isEmpty() && names.indexOf(region) != HomeId.region(stored.id())) {
+                LOG.warn("This box stays in the region in which it enrolled, which is not '{}'", region);
+            }
+            return stored;
+        }
+        if (region != null && !names.isEmpty() && !names.contains(region)) {
+            throw new BadInput("there is no region '" + region + "': the join file lists " + String.join(", ", names));
         }
         var application = new EnrolmentDesk.Application(join.enrolmentToken(), region == null ? "" : region);
         return store(join, dataDir, enrol(join, application));

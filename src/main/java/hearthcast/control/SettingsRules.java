@@ -5,7 +5,6 @@ import static hearthcast.control.Titles.require;
 import hearthcast.cluster.ClusterFile;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Mbps;
-import hearthcast.cluster.RegionSpec;
 import hearthcast.cluster.Server;
 import hearthcast.core.auth.Key;
 import hearthcast.directory.CapSplit;
@@ -74,7 +73,7 @@ final class SettingsRules {
     private static Settings reshape(Settings old, ClusterSpec spec, long version) {
         ClusterSpec was = old.spec();
         require(ClusterFile.parse("cluster.toml", ClusterFile.write(spec)).equals(spec), "the servers are misnumbered");
-        List<String> regions = spec.regions().stream().map(RegionSpec::name).toList();
+        List<String> regions = spec.regionNames();
         for (int index = 0; index < was.regions().size(); index++) {
             String name = was.regions().get(index).name();
             require(

@@ -1,6 +1,7 @@
 package hearthcast.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.DurableFiles;
 import hearthcast.core.ledger.Accounts;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -33,10 +34,7 @@ final class Backup {
     private Backup() {}
 
     static void write(Path file, Source source) throws IOException {
-        Path folder = file.toAbsolutePath().getParent();
-        if (folder == null || !Files.isDirectory(folder) || Files.exists(file)) {
-            throw new BadInput(file + (Files.exists(file) ? " exists already" : " is in no existing folder"));
-        }
+        Path folder = DurableFiles.requireNew(file);
         Path scratch = Files.createTempDirectory(folder, ".draft-");
         try {
             List<Path> groups = source.fetch(scratch);
@@ -103,7 +101,7 @@ final class Backup {
         return new BadInput(file + " is not a usable ledger backup: " + reason, cause);
     }
 
-    static void sync(Path path) throws IOException {
+    private static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

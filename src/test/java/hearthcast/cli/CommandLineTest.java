@@ -76,14 +76,20 @@ class CommandLineTest {
             targets --cluster @/file                                  | file is not a cluster folder
             init --cluster @/file/c                                   | not a directory
             init --cluster @/new --config @/file                      | not valid TOML at line 1
-            dashboard --cluster @/c --listen 7800                     | '7800' is not host:port
-            dashboard --cluster @/c --homes 127.0.0.1:1,2             | '2' is not host:port
+            dashboard --cluster @/c --listen 7800                     | --listen: '7800' is not host:port
+            dashboard --cluster @/c --homes 127.0.0.1:1,2             | --homes: '2' is not host:port
             control --cluster @/c --index 3                           | indexes run from 0 to 2
             control --cluster @/c --index 0 --data @/file             | a file of that name is in the way
             ledger --cluster @/c --index 0 --data @/file/d            | as a data folder
             scheduler --cluster @/c --region local --index 0 --data @/file | as a data folder
             origin --cluster @/c --index 99999999999                  | is not a whole number, or is too large
             box --join @/file --data @/new                            | file is not a join file
+            box --join @/c/join.json --data @/new --gateway 8080      | --gateway: '8080' is not host:port
+            ledger export --cluster @/c --wait-s -1                   | --wait-s must be from 0
+            control --cluster @/c --index 0 --data @/new --raft-peers 127.0.0.1:1 | --raft-peers takes 3
+            control --cluster @/c                                     | control needs --cluster DIR --index I
+            control backup @/file --cluster @/c                       | exists already
+            control restore @/file --cluster @/c                      | not a backup of control
             set --cluster @/c --cap-mbps NaN                          | 'NaN' is not a number
             publish @/none.m3u8 --title t --cluster @/c               | none.m3u8: no such file
             ledger restore @/file --cluster @/c                       | not a usable ledger backup

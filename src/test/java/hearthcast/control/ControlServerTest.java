@@ -24,7 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -104,6 +106,84 @@ class ControlServerTest {
             assertThat(control.allocateTitles(1)).isEqualTo(2);
             assertThat(control.listing().catalog().titles()).containsExactly(title(0, "first"), title(1, "second"));
         }
+    }
+
+    @Test
+    void aBackupBringsBackTitlesKeysAndHomesAndReusesNoId() throws Exception {
+        Path backup = temp.resolve("control.backup");
+        control.commit(title(control.allocateTitles(1), "kept"));
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        Credentials early = Enrolment.credentials(dir.join(), null, temp.resolve("early"));
+        long banned =
+                Enrolment.credentials(dir.join(), null, temp.resolve("banned")).id();
+        control.revoke(banned);
+        ControlBackup.save(control, backup);
+        Credentials late = Enrolment.credentials(dir.join(), null, temp.resolve("late"));
+        int lostTitle = control.allocateTitles(1);
+        control.commit(title(lostTitle, "lost"));
+        Map<Server, Path> replicas = new HashMap<>();
+        dir.spec().controls().forEach(replica -> replicas.put(replica, dir.dataDir(replica)));
+        assertThatThrownBy(() -> ControlBackup.restore(backup, dir, replicas)).hasMessageContaining("is running");
+
+        try (Follower running = cluster.follow(scheduler())) {
+            assertThat(running.sync().awaitTitle(lostTitle, Duration.ofSeconds(60)))
+                    .isNotNull();
+            cluster.stopControl();
+            for (Map.Entry<Server, Path> host : replicas.entrySet()) {
+                delete(host.getValue());
+                ControlBackup.restore(backup, dir, Map.ofEntries(host));
+            }
+            cluster.startControl();
+
+            eventually(
+                    "a running server goes back to the backup",
+                    () -> running.sync().titleNamed("lost") == null);
+            assertThat(running.sync().catalog().titles()).containsExactly(title(0, "kept"));
+            assertThat(running.sync().get().credentials(early.id())).isEqualTo(early);
+            assertThat(running.sync().get().credentials(late.id())).isEqualTo(late);
+            assertThat(running.sync().get().isRevoked(banned)).isTrue();
+            assertThat(Enrolment.credentials(dir.join(), null, temp.resolve("new"))
+                            .id())
+                    .isGreaterThan(late.id());
+            int next = control.allocateTitles(1);
+            assertThat(next).isGreaterThan(lostTitle);
+            control.commit(title(next, "new"));
+            assertThat(running.sync().awaitTitle(next, Duration.ofSeconds(60))).isNotNull();
+
+            cluster.stopControl();
+            cluster.startControl();
+            assertThat(control.allocateTitles(1)).isEqualTo(next + 1);
+        }
+    }
+
+    @Test
+    void aDamagedOrForeignBackupRestoresNothing() throws Exception {
+        Path backup = temp.resolve("control.backup");
+        ControlBackup.save(control, backup);
+        assertThatThrownBy(() -> ControlBackup.save(control, backup)).hasMessageContaining("exists already");
+        ClusterDir other =
+                ClusterDir.init(temp.resolve("other"), TestCluster.builder().build());
+        Map<Server, Path> replica = Map.of(other.spec().controls().getFirst(), temp.resolve("data"));
+        assertThatThrownBy(() -> ControlBackup.restore(backup, other, replica)).hasMessageContaining("another cluster");
+
+        byte[] bytes = Files.readAllBytes(backup);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(backup, bytes);
+        assertThatThrownBy(() -> ControlBackup.restore(backup, dir, replica)).hasMessageContaining("damaged");
+        assertThat(temp.resolve("data")).doesNotExist();
+    }
+
+    @Test
+    void aWrongRegionIsRefusedWithoutControlAndAJoinFileWithoutNamesStillWorks() throws Exception {
+        Path old = temp.resolve("join.json");
+        Files.writeString(old, Files.readString(dir.joinFile()).replace("regionNames", "unknown"));
+        assertThat(Enrolment.credentials(JoinFile.read(old), "north", temp.resolve("box"))
+                        .id())
+                .isPositive();
+        cluster.stopControl();
+        assertThatThrownBy(() -> Enrolment.credentials(dir.join(), "south", temp.resolve("lost")))
+                .hasMessage("there is no region 'south': the join file lists north");
     }
 
     @Test

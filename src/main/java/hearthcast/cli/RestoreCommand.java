@@ -1,0 +1,106 @@
+package hearthcast.cli;
+
+import hearthcast.BadInput;
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.Role;
+import hearthcast.cluster.Server;
+import hearthcast.control.ControlBackup;
+import hearthcast.ledger.Restore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Puts the replicas of a stopped group back as they were at a backup. */
+abstract class RestoreCommand implements Runnable {
+    private static final String HOW =
+            "Restore all three replicas of a group before starting any. Their present data is moved aside.";
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Parameters(paramLabel = "FILE", description = "Made by `backup`.")
+    Path file;
+
+    @Option(names = "--index", paramLabel = "I", description = "Only this replica. Default: all, on this host.")
+    @Nullable
+    Integer index;
+
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "With --index: the replica's data, if it was given one.")
+    @Nullable
+    Path data;
+
+    private final Role role;
+
+    RestoreCommand(Role role) {
+        this.role = role;
+    }
+
+    /** Returns where the earlier data went. */
+    abstract List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException;
+
+    @Override
+    public final void run() {
+        if (data != null && index == null) {
+            throw new BadInput("--data needs --index");
+        }
+        ClusterDir opened = cluster.open();
+        List<Server> replicas = index == null
+                ? opened.spec().servers().stream()
+                        .filter(server -> server.role() == role)
+                        .toList()
+                : List.of(opened.spec().server(role, "", index));
+        Map<Server, Path> dataDirs = new LinkedHashMap<>();
+        replicas.forEach(replica -> dataDirs.put(replica, data == null ? opened.dataDir(replica) : data));
+        PrintWriter out = command.commandLine().getOut();
+        try {
+            restore(opened, dataDirs).forEach(earlier -> out.println("Kept the earlier data in " + earlier));
+        } catch (IOException e) {
+            throw new BadInput("cannot restore " + file + ": " + e, e);
+        }
+        replicas.forEach(replica -> out.println("Restored " + replica.name()));
+    }
+
+    @Command(
+            name = "restore",
+            description = {"Puts a stopped ledger back as it was at a backup. Credit given since then is lost.", HOW})
+    static final class OfLedger extends RestoreCommand {
+        OfLedger() {
+            super(Role.LEDGER);
+        }
+
+        @Override
+        List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException {
+            return Restore.from(file, opened, dataDirs);
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = {"Puts a stopped control back as it was at a backup. Changes made since then are lost.", HOW})
+    static final class OfControl extends RestoreCommand {
+        OfControl() {
+            super(Role.CONTROL);
+        }
+
+        @Override
+        List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException {
+            return ControlBackup.restore(file, opened, dataDirs);
+        }
+    }
+}
