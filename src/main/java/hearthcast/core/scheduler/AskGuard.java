@@ -1,15 +1,9 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Scatter;
-import java.util.Arrays;
-import org.agrona.collections.Long2LongHashMap;
-
 /**
  * Refuses an ask that has been seen before. It keeps each home's highest number and a window of those just below. A
  * sweep forgets the homes that were silent since the last one, which takes two to four minutes. An ask replayed later
  * than that costs one lease, which only the home itself could use.
- *
- * <p>The table is in parts that grow and are swept one at a time, so that neither stalls the shard.
  */
 final class AskGuard {
     enum Verdict {
@@ -24,24 +18,22 @@ final class AskGuard {
     /** Set on a home's state by a sweep, and cleared by its next ask. */
     private static final long SILENT = Long.MIN_VALUE;
 
-    private static final int PARTS = 256;
-    private static final long SWEEP_EVERY_US = 120_000_000 / PARTS;
-    private static final int MOST_HOMES_PER_PART = (1 << 23) / PARTS;
+    private static final long SWEEP_EVERY_US = 120_000_000 / HomeTable.PARTS;
+    private static final int MOST_HOMES_PER_PART = (1 << 23) / HomeTable.PARTS;
 
-    private final Long2LongHashMap[] parts = new Long2LongHashMap[PARTS];
+    private final HomeTable states;
     private int swept;
     private long sweptUs;
 
-    AskGuard() {
-        Arrays.setAll(parts, _ -> new Long2LongHashMap(0));
+    AskGuard(long salt) {
+        states = new HomeTable(salt);
     }
 
     Verdict admit(long home, long number) {
         if (number <= 0 || number > MOST_NUMBER) {
             return Verdict.REPEATED;
         }
-        Long2LongHashMap part = part(home);
-        long state = part.get(home) & ~SILENT;
+        long state = states.get(home) & ~SILENT;
         long highest = state >>> WINDOW;
         long seen = state & ((1 << WINDOW) - 1);
         if (number > highest) {
@@ -54,36 +46,32 @@ final class AskGuard {
         } else {
             seen |= 1L << (highest - number);
         }
-        while (part.size() >= MOST_HOMES_PER_PART) {
+        int part = states.partOf(home);
+        while (states.size(part) >= MOST_HOMES_PER_PART) {
             sweep(part);
         }
-        part.put(home, highest << WINDOW | seen);
+        states.put(home, highest << WINDOW | seen);
         return Verdict.NEW;
     }
 
     long highest(long home) {
-        return (part(home).get(home) & ~SILENT) >>> WINDOW;
+        return (states.get(home) & ~SILENT) >>> WINDOW;
+    }
+
+    /** See {@link LookAhead}. */
+    long peek(long home) {
+        return states.peek(home);
     }
 
     void onTick(long nowUs) {
         if (nowUs - sweptUs >= SWEEP_EVERY_US) {
             sweptUs = nowUs;
-            swept = (swept + 1) % PARTS;
-            sweep(parts[swept]);
+            swept = (swept + 1) % HomeTable.PARTS;
+            sweep(swept);
         }
     }
 
-    private static void sweep(Long2LongHashMap part) {
-        for (var homes = part.entrySet().iterator(); homes.hasNext(); ) {
-            homes.next();
-            if ((homes.getLongValue() & SILENT) != 0) {
-                homes.remove();
-            }
-        }
-        part.replaceAllLong((_, state) -> state | SILENT);
-    }
-
-    private Long2LongHashMap part(long home) {
-        return parts[Scatter.arc(home, PARTS)];
+    private void sweep(int part) {
+        states.update(part, state -> (state & SILENT) != 0 ? 0 : state | SILENT);
     }
 }

@@ -20,7 +20,9 @@ final class Context {
     final ServerLink link;
     final SplittableRandom random;
     final Counters<ShardCounter> counters = new Counters<>(ShardCounter.class);
-    private final long salt;
+    /** For hashes that homes should not be able to aim. */
+    final long salt;
+
     int index;
     long nowUs;
 

@@ -70,9 +70,10 @@ final class LookAhead {
         } catch (IndexOutOfBoundsException _) {
             // The shard counts the malformed datagram when it gets there.
         }
+        sum += homes();
         findNamedBoxes();
         findShelves();
-        sum += askers() + holders();
+        sum += holders();
         chooseBoxes();
         sum += boxes();
     }
@@ -99,10 +100,13 @@ final class LookAhead {
         }
     }
 
-    private long askers() {
+    private long homes() {
         long read = 0;
+        for (int i = 0; i < names; i++) {
+            read += roster.peek(named[i]);
+        }
         for (int i = 0; i < asks; i++) {
-            read += guard.highest(homes[i]);
+            read += guard.peek(homes[i]);
         }
         for (int i = 0; i < asks; i++) {
             read += placer.peek(homes[i], segments[i]);

@@ -2,7 +2,6 @@ package hearthcast.core.scheduler;
 
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,10 @@ final class Roster {
     private static final long LEAST_ROOM_US = 3_000_000;
 
     private final Context context;
-    private final Long2LongHashMap indexById = new Long2LongHashMap(-1);
+
+    /** Each box's index plus one. */
+    private final HomeTable places;
+
     private final IntArrayList vacant = new IntArrayList();
     private @Nullable Lender[] byIndex = new Lender[64];
     private int[] marks = new int[64];
@@ -35,6 +37,7 @@ final class Roster {
 
     Roster(Context context) {
         this.context = context;
+        this.places = new HomeTable(context.salt);
     }
 
     @Nullable
@@ -45,7 +48,12 @@ final class Roster {
 
     /** -1 for a box that is not here. */
     int indexOf(long id) {
-        return (int) indexById.get(id);
+        return (int) places.get(id) - 1;
+    }
+
+    /** See {@link LookAhead}. */
+    long peek(long id) {
+        return places.peek(id);
     }
 
     @Nullable
@@ -78,12 +86,12 @@ final class Roster {
         }
         Lender box = new Lender(id, index);
         byIndex[index] = box;
-        indexById.put(id, index);
+        places.put(id, index + 1L);
         return box;
     }
 
     void remove(Lender box) {
-        indexById.remove(box.id);
+        places.put(box.id, 0);
         byIndex[box.index] = null;
         marks[box.index] = (marks[box.index] + 1) & GENERATION_MASK;
         dueUs[box.index] = Long.MAX_VALUE;

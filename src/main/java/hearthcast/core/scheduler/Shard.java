@@ -47,7 +47,7 @@ public final class Shard implements Node {
     private final Stocker stocker;
     private final Placer placer;
     private final LookAhead lookAhead;
-    private final AskGuard guard = new AskGuard();
+    private final AskGuard guard;
     private final Wish wish = new Wish();
 
     private final AskDecoder ask = new AskDecoder();
@@ -67,6 +67,7 @@ public final class Shard implements Node {
         this.env = env;
         this.context = new Context(env, region, index, directory, tuning, new ServerLink(env, keys));
         this.roster = new Roster(context);
+        this.guard = new AskGuard(context.salt);
         Slots slots = new Slots(context, roster);
         this.load = new Load(context, roster, slots);
         this.terms = new Terms(env, context, roster, slots, load);
