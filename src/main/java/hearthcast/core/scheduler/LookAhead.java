@@ -8,6 +8,8 @@ import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.RenewDecoder;
+import hearthcast.wire.StockDecoder;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 
 /**
@@ -16,8 +18,9 @@ import org.agrona.DirectBuffer;
  * <p>One decision follows some twenty pointers into memory that no cache holds, and waits for each in turn. The same
  * step for a whole batch is a short loop of independent loads, which the processor overlaps (group prefetching: Chen and
  * others, ICDE 2004). It does so only if the loop is short and rarely branches on what it loads, so each loop here takes
- * one step. Java has no prefetch instruction, so the values are added up to keep the loads from being optimised away.
- * The datagrams are not yet authenticated; a forged one wastes a few loads.
+ * one step. None stores a reference, since the collector's barrier is a fence. Java has no prefetch instruction, so the
+ * values are added up to keep the loads from being optimised away. The datagrams are not yet authenticated; a forged one
+ * wastes a few loads.
  */
 final class LookAhead {
     /** About as many holders as an ordinary ask looks at. */
@@ -31,20 +34,24 @@ final class LookAhead {
     private final Shortlist shortlist;
     private final Inbound inbound = new Inbound();
     private final AskDecoder ask = new AskDecoder();
+    private final StockDecoder stock = new StockDecoder();
 
     private final long[] homes = new long[Batch.CAPACITY];
     private final long[] segments = new long[Batch.CAPACITY];
     private final int[] draws = new int[Batch.CAPACITY];
     private final int[] budgetsUs = new int[Batch.CAPACITY];
     private final int[] segmentBytes = new int[Batch.CAPACITY];
-    private final Holders[] holders = new Holders[Batch.CAPACITY];
+    private final int[] shelves = new int[Batch.CAPACITY];
     private final int[] firstHolders = new int[Batch.CAPACITY];
     private final long[] named = new long[Batch.CAPACITY * Sizes.MAX_REVIEWS];
 
     /** Of the named boxes, then of those that the asks will get; -1 for none. */
     private final int[] indexes = new int[named.length + Batch.CAPACITY];
 
-    private final Lender[] boxes = new Lender[indexes.length];
+    /** Shelves that joining boxes list. More would push each other out of the cache again. */
+    private final int[] stockedShelves = new int[2_048];
+
+    private int stocked;
     private int asks;
     private int names;
 
@@ -63,6 +70,7 @@ final class LookAhead {
     void read(Batch batch) {
         asks = 0;
         names = 0;
+        stocked = 0;
         try {
             for (int i = 0; i < batch.size(); i++) {
                 note(batch.datagram(i));
@@ -75,7 +83,7 @@ final class LookAhead {
         findShelves();
         sum += holders();
         chooseBoxes();
-        sum += boxes();
+        sum += boxes() + stockedShelves();
     }
 
     private void note(DirectBuffer datagram) {
@@ -84,6 +92,12 @@ final class LookAhead {
         }
         if (inbound.type() == RenewDecoder.TEMPLATE_ID) {
             named[names++] = inbound.home();
+        } else if (inbound.type() == StockDecoder.TEMPLATE_ID) {
+            named[names++] = inbound.home();
+            StockDecoder.ShelvesDecoder holdings = inbound.read(stock).shelves();
+            while (holdings.hasNext() && stocked < stockedShelves.length) {
+                stockedShelves[stocked++] = holdings.next().shelf();
+            }
         } else if (inbound.type() == AskDecoder.TEMPLATE_ID) {
             inbound.read(ask);
             homes[asks] = inbound.home();
@@ -126,10 +140,10 @@ final class LookAhead {
             segmentBytes[i] = track == null ? 0 : track.segmentBytes();
         }
         for (int i = 0; i < asks; i++) {
-            holders[i] = index.holders(Shelf.of(segments[i]));
+            shelves[i] = Shelf.of(segments[i]);
         }
         for (int i = 0; i < asks; i++) {
-            firstHolders[i] = holders[i].drawn(draws[i]);
+            firstHolders[i] = index.holders(shelves[i]).drawn(draws[i]);
         }
     }
 
@@ -146,8 +160,24 @@ final class LookAhead {
         return read;
     }
 
+    private long stockedShelves() {
+        long read = 0;
+        for (int i = 0; i < stocked; i++) {
+            read += index.holders(stockedShelves[i]).size;
+        }
+        for (int i = 0; i < stocked; i++) {
+            Holders holders = index.holders(stockedShelves[i]);
+            read += holders.entries[Math.max(0, holders.size - 1)] + holders.entries.length;
+        }
+        return read;
+    }
+
+    private Lender box(int i) {
+        return Objects.requireNonNull(roster.at(indexes[i]));
+    }
+
     private long holder(int of, int step) {
-        long[] entries = holders[of].entries;
+        long[] entries = index.holders(shelves[of]).entries;
         return entries[Math.min(firstHolders[of] + step, entries.length - 1)];
     }
 
@@ -155,7 +185,7 @@ final class LookAhead {
     private void chooseBoxes() {
         for (int i = 0; i < asks; i++) {
             shortlist.clear(Placer.SAMPLES, segmentBytes[i] * 1e6f / budgetsUs[i], draws[i]);
-            shortlist.sample(holders[i], segments[i], draws[i]);
+            shortlist.sample(index.holders(shelves[i]), segments[i], draws[i]);
             indexes[names + i] = shortlist.bestIndex();
         }
     }
@@ -166,17 +196,16 @@ final class LookAhead {
         for (int i = 0; i < names + asks; i++) {
             int at = Math.max(0, indexes[i]);
             read += roster.mark(at) + roster.dueUs(at);
-            Lender box = roster.at(at);
-            if (box != null) {
-                boxes[found++] = box;
-            }
+            indexes[found] = at;
+            found += roster.at(at) == null ? 0 : 1;
         }
         // The JVM lays fields out by size, so these few reach every cache line of the box.
         for (int i = 0; i < found; i++) {
-            read += boxes[i].id + boxes[i].unreviewed + boxes[i].epoch + boxes[i].relays;
+            Lender box = box(i);
+            read += box.id + box.unreviewed + box.epoch + box.relays;
         }
         for (int i = 0; i < found; i++) {
-            long[] leases = boxes[i].slots;
+            long[] leases = box(i).slots;
             read += leases.length == 0 ? 0 : leases[leases.length - 1];
         }
         return read;

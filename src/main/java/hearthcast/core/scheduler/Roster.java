@@ -135,6 +135,15 @@ final class Roster {
         return dueUs[index];
     }
 
+    /** The first index in this range that is due, or {@code end}. */
+    int nextDue(int from, int end) {
+        int at = from;
+        while (at < end && dueUs[at] > context.nowUs) {
+            at++;
+        }
+        return at;
+    }
+
     void dueBy(Lender box, long atUs) {
         dueUs[box.index] = Math.min(dueUs[box.index], atUs);
     }

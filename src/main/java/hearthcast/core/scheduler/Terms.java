@@ -139,15 +139,14 @@ final class Terms {
     }
 
     void onTick() {
-        for (int left = Math.ceilDiv(roster.size(), SWEEP_TICKS); left > 0; left--) {
-            cursor = cursor + 1 < roster.size() ? cursor + 1 : 0;
-            if (roster.dueUs(cursor) <= context.nowUs) {
-                Lender box = roster.at(cursor);
-                if (box != null) {
-                    review(box);
-                }
+        int end = Math.min(roster.size(), cursor + Math.ceilDiv(roster.size(), SWEEP_TICKS));
+        for (int at = roster.nextDue(cursor, end); at < end; at = roster.nextDue(at + 1, end)) {
+            Lender box = roster.at(at);
+            if (box != null) {
+                review(box);
             }
         }
+        cursor = end < roster.size() ? end : 0;
     }
 
     private void review(Lender box) {
