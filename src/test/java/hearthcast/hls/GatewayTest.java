@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -147,6 +148,15 @@ class GatewayTest {
         AtomicInteger refusals = new AtomicInteger(2);
         cluster.retryAfterMs = 10;
         cluster.refuses = key -> SegmentKey.track(key) == Layout.FIRST_MEDIA_TRACK && refusals.getAndDecrement() > 0;
+
+        assertThat(cluster.text("show/one.ts")).isEqualTo("first");
+    }
+
+    @Test
+    void inAShortageOneRequestGetsAllTheTimeSoThatItsChunksAreKept() throws Exception {
+        cluster.get("show/index.m3u8");
+        cluster.needs = Duration.ofSeconds(6);
+        cluster.retryAfterMs = 10;
 
         assertThat(cluster.text("show/one.ts")).isEqualTo("first");
     }

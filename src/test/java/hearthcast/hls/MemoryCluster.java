@@ -38,6 +38,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public final List<Long> asked = new CopyOnWriteArrayList<>();
 
     public volatile LongPredicate refuses = _ -> false;
+    public volatile Duration needs = Duration.ZERO;
     public volatile int retryAfterMs = 500;
     public volatile LongPredicate failsToStore = _ -> false;
     public volatile LongPredicate isCentral = _ -> false;
@@ -110,7 +111,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
         asked.add(segment);
         byte[] content = stored.get(segment);
-        if (content == null || refuses.test(segment)) {
+        if (content == null || refuses.test(segment) || deadline.compareTo(needs) < 0) {
             return CompletableFuture.failedFuture(
                     new RefusedException(content == null ? Refusal.NOT_PUBLISHED : Refusal.NO_CAPACITY, retryAfterMs));
         }

@@ -23,6 +23,7 @@ final class Segments {
     private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(1);
     private static final Duration GRACE = Duration.ofMillis(200);
     private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
+    private static final Duration SHORTAGE_LASTS = Duration.ofSeconds(30);
 
     private record Kept(byte[] content, long atNs) {}
 
@@ -30,13 +31,16 @@ final class Segments {
     private final LinkedHashMap<Long, Kept> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Long, CompletableFuture<Fetched>> underway = new HashMap<>();
     private long recentBytes;
+    private volatile long shortUntilNs = System.nanoTime();
 
     Segments(SegmentFetcher fetcher) {
         this.fetcher = fetcher;
     }
 
     /**
-     * Asks again after a refusal for as long as the player can wait: many players skip a segment that fails.
+     * Asks again after a refusal for as long as the player can wait: many players skip a segment that fails. In a
+     * shortage one request gets all of that time. Its source may come late, and a refusal would then throw away the
+     * chunks that scarce capacity had already carried.
      *
      * @param attempt the deadline of each request
      * @param patience the time for all of them
@@ -46,20 +50,33 @@ final class Segments {
         long startNs = System.nanoTime();
         Duration left = patience;
         while (true) {
+            Duration deadline = System.nanoTime() - shortUntilNs < 0 || left.compareTo(attempt) < 0 ? left : attempt;
             try {
                 // A fetch that another request began may run on after this one's time is up.
-                return await(start(segment, attempt.compareTo(left) < 0 ? attempt : left, startup), left.plus(GRACE));
+                Fetched fetched = await(start(segment, deadline, startup), left.plus(GRACE));
+                if (System.nanoTime() - startNs > attempt.toNanos()) {
+                    onShortage();
+                }
+                return fetched;
             } catch (TimeoutException _) {
                 throw Patience.exhausted();
             } catch (RefusedException refused) {
+                Unavailable failure = Unavailable.of(refused);
+                if (failure.kind() == Unavailable.Kind.SHORTAGE) {
+                    onShortage();
+                }
                 Duration pause = Duration.ofMillis(Math.max(LEAST_PAUSE.toMillis(), refused.retryAfterMs()));
                 left = patience.minusNanos(System.nanoTime() - startNs).minus(pause);
                 if (left.compareTo(LEAST_ATTEMPT) < 0) {
-                    throw Unavailable.of(refused);
+                    throw failure;
                 }
                 Thread.sleep(pause);
             }
         }
+    }
+
+    private void onShortage() {
+        shortUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
     }
 
     private static <T> T await(CompletableFuture<T> result, Duration most)
