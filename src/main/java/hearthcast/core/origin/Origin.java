@@ -12,6 +12,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.PublishedEncoder;
@@ -52,8 +53,8 @@ public final class Origin implements Node, Source {
     private final Shares shares = new Shares();
     private final long term;
     private final Map<Integer, Edge> edges = new TreeMap<>();
-    private final PriorityQueue<Honoured> byExpiry =
-            new PriorityQueue<>(Comparator.comparingLong(upload -> upload.ticket.expiresUs()));
+    private final PriorityQueue<Honoured> byExpiry = new PriorityQueue<>(
+            Comparator.comparingLong(upload -> upload.ticket().expiresUs()));
     private final LongHashSet honoured = new LongHashSet();
     private long busyUntilUs;
     private long repeatEdgesUs;
@@ -108,12 +109,11 @@ public final class Origin implements Node, Source {
     @Override
     public void onWake() {
         long now = env.nowUs();
-        while (!byExpiry.isEmpty() && byExpiry.element().ticket.expiresUs() <= now) {
+        while (!byExpiry.isEmpty() && byExpiry.element().ticket().expiresUs() <= now) {
             Honoured upload = byExpiry.remove();
-            honoured.remove(upload.ticket.seal());
-            if (!upload.ended) {
+            honoured.remove(upload.ticket().seal());
+            if (upload.cutOff()) {
                 counters.increment(OriginCounter.UPLOADS_CUT_OFF);
-                upload.cutOff.run();
             }
         }
         shares.forgetSilent(now);
@@ -173,22 +173,6 @@ public final class Origin implements Node, Source {
             PublishedEncoder.EdgesEncoder group = published.edgesCount(page.size());
             page.forEach(edge -> group.next().segment(edge.segment));
             shares.shards().forEach(shard -> link.sendToServer(shard, published));
-        }
-    }
-
-    private static final class Honoured implements Upload {
-        private final Ticket ticket;
-        private final Runnable cutOff;
-        private boolean ended;
-
-        Honoured(Ticket ticket, Runnable cutOff) {
-            this.ticket = ticket;
-            this.cutOff = cutOff;
-        }
-
-        @Override
-        public void end(int provenBytes, long proof) {
-            ended = true;
         }
     }
 }
