@@ -1,7 +1,9 @@
 package hearthcast.cli;
 
+import hearthcast.BadInput;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Mbps;
+import hearthcast.core.box.Offer;
 import hearthcast.net.Addresses;
 import hearthcast.role.BoxProcess;
 import hearthcast.role.BoxSettings;
@@ -72,12 +74,16 @@ final class BoxCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Options.requireWithin("--slots", slots, 0, Offer.MAX_SLOTS);
         Options.requireWithin("--upload-mbps", uploadMbps, 0, MAX_MBPS);
+        if (Mbps.toBytesPerS(uploadMbps) == 0) {
+            throw new BadInput("--upload-mbps must be above 0; to upload nothing, give --slots 0");
+        }
         Household household = new Household(
                 slots,
                 Mbps.toBytesPerS(uploadMbps),
                 bytes("--cache-gb", cacheGb),
-                hours == null ? Hours.ALWAYS : Hours.parse(hours),
+                hours == null ? Hours.ALWAYS : Options.parse("--hours", hours, Hours::parse),
                 monthlyGb == null ? Household.UNLIMITED : bytes("--monthly-gb", monthlyGb));
         HeapKeeper.start();
         BoxProcess box = BoxProcess.start(new BoxSettings(

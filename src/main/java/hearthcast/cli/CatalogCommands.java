@@ -53,6 +53,7 @@ final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
+            Options.requireWithin("--viewers", viewers, 0, Integer.MAX_VALUE);
             return spread(
                     control, control.announce(title, viewers), "Announced " + viewers + " viewers for " + title + ".");
         }

@@ -11,11 +11,7 @@ import hearthcast.harness.report.Report;
 import hearthcast.harness.rig.Plan;
 import hearthcast.harness.rig.Rig;
 import java.io.PrintWriter;
-import java.net.Inet4Address;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -117,27 +113,9 @@ final class DrillCommands {
             Options.requireWithin("--base-port", basePort, 1_024, 65_535 - 2 * Plan.SERVER_PORTS);
             Options.requireWithin("--sample", sample, 1, 1_000_000);
             double startAtS = startAt == null ? 0 : startAt;
-            if (!(startAtS < System.currentTimeMillis() / 1e3 + 86_400)) {
-                throw new BadInput("--start-at is in seconds since 1970, and at most a day ahead");
-            }
-            List<String> addresses = hosts.stream().map(RunDrill::resolve).toList();
-            if (addresses.stream().distinct().count() < addresses.size()) {
-                throw new BadInput("--hosts names one address twice");
-            }
+            List<String> addresses = HostList.resolve(hosts, startAtS);
             int index = hostIndex == null ? 0 : hostIndex;
             return new DrillRequest(scenario, out, shrink, addresses, index, startAtS, serverHosts, basePort, sample);
-        }
-
-        private static String resolve(String host) {
-            try {
-                return Arrays.stream(InetAddress.getAllByName(host))
-                        .filter(Inet4Address.class::isInstance)
-                        .findFirst()
-                        .orElseThrow(UnknownHostException::new)
-                        .getHostAddress();
-            } catch (UnknownHostException e) {
-                throw new BadInput("--hosts: " + host + " has no IPv4 address", e);
-            }
         }
     }
 

@@ -59,6 +59,10 @@ final class KeyCommands {
             if (retire && enrolmentToken) {
                 throw new BadInput("give --retire or --enrolment-token, not both");
             }
+            if ((retire || enrolmentToken)
+                    && (force || command.commandLine().getParseResult().hasMatchedOption("--over-s"))) {
+                throw new BadInput("--force and --over-s go only with a new epoch");
+            }
             if (overS < 0) {
                 throw new BadInput("--over-s cannot be negative");
             }

@@ -7,6 +7,7 @@ import hearthcast.ledger.LedgerClient;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,7 +51,7 @@ final class LedgerTasks {
             try (LedgerClient ledger = new LedgerClient(cluster.open(), Duration.ofSeconds(waitS))) {
                 run(ledger, out);
             } catch (IOException e) {
-                throw new BadInput(e.getClass() == IOException.class ? "" + e.getMessage() : e.toString(), e);
+                throw new UncheckedIOException(e);
             }
             out.flush();
             if (standard.checkError() || System.out.checkError()) {
@@ -80,6 +81,7 @@ final class LedgerTasks {
 
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            cluster.open().spec().checkHome(box);
             csv(out).accept(ledger.balance(box));
         }
     }

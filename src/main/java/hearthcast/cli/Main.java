@@ -1,6 +1,7 @@
 package hearthcast.cli;
 
 import hearthcast.process.Bundled;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine;
@@ -88,6 +89,11 @@ public final class Main {
     private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine line = new CommandLine(new Main());
         commands.forEach(line::addSubcommand);
+        line.registerConverter(Path.class, Options::path);
+        line.setExecutionStrategy(parsed -> {
+            Options.requireNoneBeforeSubcommand(parsed);
+            return new CommandLine.RunLast().execute(parsed);
+        });
         line.setExpandAtFiles(false);
         line.setCaseInsensitiveEnumValuesAllowed(true);
         line.setParameterExceptionHandler((problem, _) -> Complaints.aboutArguments(problem));

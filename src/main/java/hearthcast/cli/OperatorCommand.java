@@ -4,6 +4,8 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -33,6 +35,8 @@ abstract class OperatorCommand implements Callable<Integer> {
         ClusterDir cluster = option.open();
         try (ControlClient control = new ControlClient(cluster, PATIENCE)) {
             return run(cluster, control);
+        } catch (FileSystemException e) {
+            throw new UncheckedIOException(e);
         } catch (IOException e) {
             warn(String.valueOf(e.getMessage()));
             return INCOMPLETE;

@@ -4,17 +4,46 @@ import hearthcast.BadInput;
 import hearthcast.net.Addresses;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
 
 /** Checks of options' values, whose complaints name the option. */
 final class Options {
     private Options() {}
 
     static InetSocketAddress address(String option, String hostAndPort) {
+        return Addresses.toSocket(parse(option, hostAndPort, Addresses::parse));
+    }
+
+    static <T> T parse(String option, String value, Function<String, T> parser) {
         try {
-            return Addresses.toSocket(Addresses.parse(hostAndPort));
+            return parser.apply(value);
         } catch (BadInput e) {
             throw new BadInput(option + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** An empty one, as from an unset shell variable, would otherwise stand for the current folder. */
+    static Path path(String value) {
+        if (value.isEmpty()) {
+            throw new TypeConversionException("the path is empty");
+        }
+        return Path.of(value);
+    }
+
+    /** Refuses options that would otherwise be ignored, because they stand before a subcommand. */
+    static void requireNoneBeforeSubcommand(ParseResult parsed) {
+        for (ParseResult outer = parsed; outer.hasSubcommand(); outer = outer.subcommand()) {
+            if (!outer.matchedOptions().isEmpty() && !outer.isUsageHelpRequested() && !outer.isVersionHelpRequested()) {
+                CommandSpec inner = outer.subcommand().commandSpec();
+                String option = outer.matchedOptions().getFirst().longestName();
+                throw new ParameterException(inner.commandLine(), option + " cannot stand before " + inner.name());
+            }
         }
     }
 

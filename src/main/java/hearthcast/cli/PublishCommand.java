@@ -65,7 +65,7 @@ final class PublishCommand extends OperatorCommand {
             throw new BadInput((endAfterS < 0 ? "--end-after-s" : "--preheat-timeout-s") + " cannot be negative");
         }
         ControlClient.checkTitleName(name);
-        if (name.contains("/") || name.equals(".") || name.equals("..")) {
+        if (name.isBlank() || name.contains("/") || name.equals(".") || name.equals("..")) {
             throw new BadInput("--title is one step of a URL's path, so it cannot be '" + name + "'");
         }
         try (ClusterDestination destination = new ClusterDestination(cluster, control)) {

@@ -35,7 +35,7 @@ final class RecoverCommand implements Runnable {
         }
         ClusterDir cluster = options.cluster.open();
         Server server = cluster.spec().server(role, "", options.index);
-        Replica.recover(Replicas.dir(options.dataDir(cluster, server)));
+        Replica.recover(Replicas.dir(options.dataPath(cluster, server)));
         command.commandLine().getOut().println(server.name() + " may go on; watch it with `hearthcast status`.");
     }
 }

@@ -2,19 +2,29 @@ package hearthcast.cli;
 
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs one replica of a role whose command also has subcommands. */
 abstract class ReplicaCommand implements Callable<Integer> {
     private static final List<String> NEEDED_TO_RUN = List.of("--cluster", "--index");
+
+    @Option(
+            names = "--raft-peers",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Where to dial the group's three replicas, if not as in cluster.toml.")
+    List<String> raftPeers = new ArrayList<>();
 
     private final ServerOptions options = new ServerOptions();
     private final Role role;
@@ -44,8 +54,18 @@ abstract class ReplicaCommand implements Callable<Integer> {
                     role.label() + " needs --cluster DIR --index I, or a command such as backup; see --help");
         }
         ClusterDir cluster = options.cluster.open();
-        List<InetSocketAddress> peers = options.raftPeers();
+        List<InetSocketAddress> peers = raftPeers();
         serve(cluster, options.index, options.dataDir(cluster, cluster.spec().server(role, "", options.index)), peers);
         return 0;
+    }
+
+    /** Empty unless given. */
+    private List<InetSocketAddress> raftPeers() {
+        if (!raftPeers.isEmpty() && raftPeers.size() != ClusterSpec.REPLICAS) {
+            throw new BadInput("--raft-peers takes " + ClusterSpec.REPLICAS + " addresses, not " + raftPeers.size());
+        }
+        return raftPeers.stream()
+                .map(peer -> Options.address("--raft-peers", peer))
+                .toList();
     }
 }

@@ -26,6 +26,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "sim", description = "Runs a scenario, or random fault schedules, in virtual time.")
 final class SimCommand implements Callable<Integer> {
+    private static final int MOST_RANDOM_RUNS = 10_000_000;
+
     @Spec
     CommandSpec spec;
 
@@ -107,8 +109,10 @@ final class SimCommand implements Callable<Integer> {
     }
 
     private boolean runRandom(int runs) {
-        if (runs < 1 || (out != null && runs > 1)) {
-            throw new BadInput(runs < 1 ? "--random must be at least 1" : "--out goes only with --random 1");
+        Options.requireWithin("--random", runs, 1, MOST_RANDOM_RUNS);
+        Options.requireWithin("--seed", seed, Long.MIN_VALUE, Long.MAX_VALUE - (runs - 1));
+        if (out != null && runs > 1) {
+            throw new BadInput("--out goes only with --random 1");
         }
         long first = seed == null ? 1 : seed;
         Policy chosen = Policies.named(policy, tune);

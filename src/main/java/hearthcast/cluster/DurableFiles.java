@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -27,8 +28,11 @@ public final class DurableFiles {
     /** Refuses a name that a user gave for a new file, if it is taken or its folder is missing. Returns the folder. */
     public static Path requireNew(Path file) {
         Path folder = file.toAbsolutePath().getParent();
-        if (folder == null || !Files.isDirectory(folder) || Files.exists(file)) {
-            throw new BadInput(file + (Files.exists(file) ? " exists already" : " is in no existing folder"));
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new BadInput(file + " exists already");
+        }
+        if (folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
+            throw new BadInput(file + " is in no existing folder that this user may write to");
         }
         return folder;
     }

@@ -29,7 +29,7 @@ public final class PopularityFile {
     /** The requests for each title. Rows for the same title add up. */
     public static Map<String, Double> read(Path file) {
         if (!Files.isRegularFile(file)) {
-            throw new BadInput(file + " does not exist");
+            throw new BadInput(file + (Files.exists(file) ? " is not a file" : " does not exist"));
         }
         try (Reader text = Files.newBufferedReader(file);
                 MappingIterator<String[]> rows = new CsvMapper()

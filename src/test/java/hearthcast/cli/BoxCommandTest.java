@@ -16,7 +16,7 @@ class BoxCommandTest {
     @ParameterizedTest
     @CsvSource({
         "--slots=17, slots must be from 0 to 16",
-        "--upload-mbps=0, upload rate",
+        "--upload-mbps=0, --upload-mbps must be above 0",
         "--cache-gb=-1, --cache-gb",
         "--monthly-gb=1e99, --monthly-gb",
         "--hours=late, 'late'",

@@ -90,6 +90,17 @@ class CommandLineTest {
             control --cluster @/c                                     | control needs --cluster DIR --index I
             control backup @/file --cluster @/c                       | exists already
             control restore @/file --cluster @/c                      | not a backup of control
+            box --join @/c/join.json --data @/new --slots 99          | --slots must be from 0 to 16
+            box --join @/c/join.json --data @/new --hours 22-7        | --hours:
+            ledger --index 1 restore @/file --cluster @/c             | --index cannot stand before restore
+            ledger balance 4611686018427387904 --cluster @/c          | not the id of a box
+            origin --cluster @/c --index 0 --raft-peers 127.0.0.1:1   | unknown option '--raft-peers'
+            recover --cluster @/c --role ledger --index 0 --data @/new | no replica is waiting
+            rotate-keys --cluster @/c --retire --over-s 60            | go only with a new epoch
+            announce --cluster @/c --title t --viewers -1             | --viewers must be from 0
+            popularity @/c --cluster @/c                              | is not a file
+            init --cluster=                                           | the path is empty
+            sim --random 2147483647                                   | --random must be from 1
             set --cluster @/c --cap-mbps NaN                          | 'NaN' is not a number
             publish @/none.m3u8 --title t --cluster @/c               | none.m3u8: no such file
             ledger restore @/file --cluster @/c                       | not a usable ledger backup
@@ -111,6 +122,15 @@ class CommandLineTest {
         assertThat(outcome.status()).isEqualTo(2);
         assertThat(outcome.out()).isEmpty();
         assertThat(folder.resolve("new")).doesNotExist();
+    }
+
+    @Test
+    void aLedgerOutOfReachIsAFailureAndNotBadInput() {
+        Program outcome = run("ledger export --cluster @/c --wait-s 0");
+
+        assertThat(outcome.status()).isOne();
+        assertThat(outcome.err()).hasLineCount(1);
+        assertThat(outcome.out()).isEmpty();
     }
 
     @Test

@@ -77,7 +77,7 @@ class LedgerClusterTest {
             stopLedger();
             IoUtil.delete(cluster.dataDir(cluster.spec().ledgers().get(leader)).toFile(), false);
         }
-        assertThat(refusal("export", "--wait-s", "0")).contains("ledger-0 does not answer");
+        assertThat(complaint(1, "export", "--wait-s", "0")).contains("ledger-0 does not answer");
         startLedger();
         credit(ANN, 0);
         credit(ANN, 2);
@@ -180,9 +180,13 @@ class LedgerClusterTest {
     }
 
     private String refusal(String... args) {
+        return complaint(2, args);
+    }
+
+    private String complaint(int status, String... args) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
-        assertThat(execute(out, err, args)).isEqualTo(2);
+        assertThat(execute(out, err, args)).isEqualTo(status);
         assertThat(out.toString()).isEmpty();
         assertThat(err.toString()).hasLineCount(1);
         return err.toString();
