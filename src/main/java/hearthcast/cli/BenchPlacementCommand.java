@@ -50,7 +50,7 @@ final class BenchPlacementCommand implements Callable<Integer> {
     @Option(
             names = "--kill-after",
             paramLabel = "S",
-            description = "Kills the first scheduler this far into the trial. Its boxes need 20 s more to move.")
+            description = "Kills the first scheduler this far into the trial. Its boxes need up to 45 s to move.")
     @Nullable
     Integer killAfter;
 

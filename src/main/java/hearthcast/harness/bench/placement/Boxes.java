@@ -243,7 +243,7 @@ final class Boxes {
             listedTerm = lending.term();
             if (awaitsMove && hasMoved()) {
                 awaitsMove = false;
-                wire.tally.record(Time.BOX_MOVED, wire.nowUs() - wire.window.killUs());
+                wire.tally.record(Time.BOX_MOVED, wire.nowUs() - wire.window.killUs(), 1);
             }
         }
 
@@ -251,7 +251,7 @@ final class Boxes {
             lending.onLease();
             if (awaitsLease && hasMoved()) {
                 awaitsLease = false;
-                wire.tally.record(Time.BOX_LEASED, wire.nowUs() - wire.window.killUs());
+                wire.tally.record(Time.BOX_LEASED, wire.nowUs() - wire.window.killUs(), 1);
             }
         }
 

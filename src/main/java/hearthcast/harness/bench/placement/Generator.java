@@ -73,6 +73,10 @@ final class Generator implements Meter {
                 into.add(count, count.isWrong() ? 0 : sign * driver.wire.counts.get(count));
             }
         }
+    }
+
+    @Override
+    public void readAside(Tally into, int sign) {
         into.add(Count.GENERATOR_DROPS, sign * UdpDrops.at(addresses));
     }
 

@@ -18,6 +18,9 @@ interface Meter {
     /** Adds its running totals, or with a negative sign subtracts them. */
     void read(Tally into, int sign);
 
+    /** The same for those whose reading would disturb a trial, and so is done a little before and after. */
+    void readAside(Tally into, int sign);
+
     /** It is the time for the first scheduler to die. */
     default void onKill(Tally into) {}
 
@@ -28,12 +31,15 @@ interface Meter {
     static Reading watch(Window window, List<Meter> meters) {
         OperatingSystemMXBean machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         Tally tally = new Tally();
-        // A first reading is slow, and would disturb the trial.
-        meters.forEach(meter -> meter.read(new Tally(), 1));
+        // A first reading loads classes, in the schedulers too.
+        Tally rehearsal = new Tally();
+        meters.forEach(meter -> meter.read(rehearsal, 1));
+        meters.forEach(meter -> meter.readAside(rehearsal, 1));
+        sleepUntil(window.fromUs() - Window.SETTLE_US);
+        meters.forEach(meter -> meter.readAside(tally, -1));
         machine.getCpuLoad();
         sleepUntil(window.fromUs());
         meters.forEach(meter -> meter.read(tally, -1));
-        machine.getCpuLoad();
         if (window.killUs() != Window.NEVER) {
             sleepUntil(window.killUs());
             meters.forEach(meter -> meter.onKill(tally));
@@ -42,6 +48,7 @@ interface Meter {
         meters.forEach(meter -> meter.read(tally, 1));
         double busy = machine.getCpuLoad();
         sleepUntil(window.endUs());
+        meters.forEach(meter -> meter.readAside(tally, 1));
         meters.forEach(meter -> meter.finish(tally));
         return new Reading(tally, busy);
     }

@@ -115,8 +115,8 @@ final class Requests {
                 score(viewer.dueUs);
             }
         }
-        if (wire.window.scores(ask.dueUs) && ask.first) {
-            wire.tally.record(Time.GENERATOR_DELAY, ask.sentUs - ask.dueUs + waitedUs);
+        if (ask.first) {
+            wire.tally.record(Time.GENERATOR_DELAY, ask.sentUs - ask.dueUs + waitedUs, wire.window.scored(ask.dueUs));
         }
         if (isOpen && fleet.mix() == Mix.FULL && (chunks > 0 || ask.shard == viewer.awaitedShard)) {
             viewer.awaitedShard = Viewer.NO_SHARD;
@@ -183,15 +183,9 @@ final class Requests {
     private void score(long dueUs) {
         Window window = wire.window;
         long tookUs = wire.nowUs() - dueUs;
-        if (window.scores(dueUs)) {
-            wire.tally.record(Time.DECISION, tookUs);
-            if (dueUs >= window.killUs()) {
-                wire.tally.record(Time.DECISION_AFTER_KILL, tookUs);
-            }
-            if (dueUs >= window.killUs() && dueUs < window.killUs() + Window.AT_KILL_US) {
-                wire.tally.record(Time.DECISION_AT_KILL, tookUs);
-            }
-        }
+        wire.tally.record(Time.DECISION, tookUs, window.scored(dueUs));
+        wire.tally.record(Time.DECISION_AFTER_KILL, tookUs, window.afterKill(dueUs));
+        wire.tally.record(Time.DECISION_AT_KILL, tookUs, window.atKill(dueUs));
     }
 
     private void advance(Viewer viewer) {

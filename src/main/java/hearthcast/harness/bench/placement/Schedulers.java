@@ -39,6 +39,10 @@ final class Schedulers implements Meter {
     public void read(Tally into, int sign) {
         local.checkAlive();
         running.forEach(one -> into.add(Count.SCHEDULER_CPU_US, sign * cpuUs(one)));
+    }
+
+    @Override
+    public void readAside(Tally into, int sign) {
         running.forEach(one -> readRest(one, into, sign));
     }
 

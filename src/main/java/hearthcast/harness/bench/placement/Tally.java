@@ -43,13 +43,13 @@ final class Tally {
         }
     }
 
-    void record(Time time, long us) {
-        times(time).recordValue(Math.clamp(us, 0, MOST_US));
+    void record(Time time, long us, long count) {
+        times(time).recordValueWithCount(Math.clamp(us, 0, MOST_US), count);
     }
 
     /** Makes up the number of requests with undecided ones. */
     void expect(Time time, long requests) {
-        times(time).recordValueWithCount(UNDECIDED_US, Math.max(0, requests - total(time)));
+        record(time, UNDECIDED_US, Math.max(0, requests - total(time)));
     }
 
     long total(Time time) {

@@ -18,11 +18,25 @@ record Window(long startUs, long fromUs, long toUs, long killUs) {
 
     static final Window NONE = new Window(0, 0, 0, NEVER);
 
-    boolean scores(long atUs) {
-        return atUs >= fromUs && atUs < toUs;
+    /** 1 if a request that is due then is scored, and else 0. */
+    long scored(long dueUs) {
+        return within(dueUs, fromUs, toUs);
+    }
+
+    long afterKill(long dueUs) {
+        return within(dueUs, killUs, toUs);
+    }
+
+    long atKill(long dueUs) {
+        return within(dueUs, killUs, Math.min(toUs, killUs + AT_KILL_US));
     }
 
     long endUs() {
         return toUs + SETTLE_US;
+    }
+
+    /** Without a branch: the compiler leaves out one that the warm-up never took, and stalls to put it back. */
+    private static long within(long atUs, long fromUs, long toUs) {
+        return ((fromUs - 1 - atUs) & (atUs - toUs)) >>> 63;
     }
 }

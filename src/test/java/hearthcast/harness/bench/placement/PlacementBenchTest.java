@@ -29,9 +29,7 @@ class PlacementBenchTest {
     @Test
     void undecidedRequestsCountAsTheSlowestAlsoAfterPacking() throws DataFormatException {
         Tally own = new Tally();
-        for (int i = 0; i < 990; i++) {
-            own.record(Time.DECISION, 1_000);
-        }
+        own.record(Time.DECISION, 1_000, 990);
         own.expect(Time.DECISION, 1_000);
         own.add(Count.WRONG_SLOT, 2);
 
