@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
@@ -34,6 +33,7 @@ import org.agrona.DirectBuffer;
 final class Boxes {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int TIMER_STEP_US = 1_024;
+    private static final int SHELVES_PER_CACHE_LINE = 16;
     private static final int HISTORIES = 64;
     private static final int MOST_UPTIME_S = 100_000;
 
@@ -46,8 +46,11 @@ final class Boxes {
     private final Counters<HomeCounter> unread = new Counters<>(HomeCounter.class);
     private final Wheel wakes;
     private final Wheel uploads;
-    private final LongConsumer wake = this::wake;
-    private final LongConsumer spend = this::spend;
+    private final long[] due = new long[Driver.BATCH];
+
+    /** Keeps the compiler from dropping reads that only fetch memory. */
+    @SuppressWarnings("unused")
+    private long fetched;
 
     private final StockEncoder stock = new StockEncoder();
     private final WelcomeDecoder welcome = new WelcomeDecoder();
@@ -117,16 +120,23 @@ final class Boxes {
         return orphans;
     }
 
-    /** Does at most so much of each kind of work, and returns whether more is due. */
-    boolean turn(int most) {
+    /** Does a batch of each kind of work, and returns whether more is due. */
+    boolean turn() {
         long nowUs = wire.nowUs();
-        for (int left = most; left > 0 && called < wanted && nextCallUs <= (double) nowUs; left--) {
+        for (int left = Driver.BATCH; left > 0 && called < wanted && nextCallUs <= (double) nowUs; left--) {
             nextCallUs += callGapUs;
             running = Math.max(running, called + 1);
             boxes.get(called++).call();
         }
-        boolean moreEnded = uploads.drain(nowUs, most, spend);
-        return wakes.drain(nowUs, most, wake) || moreEnded;
+        int ended = drain(uploads);
+        for (int at = 0; at < ended; at++) {
+            spend((int) due[at], (int) (due[at] >>> 32));
+        }
+        int woken = drain(wakes);
+        for (int at = 0; at < woken; at++) {
+            wake((int) due[at]);
+        }
+        return Math.max(ended, woken) == due.length;
     }
 
     void onMessage(Inbound inbound) {
@@ -142,8 +152,33 @@ final class Boxes {
         }
     }
 
+    void onLeases(Lease[] leases, int count) {
+        for (int at = 0; at < count; at++) {
+            int own = fleet.ownOf(leases[at].box);
+            if (own < boxes.size()) {
+                int[] shelves = boxes.get(own).fetch().shelves;
+                for (int line = 0; line < shelves.length; line += SHELVES_PER_CACHE_LINE) {
+                    fetched += shelves[line];
+                }
+            }
+        }
+        for (int at = 0; at < count; at++) {
+            onLease(leases[at]);
+        }
+    }
+
+    /** Boxes are cold, so those of a batch are fetched together first. A timer's low half is its box. */
+    private int drain(Wheel wheel) {
+        int count = wheel.drain(wire.nowUs(), due);
+        for (int at = 0; at < count; at++) {
+            boxes.get((int) due[at]).fetch();
+        }
+        return count;
+    }
+
     /** Checks that the box is at that address, lent that term, holds the segment and had a slot free. */
-    void onLease(Lease lease, long fromUs) {
+    private void onLease(Lease lease) {
+        long fromUs = lease.shownUs;
         int own = fleet.ownOf(lease.box);
         if (own >= boxes.size()) {
             wire.counts.increment(Count.WRONG_BOX);
@@ -163,12 +198,12 @@ final class Boxes {
             wire.counts.increment(Count.WRONG_SLOT);
         } else if (lease.use == Lease.Use.UPLOAD) {
             box.onUpload();
-            uploads.add(untilUs, (long) own << 32 | lease.number);
+            uploads.add(untilUs, (long) lease.number << 32 | own);
         }
     }
 
-    private void wake(long own) {
-        Box box = boxes.get((int) own);
+    private void wake(int own) {
+        Box box = boxes.get(own);
         if (box.wakeUs <= wire.nowUs()) {
             box.wakeUs = NEVER;
             if (own < running) {
@@ -178,11 +213,10 @@ final class Boxes {
     }
 
     /** An upload ends within its lease, and so within the term. */
-    private void spend(long upload) {
-        int own = (int) (upload >>> 32);
+    private void spend(int own, int number) {
         Lending lending = boxes.get(own).lending;
         if (own < running && lending.term() != 0) {
-            lending.onSpent(lending.term(), (int) upload);
+            lending.onSpent(lending.term(), number);
         }
     }
 
@@ -190,6 +224,7 @@ final class Boxes {
         private final int own;
         private final long id;
         private final int slotCount;
+        private final HomeLink link;
         private final Lending lending;
         private final int[] shelves;
         private final long digest;
@@ -207,7 +242,7 @@ final class Boxes {
             Offer offer = Library.offer(Scatter.mix(fleet.seed() + id));
             slotCount = offer.slots();
             clockLeadUs = -fleet.mix().tuning().termUs();
-            HomeLink link = new HomeLink(
+            link = new HomeLink(
                     this, fleet.keys().credentials(id), fleet, fleet.mix().tuning(), Witness.NONE, unread);
             lending = new Lending(link, offer, histories[own % HISTORIES], new TermIds(this, 0), () -> true);
             clockLeadUs = 0;
@@ -218,6 +253,11 @@ final class Boxes {
                 sum += Shelf.digest(shelf, fleet.catalog().shelfTitles(shelf));
             }
             digest = sum;
+        }
+
+        Box fetch() {
+            fetched += link.me().key().k0() + lending.term() + lending.shard();
+            return this;
         }
 
         void call() {

@@ -19,9 +19,11 @@ import org.agrona.concurrent.ringbuffer.RingBuffer;
  * share, so that they never hold a viewer up for long. Nothing in a turn makes garbage, since a collection would.
  */
 final class Driver implements AutoCloseable {
+    /** The most of one kind of work in a turn. */
+    static final int BATCH = 64;
+
     private static final int SPINNING_TURN_US = 50;
     private static final int SLEEPING_TURN_US = 250;
-    private static final int MOST_PER_TURN = 32;
 
     final Wire wire;
     final Boxes boxes;
@@ -43,7 +45,7 @@ final class Driver implements AutoCloseable {
         this.spins = spins;
         wire = new Wire(fleet, number);
         boxes = new Boxes(fleet, wire);
-        handover = new Handover(fleet, wire, number, queues, boxes::onLease);
+        handover = new Handover(fleet, wire, number, queues, boxes);
         viewers = new Viewers(fleet, wire, handover);
         thread = Thread.ofPlatform()
                 .daemon()
@@ -82,16 +84,16 @@ final class Driver implements AutoCloseable {
 
     /** Timers come after the sockets and use the time from before, so that a stall here is not blamed on a shard. */
     private boolean turn() {
-        boolean behind = viewers.turn(MOST_PER_TURN);
+        boolean behind = viewers.turn();
         wire.sockets.flush();
         long pollingUs = wire.tick();
         wire.sockets.read(receiver);
         polledUs = pollingUs;
         wire.tick();
-        behind |= viewers.requests.turn(pollingUs, 4 * MOST_PER_TURN);
+        behind |= viewers.requests.turn(pollingUs);
         wire.sockets.flush();
-        behind |= handover.turn(4 * MOST_PER_TURN);
-        behind |= boxes.turn(MOST_PER_TURN);
+        behind |= handover.turn();
+        behind |= boxes.turn();
         wire.sockets.flush();
         return behind;
     }

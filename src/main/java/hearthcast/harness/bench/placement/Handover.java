@@ -4,7 +4,6 @@ import hearthcast.core.wire.Outbound;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.MessageHandler;
@@ -27,7 +26,10 @@ final class Handover {
     private final int thread;
     private final List<RingBuffer> queues;
     private final MessageHandler reader;
+    private final Boxes boxes;
     private final Lease scratch = new Lease();
+    private final Lease[] arrived = new Lease[2 * Driver.BATCH];
+    private int count;
 
     /** Starts each batch. It names the run, and is negative as no home's id is. */
     private final long mark;
@@ -37,12 +39,14 @@ final class Handover {
     private long batchesDueUs;
 
     /** {@code queues} are this host's, one for each thread. */
-    Handover(Fleet fleet, Wire wire, int thread, List<RingBuffer> queues, ObjLongConsumer<Lease> boxes) {
+    Handover(Fleet fleet, Wire wire, int thread, List<RingBuffer> queues, Boxes boxes) {
         this.fleet = fleet;
         this.wire = wire;
         this.thread = thread;
         this.queues = queues;
-        reader = (_, buffer, at, _) -> boxes.accept(scratch.read(buffer, at), buffer.getLong(at + Lease.BYTES));
+        this.boxes = boxes;
+        Arrays.setAll(arrived, _ -> new Lease());
+        reader = (_, buffer, at, _) -> arrived[count++].read(buffer, at).shownUs = buffer.getLong(at + Lease.BYTES);
         mark = fleet.seed() | Long.MIN_VALUE;
         batches = new UnsafeBuffer[fleet.hosts().size()];
         batchBytes = new int[batches.length];
@@ -85,8 +89,8 @@ final class Handover {
         return true;
     }
 
-    /** Shows this thread's boxes at most so many leases, and returns whether more may be waiting. */
-    boolean turn(int most) {
+    /** Shows this thread's boxes a batch of leases, and returns whether more may be waiting. */
+    boolean turn() {
         if (wire.nowUs() >= batchesDueUs) {
             batchesDueUs = wire.nowUs() + BATCH_EVERY_US;
             for (int host = 0; host < batches.length; host++) {
@@ -95,7 +99,10 @@ final class Handover {
                 }
             }
         }
-        return queues.get(thread).read(reader, most) == most;
+        count = 0;
+        queues.get(thread).read(reader, arrived.length);
+        boxes.onLeases(arrived, count);
+        return count == arrived.length;
     }
 
     private void enqueue(Lease lease) {

@@ -3,7 +3,7 @@ package hearthcast.harness.bench.placement;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** What a viewer shows a box, in place of an upload. One instance is reused. */
+/** What a viewer shows a box, in place of an upload. Instances are reused. */
 final class Lease {
     static final int BYTES = 6 * Long.BYTES;
 
@@ -30,6 +30,9 @@ final class Lease {
     int shelf;
     int holdUs;
     Use use = Use.UPLOAD;
+
+    /** When it reached the box's host. Not sent. */
+    long shownUs;
 
     void write(MutableDirectBuffer into, int at) {
         into.putLong(at, box);

@@ -12,7 +12,6 @@ import hearthcast.harness.bench.placement.Tally.Time;
 import hearthcast.wire.AnswerDecoder;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 
 /**
  * Sees each request through to its sources. In the full mix it walks the product's route, on the product's timer, past
@@ -34,7 +33,7 @@ final class Requests {
     private final Handover handover;
     private final List<Viewer> viewers;
     private final Wheel timers;
-    private final LongConsumer onTimer;
+    private final long[] due = new long[2 * Driver.BATCH];
     private final Mac mac = new Mac();
     private final AnswerDecoder answer = new AnswerDecoder();
     private final Lease lease = new Lease();
@@ -49,7 +48,6 @@ final class Requests {
         this.handover = handover;
         this.viewers = viewers;
         timers = new Wheel(TIMER_STEP_US, wire.nowUs());
-        onTimer = own -> advance(viewers.get((int) own));
         places = new int[fleet.shards().size()];
     }
 
@@ -80,8 +78,12 @@ final class Requests {
     }
 
     /** Acts on timers up to the time until which all answers have been read, and returns whether more are due. */
-    boolean turn(long readUntilUs, int most) {
-        return timers.drain(readUntilUs, most, onTimer);
+    boolean turn(long readUntilUs) {
+        int count = timers.drain(readUntilUs, due);
+        for (int at = 0; at < count; at++) {
+            advance(viewers.get((int) due[at]));
+        }
+        return count == due.length;
     }
 
     /** {@code waitedUs} is the longest that the answer can have lain in its socket. */

@@ -78,10 +78,10 @@ final class Viewers {
         return tally;
     }
 
-    /** Does at most so much of each kind of work, and returns whether more is due. */
-    boolean turn(int most) {
+    /** Does a batch of each kind of work, and returns whether more is due. */
+    boolean turn() {
         long nowUs = wire.nowUs();
-        for (int left = most;
+        for (int left = Driver.BATCH;
                 left > 0 && introduced < viewers.size() && nextIntroductionUs <= (double) nowUs;
                 left -= shards) {
             nextIntroductionUs += introductionGapUs;
@@ -90,7 +90,7 @@ final class Viewers {
             }
             introduced++;
         }
-        for (int left = most; left > 0 && isDue(nowUs); left -= Asks.BURST, turns++) {
+        for (int left = Driver.BATCH; left > 0 && isDue(nowUs); left -= Asks.BURST, turns++) {
             if (turns >= bursts || turns % FIRST_PERIOD_ONE_IN == 0) {
                 wire.tick();
                 for (int member = 0; member < Asks.BURST; member++) {

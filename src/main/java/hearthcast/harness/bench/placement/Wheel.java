@@ -1,7 +1,6 @@
 package hearthcast.harness.bench.placement;
 
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /** Timers that cost no allocation: each is a number, handed back no earlier than its time. One thread owns it. */
 final class Wheel {
@@ -46,22 +45,21 @@ final class Wheel {
         heads[head] = at;
     }
 
-    /** Hands over at most so many of those that are due, and returns whether more may be. */
-    boolean drain(long nowUs, int most, LongConsumer action) {
-        int left = most;
-        while (left > 0 && step * stepUs <= nowUs) {
+    /** Takes out those that are due, as many as fit, and returns their number. */
+    int drain(long nowUs, long[] into) {
+        int count = 0;
+        while (count < into.length && step * stepUs <= nowUs) {
             int head = (int) (step % STEPS);
             int at = heads[head];
             if (at == NONE) {
                 step++;
             } else {
+                into[count++] = timers[at];
                 heads[head] = (int) timers[at + 1];
                 timers[at + 1] = free;
                 free = at;
-                left--;
-                action.accept(timers[at]);
             }
         }
-        return left == 0;
+        return count;
     }
 }
