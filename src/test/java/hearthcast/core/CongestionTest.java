@@ -1,0 +1,125 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.wire.AskDecoder;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What one viewer takes for congestion, and what it does not. */
+class CongestionTest {
+    private static final int TOP = 0;
+    private static final int LOWEST = 1;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final List<Scripted> transfers = stage.transport.transfers;
+    private Shard shard;
+    private Home viewer;
+
+    @BeforeEach
+    void lend() {
+        Track top = new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 1, LOWEST);
+        Track lowest = new Track(400, Stage.SEGMENT_BYTES / 10, 4_000, 1, Track.NONE);
+        stage.catalog = Catalog.of(List.of(new Title(0, "film", List.of(top, lowest), false, 1, 0)));
+        shard = stage.shard(SHARD_A);
+        for (int serial = 1; serial <= 30; serial++) {
+            stage.box(serial, 2);
+        }
+        stage.runMs(13_000);
+        viewer = stage.viewer(50);
+    }
+
+    @Test
+    void aLongPathIsNotAQueue() {
+        roundTripMs(500);
+        assertThat(List.of(play(), play(), play())).containsOnly(TOP);
+    }
+
+    @Test
+    void oneSlowAnswerLowersNothingButASecondDoes() {
+        play();
+        roundTripMs(350);
+        assertThat(List.of(play(), play())).containsExactly(TOP, LOWEST);
+    }
+
+    @Test
+    void aHomeThatWasIdleStartsAfresh() {
+        play();
+        roundTripMs(500);
+        assertThat(play()).isEqualTo(LOWEST);
+        roundTripMs(8);
+        stage.runMs(60_000);
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void answersThatWaitBehindTheHomesOwnDownloadLowerNothing() {
+        play();
+        Ending.request(viewer);
+        stage.runMs(10);
+        Scripted download = transfers.getLast();
+        roundTripMs(450);
+        Ending.request(viewer);
+        for (int step = 0; step < 10; step++) {
+            download.chunks += 2;
+            stage.runMs(100);
+        }
+        assertThat(transfers).hasSizeGreaterThan(2).allMatch(transfer -> track(transfer) == TOP);
+    }
+
+    @Test
+    void sourcesThatFallSilentInCongestionAreNotBlamed() {
+        play();
+        roundTripMs(150);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(5_000);
+        assertThat(ending.ends).containsExactly("TOO_SLOW");
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isPositive();
+        assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isZero();
+    }
+
+    @Test
+    void sourcesThatFallSilentOnAClearPathAreBlamedAndLowerNothing() {
+        play();
+        Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isPositive();
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void asksThatNobodyAnswersComeEverMoreSlowly() {
+        stage.lost = _ -> true;
+        Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(8, 24);
+    }
+
+    private void roundTripMs(long ms) {
+        stage.path = arrival -> stage.after(ms * 500, arrival);
+    }
+
+    /** Makes a request whose sources deliver at once, and returns the track that it got. */
+    private int play() {
+        Ending ending = Ending.request(viewer);
+        for (int step = 0; step < 400; step++) {
+            stage.runMs(10);
+            List.copyOf(transfers).stream().filter(open -> open.provenBytes < 0).forEach(Scripted::complete);
+        }
+        assertThat(ending.ends).containsExactly("PLAYED");
+        return track(transfers.getLast());
+    }
+
+    private static int track(Scripted transfer) {
+        return SegmentKey.track(transfer.ticket.segment());
+    }
+}
