@@ -4,6 +4,7 @@ import hearthcast.core.HomeCounter;
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.ledger.Outbox;
+import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.wire.HomeLink;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ final class Uploads implements Source {
         }
         lending.onLease();
         link.counters().increment(HomeCounter.UPLOADS);
-        Honoured upload = new Honoured(ticket, cutOff);
+        Honoured upload = new Slot(ticket, cutOff);
         honoured.add(upload);
         active++;
         link.env().wakeAt(ticket.expiresUs());
@@ -50,8 +51,8 @@ final class Uploads implements Source {
     void onWake() {
         expire();
         for (Honoured upload : honoured) {
-            if (!upload.ended) {
-                link.env().wakeAt(upload.ticket.expiresUs());
+            if (!upload.hasEnded()) {
+                link.env().wakeAt(upload.ticket().expiresUs());
             }
         }
     }
@@ -72,7 +73,7 @@ final class Uploads implements Source {
 
     private boolean wasHonoured(Ticket ticket) {
         for (Honoured upload : honoured) {
-            if (upload.ticket.number() == ticket.number() && upload.ticket.term() == ticket.term()) {
+            if (upload.ticket().number() == ticket.number() && upload.ticket().term() == ticket.term()) {
                 return true;
             }
         }
@@ -83,31 +84,24 @@ final class Uploads implements Source {
         long now = link.nowUs();
         for (int i = honoured.size() - 1; i >= 0; i--) {
             Honoured upload = honoured.get(i);
-            if (now >= upload.ticket.expiresUs()) {
+            if (now >= upload.ticket().expiresUs()) {
                 honoured.remove(i);
-                if (upload.finish()) {
+                if (upload.cutOff()) {
                     link.counters().increment(HomeCounter.UPLOADS_CUT_OFF);
-                    upload.cutOff.run();
                 }
             }
         }
     }
 
-    private final class Honoured implements Upload {
-        private final Ticket ticket;
-        private final Runnable cutOff;
-        private boolean ended;
-
-        Honoured(Ticket ticket, Runnable cutOff) {
-            this.ticket = ticket;
-            this.cutOff = cutOff;
+    /** An upload, which holds one of the box's slots until it ends. */
+    private final class Slot extends Honoured {
+        Slot(Ticket ticket, Runnable cutOff) {
+            super(ticket, cutOff);
         }
 
         @Override
-        public void end(int provenBytes, long proof) {
-            if (!finish()) {
-                return;
-            }
+        protected void onProof(int provenBytes, long proof) {
+            Ticket ticket = ticket();
             if (provenBytes > 0) {
                 outbox.add(new Receipt(
                         ticket.box(),
@@ -123,16 +117,11 @@ final class Uploads implements Source {
             }
         }
 
-        /** Frees the slot; false if it was free already. */
-        private boolean finish() {
-            if (ended) {
-                return false;
-            }
-            ended = true;
+        @Override
+        protected void onEnd() {
             active--;
-            link.witness().leaseSpent(ticket);
-            lending.onSpent(ticket.term(), ticket.number());
-            return true;
+            link.witness().leaseSpent(ticket());
+            lending.onSpent(ticket().term(), ticket().number());
         }
     }
 }

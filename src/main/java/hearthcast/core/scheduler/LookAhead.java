@@ -9,7 +9,6 @@ import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.RenewDecoder;
 import hearthcast.wire.StockDecoder;
-import java.util.Objects;
 import org.agrona.DirectBuffer;
 
 /**
@@ -83,7 +82,7 @@ final class LookAhead {
         findShelves();
         sum += holders();
         chooseBoxes();
-        sum += boxes() + stockedShelves();
+        sum += roster.peek(indexes, names + asks) + stockedShelves();
     }
 
     private void note(DirectBuffer datagram) {
@@ -172,10 +171,6 @@ final class LookAhead {
         return read;
     }
 
-    private Lender box(int i) {
-        return Objects.requireNonNull(roster.at(indexes[i]));
-    }
-
     private long holder(int of, int step) {
         long[] entries = index.holders(shelves[of]).entries;
         return entries[Math.min(firstHolders[of] + step, entries.length - 1)];
@@ -188,26 +183,5 @@ final class LookAhead {
             shortlist.sample(index.holders(shelves[i]), segments[i], draws[i]);
             indexes[names + i] = shortlist.bestIndex();
         }
-    }
-
-    private long boxes() {
-        long read = 0;
-        int found = 0;
-        for (int i = 0; i < names + asks; i++) {
-            int at = Math.max(0, indexes[i]);
-            read += roster.mark(at) + roster.dueUs(at);
-            indexes[found] = at;
-            found += roster.at(at) == null ? 0 : 1;
-        }
-        // The JVM lays fields out by size, so these few reach every cache line of the box.
-        for (int i = 0; i < found; i++) {
-            Lender box = box(i);
-            read += box.id + box.unreviewed + box.epoch + box.relays;
-        }
-        for (int i = 0; i < found; i++) {
-            long[] leases = box(i).slots;
-            read += leases.length == 0 ? 0 : leases[leases.length - 1];
-        }
-        return read;
     }
 }

@@ -32,7 +32,10 @@ final class Roster {
     private final IntArrayList vacant = new IntArrayList();
     private @Nullable Lender[] byIndex = new Lender[64];
     private int[] marks = new int[64];
+
+    /** When time alone next changes anything about the box. Never late, but may be early. */
     private long[] dueUs = new long[64];
+
     private int size;
 
     Roster(Context context) {
@@ -130,9 +133,23 @@ final class Roster {
         marks[box.index] = Float.floatToRawIntBits(score) & ~GENERATION_MASK | marks[box.index] & GENERATION_MASK;
     }
 
-    /** When time alone next changes anything about the box. Never late, but may be early. */
-    long dueUs(int index) {
-        return dueUs[index];
+    /** Reads these boxes' memory, as {@link LookAhead} does. An index may be vacant, or -1. */
+    long peek(int[] indexes, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            int at = Math.max(0, indexes[i]);
+            read += marks[at] + dueUs[at] + (byIndex[at] == null ? 0 : 1);
+        }
+        // The JVM lays fields out by size, so these few reach every cache line of the box.
+        for (int i = 0; i < count; i++) {
+            Lender box = byIndex[Math.max(0, indexes[i])];
+            read += box == null ? 0 : box.id + box.unreviewed + box.epoch + box.relays;
+        }
+        for (int i = 0; i < count; i++) {
+            Lender box = byIndex[Math.max(0, indexes[i])];
+            read += box == null || box.slots.length == 0 ? 0 : box.slots[box.slots.length - 1];
+        }
+        return read;
     }
 
     /** The first index in this range that is due, or {@code end}. */

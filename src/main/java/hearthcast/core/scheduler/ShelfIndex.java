@@ -37,7 +37,7 @@ final class ShelfIndex {
 
         private void add(long entry) {
             if (size == entries.length) {
-                entries = Arrays.copyOf(entries, size + Math.max(4, size / 8));
+                entries = Arrays.copyOf(entries, size + Math.max(4, size / 4));
             }
             entries[size++] = entry;
         }

@@ -58,8 +58,12 @@ final class Terms {
     private final StayPredictor predictor = new StayPredictor(STAY_HORIZON_S);
     private final WelcomeEncoder welcome = new WelcomeEncoder();
     private final AckEncoder ack = new AckEncoder();
+    private final int[] due = new int[64];
     private boolean draining;
     private int cursor;
+
+    @SuppressWarnings("UnusedVariable")
+    private long peeked;
 
     Terms(Env env, Context context, Roster roster, Slots slots, Load load) {
         this.load = load;
@@ -117,8 +121,9 @@ final class Terms {
         }
         context.count(ShardCounter.RENEWALS);
         boolean freed = renew.spent() >= 0 && slots.release(box, renew.spent());
+        freed |= renew.spentEarlier() >= 0 && slots.release(box, renew.spentEarlier());
         extend(box, pledge, renew.habits());
-        if (renew.wantsAck() != 0 || draining) {
+        if (renew.wantsAck() != 0 || draining || (box.patient && !mayBePatient(box))) {
             acknowledge(box, Standing.GOOD);
         }
         return freed ? box : null;
@@ -140,10 +145,17 @@ final class Terms {
 
     void onTick() {
         int end = Math.min(roster.size(), cursor + Math.ceilDiv(roster.size(), SWEEP_TICKS));
-        for (int at = roster.nextDue(cursor, end); at < end; at = roster.nextDue(at + 1, end)) {
-            Lender box = roster.at(at);
-            if (box != null) {
-                review(box);
+        while (cursor < end) {
+            int count = 0;
+            for (; count < due.length && (cursor = roster.nextDue(cursor, end)) < end; cursor++) {
+                due[count++] = cursor;
+            }
+            peeked += roster.peek(due, count);
+            for (int i = 0; i < count; i++) {
+                Lender box = roster.at(due[i]);
+                if (box != null) {
+                    review(box);
+                }
             }
         }
         cursor = end < roster.size() ? end : 0;
@@ -230,6 +242,7 @@ final class Terms {
 
     private void acknowledge(Lender box, Standing standing) {
         context.count(ShardCounter.ACKS);
+        box.patient = mayBePatient(box);
         context.send(
                 box,
                 context.link
@@ -237,12 +250,12 @@ final class Terms {
                         .term(box.term)
                         .stampUs(context.nowUs)
                         .digest(box.digest)
-                        .patienceUs(hasBoxesToSpare() ? PATIENCE_US : 0)
+                        .patienceUs(box.patient ? PATIENCE_US : 0)
                         .standing(draining && standing == Standing.GOOD ? Standing.DRAINING : standing));
     }
 
-    private boolean hasBoxesToSpare() {
-        return load.boxes() >= MANY_BOXES && load.slotShare() < LIGHT_SLOT_SHARE && !load.isFull();
+    private boolean mayBePatient(Lender box) {
+        return box.relays == 0 && load.boxes() >= MANY_BOXES && load.slotShare() < LIGHT_SLOT_SHARE && !load.isFull();
     }
 
     private void replyUnknown(long term) {
