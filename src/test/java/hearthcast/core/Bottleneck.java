@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One queue that all of a stage's datagrams and transfers share, like a congested link or a saturated host. Work that
+ * One queue that a stage's transfers share, and perhaps its datagrams, like a congested link or a saturated host. Work that
  * nobody waits for any more costs as much as any other, and a full queue drops what arrives.
  */
 final class Bottleneck implements Transport {
@@ -38,7 +38,10 @@ final class Bottleneck implements Transport {
     Bottleneck(Stage stage, long longestQueueUs) {
         this.stage = stage;
         this.longestQueueUs = longestQueueUs;
-        stage.path = arrival -> send(1, arrival);
+    }
+
+    void carry(Runnable datagram) {
+        send(1, datagram);
     }
 
     @Override

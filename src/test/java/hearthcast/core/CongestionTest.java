@@ -11,6 +11,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.wire.AskDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,25 @@ class CongestionTest {
         play();
         roundTripMs(350);
         assertThat(List.of(play(), play())).containsExactly(TOP, LOWEST);
+    }
+
+    @Test
+    void aRepeatedAskThatAPausedShardAnswersMuchLaterLowersNothing() {
+        play();
+        roundTripMs(20);
+        Ending.request(viewer);
+        List<Runnable> held = new ArrayList<>();
+        stage.runMs(11);
+        stage.path = held::add;
+        stage.runMs(5);
+        roundTripMs(8);
+        stage.runMs(10);
+        transfers.getLast().complete();
+        stage.runMs(3_000);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSize(3);
+        held.forEach(Runnable::run);
+        stage.runMs(100);
+        assertThat(play()).isEqualTo(TOP);
     }
 
     @Test

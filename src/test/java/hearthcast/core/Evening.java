@@ -53,8 +53,12 @@ final class Evening {
     private final Bottleneck bottleneck;
     private Period period = new Period();
 
-    Evening(long longestQueueUs) {
+    /** Unless {@code asksToo}, only the way between homes is narrow, and the way to the shards stays clear. */
+    Evening(long longestQueueUs, boolean asksToo) {
         bottleneck = new Bottleneck(stage, longestQueueUs);
+        if (asksToo) {
+            stage.path = bottleneck::carry;
+        }
         stage.catalog = Catalog.of(List.of(new Title(
                 0,
                 "film",

@@ -10,9 +10,19 @@ class OverloadTest {
     private static final double UNLIMITED = 1e9;
 
     @ParameterizedTest
-    @CsvSource({"50, 1.2", "50, 2", "50, 3", "250, 1.2", "250, 2", "250, 3", "2000, 1.2", "2000, 2"})
+    @CsvSource({"50, 1.2", "50, 2", "50, 3", "250, 1.2", "250, 2", "250, 3", "2000, 1.2", "2000, 2", "2000, 3"})
     void serviceFallsNoFurtherThanCapacityAndReturnsWithIt(int queueMs, double overload) {
-        Evening evening = new Evening(queueMs * 1_000L);
+        Evening.Period squeezed = squeezeAndRelease(new Evening(queueMs * 1_000L, true), overload);
+        assertThat(squeezed.asksPerRequest()).isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 1.2", "50, 3", "250, 1.2", "250, 3", "2000, 1.2", "2000, 3"})
+    void theShardsHoldBackWhenOnlyTransfersAreHeldUp(int queueMs, double overload) {
+        squeezeAndRelease(new Evening(queueMs * 1_000L, false), overload);
+    }
+
+    private static Evening.Period squeezeAndRelease(Evening evening, double overload) {
         evening.run(8, UNLIMITED);
         Evening.Period usual = evening.run(8, UNLIMITED);
         evening.run(4, UNLIMITED);
@@ -26,11 +36,11 @@ class OverloadTest {
 
         assertThat(usual.refused + usual.downgraded).isZero();
         assertThat(squeezed.refusedShare()).isLessThan(1 - 1 / overload);
-        assertThat(squeezed.asksPerRequest()).isLessThan(2);
         assertThat(squeezed.packetsPerS).isLessThan(usual.packetsPerS);
         assertThat(relieved.refusedShare()).isLessThan(0.01);
         assertThat(recovered.refused).isZero();
         assertThat(recovered.downgradedShare()).isLessThan(0.02);
         assertThat(onset.late + squeezed.late + relieved.late).isZero();
+        return squeezed;
     }
 }

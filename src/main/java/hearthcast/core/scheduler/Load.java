@@ -1,7 +1,9 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Scatter;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.wire.Purpose;
 
 /**
  * How hard pressed the shard is, judged by what becomes of asks, and the budgets that follow from that.
@@ -22,6 +24,12 @@ final class Load {
     /** Each ordinary lease earns one hedge or retry on a box. So many may be saved, and as many again as slots are lent. */
     private static final double SAVED_HEDGES = 100;
 
+    /** In a {@link Jam}, a lease earns only so much, and little can be saved. */
+    private static final double JAMMED_HEDGES = 0.15;
+
+    private static final double JAMMED_SAVED_HEDGES = 20;
+    private static final int JAMMED_RETRY_US = 1_500_000;
+
     private static final int LEAST_RETRY_US = 40_000;
     private static final int MOST_RETRY_US = 400_000;
 
@@ -33,6 +41,7 @@ final class Load {
     private final Context context;
     private final Roster roster;
     private final Slots slots;
+    private final Jam jam = new Jam();
     private long windowEndUs;
     private int asks;
     private int firsts;
@@ -82,12 +91,24 @@ final class Load {
     }
 
     void earnHedges(int leases) {
-        hedges = Math.min(SAVED_HEDGES + lentSlots, hedges + leases);
+        hedges = jam.isJammed()
+                ? Math.min(JAMMED_SAVED_HEDGES, hedges + leases * JAMMED_HEDGES)
+                : Math.min(SAVED_HEDGES + lentSlots, hedges + leases);
     }
 
     /** The origin could give a last resort more than the lowest rung, so boxes need not be sparing for its sake. */
     void onCentralToSpare() {
         spares++;
+    }
+
+    /** Whether the ask may have a box. Every shard turns the same requests away, or viewers would find one that does not. */
+    boolean admits(Wish wish) {
+        if (wish.purpose == Purpose.STOCK) {
+            return !isStrained() && jam.byteShare() == 1;
+        }
+        return jam.requestShare() == 1
+                || !wish.isForViewer()
+                || Scatter.unit(wish.home + Scatter.mix(SegmentKey.onTrack(wish.segment, 0))) < jam.requestShare();
     }
 
     boolean takeHedge() {
@@ -131,15 +152,17 @@ final class Load {
 
     /** The more asks each request takes, the longer viewers are told to pause. */
     int retryUs() {
-        return (int) Math.clamp(LEAST_RETRY_US * asksPerRequest / 2, LEAST_RETRY_US, MOST_RETRY_US);
+        return jam.isJammed() || jam.requestShare() < 1
+                ? JAMMED_RETRY_US
+                : (int) Math.clamp(LEAST_RETRY_US * asksPerRequest / 2, LEAST_RETRY_US, MOST_RETRY_US);
     }
 
     /** The track to give this viewer in place of the one that it asked for. */
     int lowered(long viewer, Title title, int asked) {
-        if (share == 1) {
+        if (grantedShare() == 1) {
             return asked;
         }
-        double bytes = share * title.tracks().get(asked).segmentBytes();
+        double bytes = grantedShare() * title.tracks().get(asked).segmentBytes();
         int track = asked;
         for (int rungs = title.rungsBelow(asked); rungs > 0; rungs--) {
             int lower = title.descend(track, 1);
@@ -165,6 +188,7 @@ final class Load {
             return;
         }
         windowEndUs = context.nowUs + WINDOW_US;
+        jam.onWindow(context.counters.get(ShardCounter.LEASES), context.counters.get(ShardCounter.REVIEWS_BAD_HEEDED));
         if (firsts >= LEAST_SAMPLE) {
             missShare += ((double) misses / firsts - missShare) * 0.4;
             asksPerRequest += ((double) asks / firsts - asksPerRequest) * 0.2;
@@ -191,7 +215,11 @@ final class Load {
         share = Math.min(1, share * (1.002 + 0.12 * idleSlotShare));
         context.counters.set(ShardCounter.NOW_LEASED_SLOTS, slots.leased());
         context.counters.set(ShardCounter.NOW_SHORTAGE, isShortage() ? 1 : 0);
-        context.counters.set(ShardCounter.NOW_WITHHELD_PERMILLE, (long) ((1 - share) * 1_000));
+        context.counters.set(ShardCounter.NOW_WITHHELD_PERMILLE, (long) ((1 - grantedShare()) * 1_000));
+    }
+
+    private double grantedShare() {
+        return Math.min(share, jam.byteShare());
     }
 
     private void census() {

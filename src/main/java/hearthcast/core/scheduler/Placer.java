@@ -180,7 +180,7 @@ final class Placer {
             shortlist.sample(index.holders(Shelf.of(segment)), segment, draw);
         }
         held |= shortlist.isHeld();
-        if (wish.purpose == Purpose.STOCK && load.isStrained()) {
+        if (!load.admits(wish)) {
             return false;
         }
         int most = Math.min(Sizes.MAX_GRANTS, slots.allowance(wish.home));

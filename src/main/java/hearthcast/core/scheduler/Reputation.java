@@ -17,6 +17,10 @@ final class Reputation {
     private static final long COMPLAINTS_REMEMBERED_US = 30_000_000;
     private static final int MOST_COMPLAINERS = 1 << 18;
     private static final float FREE_COMPLAINTS = 3;
+
+    /** So many of one viewer's recent complaints count towards a {@link Jam}. */
+    private static final float HEEDED_COMPLAINTS = 30;
+
     private static final long RECOVERY_US = 10_000_000;
 
     /** Above this share of bad reviews, the fault is taken to lie less and less with any one box. */
@@ -188,6 +192,9 @@ final class Reputation {
         box.lastAccuser = viewer;
         float count =
                 complaints.size() < MOST_COMPLAINERS ? complaints.incrementAndGet(viewer) : complaints.get(viewer) + 1;
+        if (count <= HEEDED_COMPLAINTS) {
+            context.count(ShardCounter.REVIEWS_BAD_HEEDED);
+        }
         float share = FREE_COMPLAINTS / Math.max(FREE_COMPLAINTS, count);
         return share * share;
     }

@@ -24,6 +24,7 @@ public enum ShardCounter {
     ACKS,
     REVIEWS,
     REVIEWS_BAD,
+    REVIEWS_BAD_HEEDED,
     REVIEWS_FORGED,
     ROLL_CALLS,
     FILLS,

@@ -173,7 +173,7 @@ final class Asker {
         if (ask.query.purpose != Purpose.FOLLOW) {
             (ask.step.abroad() ? abroad : atHome).sample(now - ask.sentUs);
             if (!ask.step.abroad()) {
-                congestion.onAnswer(ask.number, now - ask.sentUs, ask.wasReceiving, now);
+                congestion.onAnswer(now - ask.sentUs, ask.wasReceiving, now);
             }
         }
         boolean hot = answer.flags().hot();

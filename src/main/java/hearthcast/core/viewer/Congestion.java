@@ -19,7 +19,7 @@ final class Congestion {
     private static final long LEAST_QUEUE_US = 30_000;
 
     /** Each so much is worth a step even though sources deliver, unless it is seen only once. */
-    private static final long STEP_QUEUE_US = 100_000;
+    private static final long STEP_QUEUE_US = 75_000;
 
     /** Once is enough for this much. */
     private static final long ALARMING_QUEUE_US = 400_000;
@@ -45,7 +45,7 @@ final class Congestion {
     private long queueUs;
     private long previousQueueUs;
     private long sampledUs;
-    private long newestNumber;
+    private long latestUs = Long.MAX_VALUE / 2;
     private int transfers;
     private double steps;
     private double reliefSteps = FIRST_RELIEF_STEPS;
@@ -65,16 +65,16 @@ final class Congestion {
     }
 
     /**
-     * Takes an answer from a shard of the home's region. One that a later ask's has overtaken shows a slow shard, not a
-     * queue.
+     * Takes an answer from a shard of the home's region. If a far quicker one came meanwhile, it shows a slow shard,
+     * not a queue.
      *
      * @param wasReceiving what {@link #isReceiving} said when the ask was sent
      */
-    void onAnswer(long number, long tookUs, boolean wasReceiving, long nowUs) {
-        if (number <= newestNumber) {
+    void onAnswer(long tookUs, boolean wasReceiving, long nowUs) {
+        if (sampledUs > nowUs - tookUs && tookUs > 2 * latestUs) {
             return;
         }
-        newestNumber = number;
+        latestUs = tookUs;
         baseUs = tookUs < baseUs ? tookUs : baseUs + Math.min(tookUs - baseUs, MOST_QUEUE_US) / BASE_SAMPLES;
         previousQueueUs = queueUs(nowUs);
         queueUs = Math.min(tookUs - baseUs, MOST_QUEUE_US);
