@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PlacementBenchTest {
     @Test
     void killedSchedulersBoxesMoveAndNoGrantIsWrong(@TempDir Path dir) throws IOException {
-        var settings = new Settings(Mix.FULL, 2, 2, 2, 400L, 1, 64, Duration.ofSeconds(18), Duration.ZERO, true);
+        // Few enough boxes that their shard asks no patience of them, so they leave within two terms.
+        var settings = new Settings(Mix.FULL, 2, 2, 2, 300L, 1, 64, Duration.ofSeconds(18), Duration.ZERO, true);
 
         Map<String, Object> result = PlacementBench.run(dir, settings, _ -> {});
 
