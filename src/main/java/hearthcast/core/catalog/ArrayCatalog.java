@@ -63,10 +63,10 @@ final class ArrayCatalog implements Catalog {
             bundle = new Bundle(new int[Shelf.STRIPES], new long[Shelf.STRIPES]);
             bundles[first / Shelf.STRIPES] = bundle;
         }
+        long[] bytes = Shelf.bytesByStripe(title);
         for (int stripe = 0; stripe < Shelf.STRIPES; stripe++) {
-            long bytes = Shelf.bytes(first + stripe, title);
-            bundle.bytes[stripe] += bytes;
-            bundle.titles[stripe] |= bytes > 0 ? Shelf.titleBit(title.id()) : 0;
+            bundle.bytes[stripe] += bytes[stripe];
+            bundle.titles[stripe] |= bytes[stripe] > 0 ? Shelf.titleBit(title.id()) : 0;
         }
     }
 

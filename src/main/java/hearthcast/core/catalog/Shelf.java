@@ -1,6 +1,7 @@
 package hearthcast.core.catalog;
 
 import hearthcast.core.Scatter;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -62,10 +63,23 @@ public final class Shelf {
         int first = firstSequence(shelf, title);
         long bytes = 0;
         for (Track track : title.tracks()) {
-            bytes += (long) Math.max(1, track.segmentBytes())
-                    * Math.max(0, Math.ceilDiv(track.segments() - first, STRIPES));
+            bytes += bytesFrom(first, track);
         }
         return title.live() ? 0 : bytes;
+    }
+
+    /** The same for each of the title's shelves, in order, several times faster than asking for them one by one. */
+    static long[] bytesByStripe(Title title) {
+        long[] bytes = new long[STRIPES];
+        for (Track track : title.live() ? List.<Track>of() : title.tracks()) {
+            long most = bytesFrom(0, track);
+            long least = bytesFrom(STRIPES - 1, track);
+            int withMost = track.segments() % STRIPES;
+            for (int stripe = 0; stripe < STRIPES; stripe++) {
+                bytes[stripe] += firstSequence(stripe, title) < withMost ? most : least;
+            }
+        }
+        return bytes;
     }
 
     public static void forEachSegment(int shelf, Title title, LongConsumer action) {
@@ -75,6 +89,11 @@ public final class Shelf {
                 action.accept(SegmentKey.of(title.id(), track, sequence));
             }
         }
+    }
+
+    private static long bytesFrom(int firstSequence, Track track) {
+        return (long) Math.max(1, track.segmentBytes())
+                * Math.max(0, Math.ceilDiv(track.segments() - firstSequence, STRIPES));
     }
 
     private static int firstSequence(int shelf, Title title) {
