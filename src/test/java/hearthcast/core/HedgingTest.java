@@ -66,6 +66,17 @@ class HedgingTest {
     }
 
     @Test
+    void aViewerWhoseTimersAreLateStillRacesACrawlingSource() {
+        stage.lateUs.put(Stage.address(50), 40_000L);
+        Ending.request(stage.viewer(50));
+        for (int step = 0; step < 6; step++) {
+            stage.runMs(190);
+            transfers.getFirst().chunks++;
+        }
+        assertThat(transfers).hasSize(2);
+    }
+
+    @Test
     void aSourceOnScheduleIsLeftAlone() {
         Ending.request(stage.viewer(50));
         for (int step = 0; step < 30; step++) {

@@ -117,7 +117,7 @@ final class Congestion {
         return Math.max(queueUs(nowUs), 2 * alarm.lateUs(nowUs));
     }
 
-    /** Whether a slow or silent source is likely not to blame, and a second one not to help. */
+    /** Whether a slow or silent source is likely not to blame. */
     boolean isEvident(long nowUs) {
         return isRestrained() || graceUs(nowUs) >= 2 * LEAST_QUEUE_US;
     }

@@ -124,10 +124,9 @@ final class Legs {
 
     /** The chunks that are neither in nor projected to be by then. */
     int missing(long byUs, long nowUs) {
-        boolean races = link.tuning().hedging() && !congestion.isEvident(nowUs);
         int covered = verified;
         for (Leg leg : open) {
-            covered |= Chunks.mask(leg.first, races ? leg.projected(byUs, nowUs) : leg.end());
+            covered |= Chunks.mask(leg.first, link.tuning().hedging() ? leg.projected(byUs, nowUs) : leg.end());
         }
         return ~covered;
     }

@@ -33,11 +33,15 @@ class DrillTest {
     @Test
     @Timeout(600)
     void promisesHoldOnRealProcessesWhileASchedulerAndTheLedgersLeaderCrash() throws IOException {
-        int status = drill();
+        // Fixed, so that a more cautious default cannot lighten the test.
+        int cores = Runtime.getRuntime().availableProcessors();
+        int shrink = cores >= 9 ? 1 : cores >= 5 ? 2 : cores >= 3 ? 4 : 8;
+        int status = drill("--shrink", Integer.toString(shrink));
 
         assertThat(status).as("%s (in %s)", output, folder).isZero();
         JsonNode report = Json.MAPPER.readTree(folder.resolve("out/report.json"));
         assertThat(report.get("promises")).hasSize(5).allMatch(JsonNode::asBoolean);
+        assertThat(report.get("shrink").asInt()).isEqualTo(shrink);
         assertThat(report.get("not_applied")).isEmpty();
         assertThat(report.get("requests").asInt()).isEqualTo(900 * 32 / 4);
         assertThat(report.get("refused_per_100k").asDouble()
