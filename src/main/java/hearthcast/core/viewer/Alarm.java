@@ -6,7 +6,7 @@ import hearthcast.core.Env;
  * The viewer's timer, and how late it has been ringing. On a host that is short of CPU, bytes and answers wait unread
  * for about as long, which is no fault of their senders, and a request needs that much longer to end.
  */
-final class Alarm {
+public final class Alarm {
     /** Less than this is ordinary jitter. More than the most was a pause, which says little about the next wake. */
     private static final long LEAST_LATE_US = 10_000;
 
@@ -19,7 +19,7 @@ final class Alarm {
     private long peakUs;
     private long peakAtUs;
 
-    Alarm(Env env) {
+    public Alarm(Env env) {
         this.env = env;
     }
 

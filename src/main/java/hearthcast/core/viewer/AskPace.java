@@ -3,7 +3,7 @@ package hearthcast.core.viewer;
 import java.util.random.RandomGenerator;
 
 /** When one fetch may ask again: at once while shards answer, and ever later while none does or there is congestion. */
-final class AskPace {
+public final class AskPace {
     /** So many asks in a row may go unanswered before the next one waits longer: each shard of a route, once. */
     private static final int PROMPT_ASKS = 3;
 
@@ -21,12 +21,21 @@ final class AskPace {
     private int unanswered;
     private int overdue;
 
-    AskPace(Congestion congestion, RandomGenerator random) {
+    public AskPace(Congestion congestion, RandomGenerator random) {
         this.congestion = congestion;
         this.random = random;
     }
 
-    long dueUs() {
+    /** Starts on another fetch, for the placement benchmark, whose viewers make no garbage. */
+    public void restart() {
+        dueUs = 0;
+        quietUntilUs = 0;
+        asks = 0;
+        unanswered = 0;
+        overdue = 0;
+    }
+
+    public long dueUs() {
         return dueUs;
     }
 
@@ -35,11 +44,11 @@ final class AskPace {
     }
 
     /** How many asks were answered late or never. */
-    int overdue() {
+    public int overdue() {
         return overdue;
     }
 
-    void onAsk(long answerWithinUs, long nowUs) {
+    public void onAsk(long answerWithinUs, long nowUs) {
         asks++;
         unanswered++;
         int doublings = congestion.isRestrained() ? asks + RESTRAINED_DOUBLINGS : unanswered - PROMPT_ASKS;
@@ -49,12 +58,12 @@ final class AskPace {
         dueUs = nowUs + Math.max(pauseUs, answerWithinUs);
     }
 
-    void onOverdue() {
+    public void onOverdue() {
         overdue++;
     }
 
     /** {@code settles} if the fetch now waits for no other answer. */
-    void onAnswer(boolean settles, long nowUs) {
+    public void onAnswer(boolean settles, long nowUs) {
         unanswered = 0;
         if (settles) {
             dueUs = Math.max(nowUs, quietUntilUs);
@@ -62,7 +71,7 @@ final class AskPace {
     }
 
     /** Every choice has been tried. */
-    void rest(int aboutUs, long nowUs) {
+    public void rest(int aboutUs, long nowUs) {
         dueUs = nowUs + random.nextInt(aboutUs / 2, aboutUs * 3 / 2 + 1);
     }
 }

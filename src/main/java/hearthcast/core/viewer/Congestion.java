@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * that are given up if their first answer is late. It rises with every troubled request and falls, ever faster, with
  * every smooth one. The constants come from the runs in journal/overload.md.
  */
-final class Congestion {
+public final class Congestion {
     /** Less queueing than this is ordinary jitter. */
     private static final long LEAST_QUEUE_US = 30_000;
 
@@ -51,7 +51,7 @@ final class Congestion {
     private double reliefSteps = FIRST_RELIEF_STEPS;
     private long raisedUs;
 
-    Congestion(Alarm alarm) {
+    public Congestion(Alarm alarm) {
         this.alarm = alarm;
     }
 
@@ -70,7 +70,7 @@ final class Congestion {
      *
      * @param wasReceiving what {@link #isReceiving} said when the ask was sent
      */
-    void onAnswer(long tookUs, boolean wasReceiving, long nowUs) {
+    public void onAnswer(long tookUs, boolean wasReceiving, long nowUs) {
         if (sampledUs > nowUs - tookUs && tookUs > 2 * latestUs) {
             return;
         }
@@ -86,12 +86,12 @@ final class Congestion {
     }
 
     /** Call as each fetch starts. A home that has been idle, or only copies, has no smooth requests to relieve it. */
-    void forgetIfOld(long nowUs) {
+    public void forgetIfOld(long nowUs) {
         steps = nowUs - raisedUs < RESTRAINT_VALID_US ? steps : 0;
     }
 
     /** Takes the end of a player's request that was tried. */
-    void onEnd(boolean played, int overdueAsks, int failedSources, long nowUs) {
+    public void onEnd(boolean played, int overdueAsks, int failedSources, long nowUs) {
         long queue = queueUs(nowUs);
         boolean queued = queue > 0 || (isRestrained() && previousQueueUs > 0);
         int mishaps = overdueAsks + failedSources;
@@ -113,7 +113,7 @@ final class Congestion {
     }
 
     /** What to add to a wait for each round trip. Twice its own lateness leaves the host a turn to read its sockets. */
-    long graceUs(long nowUs) {
+    public long graceUs(long nowUs) {
         return Math.max(queueUs(nowUs), 2 * alarm.lateUs(nowUs));
     }
 
