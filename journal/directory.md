@@ -67,3 +67,14 @@ running origins already keep to it.
 
 The same audit saw a revoked home served for 1.8 s by schedulers restarted on old disks. A server now gives the others 2 s to
 correct its copy, and an origin checks each lease's holder against the revoked list.
+
+## Two forms of the catalogue
+
+A shard reads a title for every ask, and a box reads a few a second. Both used to hold every title as objects behind a hash
+table. Servers now index an array by id, and titles with equal ladders share one. That helps little where every title has
+its own mean sizes, as published films do; the array helps always. Homes keep each page packed, and unpack a title when asked
+([box-footprint.md](box-footprint.md)).
+
+A home also rewrote the whole catalogue, 2 MB with a sync, for every title published anywhere. It now stores pages by hash as
+they arrive and writes the head last. Servers keep the single file, since they hold the pages' bytes anyway to pass them on,
+and storing first would delay a revocation.

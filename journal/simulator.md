@@ -66,3 +66,22 @@ if a box's very first pledge of a term is resent across a restart.
 It also found real bugs. With cold caches, background copies competed with viewers for the cap as equals, and a hundred boxes
 asking every 50 ms won: 13 of the first 1,000 seeds never got their service back. And a box that restarted with fewer slots
 advertised the lower number at once, while leases from its old term were still running (41 seeds in 10,000).
+
+## What a home costs
+
+The whole fleet is 25 million homes. A heap dump of a hundredth of it, during the live final, with each array charged to the
+field that holds it, gave about 6.5 KB a home, apart from what shards keep for the catalogue at any size:
+
+| Part | KB a home |
+|---|---|
+| The product's cores: shelves, receipts, requests in flight, uptime history, counters, and the shard's record of the box | 3.8 |
+| The checker: 45 s of leases, and unanswered receipts | 1.2 |
+| The calendar | 0.7 |
+| Machines, transfers, modelled caches and the rest of the harness | 0.8 |
+
+The calendar was a fault. It reused any empty page for any millisecond, so a page that had grown for a busy one came to hold a
+single timer that was hours away. Pages are now pooled by size, which took them from 156 MB to 49 MB in that run. Judging
+leases and dealing warm caches also ran on one thread, and now run on all.
+
+Nothing else was worth it. The cores alone are about 100 GB at full size, so even a free harness would not fit in 125 GB with
+room to collect. A sixth of the fleet runs in under ten minutes on 32 cores, and its figures are those of a tenth.

@@ -6,14 +6,18 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Keeps a box's heap near what it needs. A played segment is too large to die young, and the JVM's small collectors
  * grow to their maximum before they look at old objects. A low maximum would instead crash on a large segment. So this
- * asks for a collection whenever a few segments' worth has piled up.
+ * asks for a collection whenever a segment or two's worth has piled up.
  */
 public final class HeapKeeper {
     private static final long SLACK_BYTES = 3 << 20;
-    private static final long LOOK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A large heap may grow by one part in this many instead, since it takes longer to collect. */
+    private static final int SLACK_PARTS = 8;
+
+    private static final long LOOK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** However fast segments come, collections take at most one part in this many of the time. */
-    private static final int DUTY_PARTS = 8;
+    private static final int DUTY_PARTS = 4;
 
     private HeapKeeper() {}
 
@@ -26,7 +30,7 @@ public final class HeapKeeper {
         long liveBytes = 0;
         while (true) {
             long restNs = LOOK_EVERY_NS;
-            if (usedBytes() > liveBytes + Math.max(SLACK_BYTES, liveBytes / 8)) {
+            if (usedBytes() > liveBytes + Math.max(SLACK_BYTES, liveBytes / SLACK_PARTS)) {
                 long startNs = System.nanoTime();
                 System.gc();
                 liveBytes = usedBytes();

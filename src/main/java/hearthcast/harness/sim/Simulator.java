@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
 
 /** Runs a scenario under a policy and checks the promises. */
 public final class Simulator {
-    /** About 5,600 are live in a run with 20,000 titles; the rest is room for the collector. */
+    /** About 6,000 are live in a run with 20,000 titles; the rest is room for the collector. */
     private static final long HEAP_BYTES_PER_HOME = 8_000;
 
     private final World world;
