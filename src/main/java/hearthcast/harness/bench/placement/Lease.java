@@ -23,7 +23,7 @@ final class Lease {
     long address;
     long term;
 
-    /** On the box's clock. */
+    /** On the box's clock: when it expires, or may have been given up. */
     long expiresUs;
 
     int number;

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Sees each request through to its sources. In the full mix it walks the product's route, on the product's timer, past
- * shards that are overdue or have too little, and pauses between rounds. It never turns to the origin or another region.
+ * Sees each request through to its sources. In the full mix it walks the product's route, at the product's pace, past
+ * shards that are overdue or have too little. It never turns to the origin or another region, lowers its rung or gives
+ * up early, so the load stays what was offered.
  */
 final class Requests {
     /** Shares on an ordinary evening: of asks that are hedged because a datagram was lost, and of sources that fail. */
@@ -37,7 +38,7 @@ final class Requests {
     private final Mac mac = new Mac();
     private final AnswerDecoder answer = new AnswerDecoder();
     private final Lease lease = new Lease();
-    private final Suspects suspects = new Suspects();
+    private final Suspects suspects;
     private final int[] places;
     private long periodUs;
 
@@ -48,6 +49,7 @@ final class Requests {
         this.handover = handover;
         this.viewers = viewers;
         timers = new Wheel(TIMER_STEP_US, wire.nowUs());
+        suspects = new Suspects();
         places = new int[fleet.shards().size()];
     }
 
@@ -59,6 +61,10 @@ final class Requests {
 
     /** Opens a request for the viewer's segment. In the bare mix it goes to this shard and no other. */
     void start(Viewer viewer, long dueUs, int bareShard) {
+        // Nothing is fetched here, so a request ends as the next one starts.
+        viewer.congestion.onEnd(viewer.decided, viewer.pace.overdue(), 0, dueUs);
+        viewer.congestion.forgetIfOld(dueUs);
+        viewer.pace.restart();
         viewer.dueUs = dueUs;
         viewer.missingChunks = Chunks.COUNT;
         viewer.decided = false;
@@ -95,6 +101,7 @@ final class Requests {
         }
         viewer.clear(ask.shard);
         viewer.roundTrip.sample(wire.nowUs() - ask.sentUs);
+        viewer.congestion.onAnswer(wire.nowUs() - ask.sentUs, false, wire.nowUs());
         boolean isOpen = ask.dueUs == viewer.dueUs && viewer.missingChunks > 0;
         boolean wasMissing = isOpen && !viewer.decided;
         long segment = SegmentKey.onTrack(ask.segment, answer.track());
@@ -120,15 +127,24 @@ final class Requests {
         if (ask.first) {
             wire.tally.record(Time.GENERATOR_DELAY, ask.sentUs - ask.dueUs + waitedUs, wire.window.scored(ask.dueUs));
         }
-        if (isOpen && fleet.mix() == Mix.FULL && (chunks > 0 || ask.shard == viewer.awaitedShard)) {
+        if (isOpen && fleet.mix() == Mix.FULL) {
+            onReply(viewer, chunks > 0, ask.shard);
+        }
+    }
+
+    private void onReply(Viewer viewer, boolean granted, int shard) {
+        boolean settles = granted || shard == viewer.awaitedShard;
+        viewer.pace.onAnswer(settles, wire.nowUs());
+        if (settles) {
             viewer.awaitedShard = Viewer.NO_SHARD;
-            viewer.nextAskUs = wire.nowUs();
-            if (chunks > 0) {
+            if (granted) {
                 viewer.route = 0;
             } else if (viewer.route == 0) {
-                pause(viewer, Math.max(1_000, answer.retryUs()));
+                viewer.pace.rest(Math.max(1_000, answer.retryUs()), wire.nowUs());
             }
-            advance(viewer);
+        }
+        if (viewer.missingChunks > 0) {
+            setTimer(viewer);
         }
     }
 
@@ -152,14 +168,17 @@ final class Requests {
         lease.box = grant.box();
         lease.address = grant.address();
         lease.term = grant.term();
-        lease.expiresUs = grant.expiresUs();
+        // The viewer's next ask gives the lease up. On the box's clock that is no sooner than this, however long the
+        // answer and the handover took.
+        long keptUs = ask.dueUs + periodUs - wire.nowUs();
+        lease.expiresUs = grant.expiresUs() - Math.max(0, grant.durationUs() - keptUs);
         lease.number = grant.number();
         lease.shelf = Shelf.of(segment);
         lease.use = Lease.Use.HOLD;
         if (!needed || fails) {
             lease.holdUs = needed ? SILENCE_US : 0;
         } else if (fleet.mix() == Mix.BARE) {
-            lease.holdUs = (int) (ask.dueUs + periodUs - wire.nowUs());
+            lease.holdUs = (int) keptUs;
         } else {
             lease.use = Lease.Use.UPLOAD;
             lease.holdUs = (int) (1e6 * Library.SEGMENT_BYTES * grant.chunks() / Chunks.COUNT / grant.bytesPerS());
@@ -201,15 +220,17 @@ final class Requests {
             askNext(viewer, false);
         }
         if (viewer.missingChunks == 0
-                || nowUs < viewer.nextAskUs
+                || nowUs < viewer.askDueUs(nowUs)
                 || nowUs >= Math.min(viewer.dueUs + Asks.REQUEST_US, wire.window.endUs())) {
             return;
         }
         if (viewer.awaitedShard != Viewer.NO_SHARD) {
+            viewer.pace.onOverdue();
             viewer.suspect(viewer.awaitedShard, nowUs);
             viewer.awaitedShard = Viewer.NO_SHARD;
             if (viewer.route == 0) {
-                pause(viewer, PAUSE_US);
+                viewer.pace.rest(PAUSE_US, nowUs);
+                setTimer(viewer);
                 return;
             }
         } else if (viewer.route == 0) {
@@ -233,21 +254,17 @@ final class Requests {
         viewer.awaitedShard = (int) (viewer.route & 0xff) - 1;
         viewer.route >>>= 8;
         asks.ask(viewer, viewer.awaitedShard, first);
-        wakeAfter(viewer, viewer.roundTrip.overdueUs());
+        viewer.pace.onAsk(viewer.roundTrip.overdueUs(), wire.nowUs());
+        setTimer(viewer);
     }
 
-    private void pause(Viewer viewer, int aboutUs) {
-        wakeAfter(viewer, wire.random().nextInt(aboutUs / 2, aboutUs * 3 / 2 + 1));
-    }
-
-    private void wakeAfter(Viewer viewer, long delayUs) {
-        viewer.nextAskUs = wire.nowUs() + delayUs;
-        timers.add(viewer.nextAskUs, viewer.own);
+    private void setTimer(Viewer viewer) {
+        timers.add(viewer.askDueUs(wire.nowUs()), viewer.own);
     }
 
     /** Reused, where a lambda would be made for each request. */
     private final class Suspects implements IntPredicate {
-        private Viewer viewer = new Viewer(0, 0, 0);
+        private Viewer viewer = new Viewer(0, wire, 0);
 
         @Override
         public boolean test(int shard) {

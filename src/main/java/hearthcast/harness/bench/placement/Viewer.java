@@ -1,5 +1,7 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.viewer.AskPace;
+import hearthcast.core.viewer.Congestion;
 import hearthcast.core.viewer.RoundTrip;
 import hearthcast.core.viewer.Route;
 import hearthcast.core.wire.Sizes;
@@ -26,6 +28,8 @@ final class Viewer {
 
     final int own;
     final RoundTrip roundTrip = new RoundTrip(FIRST_GUESS_US);
+    final Congestion congestion;
+    final AskPace pace;
     long nextNumber;
 
     /** Its newest ask's place in {@link Asks}. */
@@ -41,7 +45,6 @@ final class Viewer {
     long route;
 
     int awaitedShard = NO_SHARD;
-    long nextAskUs = NEVER;
 
     /** A source of this request goes silent then, leaving so many chunks to be found elsewhere. */
     long failsUs = NEVER;
@@ -53,10 +56,16 @@ final class Viewer {
 
     private int reviews;
 
-    Viewer(int own, long wallMs, long segment) {
+    Viewer(int own, Wire wire, long segment) {
         this.own = own;
-        this.nextNumber = wallMs * NUMBERS_PER_MS;
+        this.congestion = new Congestion(wire.alarm);
+        this.pace = new AskPace(congestion, wire.random());
+        this.nextNumber = wire.wallMs() * NUMBERS_PER_MS;
         this.segment = segment;
+    }
+
+    long askDueUs(long nowUs) {
+        return pace.dueUs() + (awaitedShard == NO_SHARD ? 0 : congestion.graceUs(nowUs));
     }
 
     /** Forgets the last trial. */

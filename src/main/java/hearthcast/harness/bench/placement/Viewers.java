@@ -46,8 +46,7 @@ final class Viewers {
         bursts = (int) Math.ceil((double) periodUs / gapUs);
         viewers.forEach(Viewer::reset);
         while (viewers.size() < bursts * Asks.BURST) {
-            viewers.add(
-                    new Viewer(viewers.size(), wire.wallMs(), fleet.library().draw(wire.random())));
+            viewers.add(new Viewer(viewers.size(), wire, fleet.library().draw(wire.random())));
         }
         requests.expect((long) (bursts * gapUs));
     }

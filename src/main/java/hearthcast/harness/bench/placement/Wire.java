@@ -4,6 +4,7 @@ import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.viewer.Alarm;
 import hearthcast.core.wire.Outbound;
 import hearthcast.net.Loop;
 import hearthcast.net.PolledSockets;
@@ -16,6 +17,10 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class Wire implements Env {
     final Outbound outbound = new Outbound();
     final Counters<Count> counts = new Counters<>(Count.class);
+
+    /** Never set, so viewers take their own timers to be punctual. */
+    final Alarm alarm = new Alarm(this);
+
     final PolledSockets sockets;
     final int lane;
 

@@ -69,6 +69,7 @@ class GrantCheckTest {
 
     @BeforeEach
     void boxJoins() {
+        requests.expect(LONG_US);
         boxes.build(1);
         boxes.run(1, 0, false);
         runUntil(() -> !shelves.isEmpty());
@@ -89,6 +90,20 @@ class GrantCheckTest {
 
         grant(segment(true), segment(true), address, term);
         assertThat(wrong()).containsExactly(Count.WRONG_SLOT);
+    }
+
+    @Test
+    void slotIsFreeOnceItsViewersNextAskIsDue() {
+        requests.expect(1_000);
+        for (int slot = 0; slot < slots; slot++) {
+            grant(segment(true), segment(true), address, term);
+        }
+        long dueUs = wire.nowUs() + 1_000;
+        runUntil(() -> wire.nowUs() >= dueUs);
+        grant(segment(true), segment(true), address, term);
+
+        assertThat(wire.counts.get(Count.LEASES_CHECKED)).isEqualTo(slots + 1);
+        assertThat(wrong()).isEmpty();
     }
 
     @Test
@@ -126,7 +141,7 @@ class GrantCheckTest {
 
     /** A new viewer asks, and gets a lease that is slow enough to hold its slot throughout. */
     private void grant(long segment, long sealedSegment, long at, long inTerm) {
-        Viewer viewer = new Viewer(viewers.size(), 1, segment);
+        Viewer viewer = new Viewer(viewers.size(), wire, segment);
         viewers.add(viewer);
         long holder = fleet.viewerId(0, viewer.own);
         long askNumber = viewer.nextNumber;
