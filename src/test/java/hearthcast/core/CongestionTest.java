@@ -10,6 +10,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,16 @@ class CongestionTest {
         play();
         roundTripMs(350);
         assertThat(List.of(play(), play())).containsExactly(TOP, LOWEST);
+    }
+
+    @Test
+    void oneStallThatDelaysSeveralAnswersLowersNothing() {
+        play();
+        roundTripMs(200);
+        Ending.request(viewer);
+        stage.runMs(600);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(2);
+        assertThat(transfers).allMatch(transfer -> track(transfer) == TOP);
     }
 
     @Test

@@ -18,10 +18,12 @@ public final class Congestion {
     /** Less queueing than this is ordinary jitter. */
     private static final long LEAST_QUEUE_US = 30_000;
 
-    /** Each so much is worth a step even though sources deliver, unless it is seen only once. */
+    /** Each so much is worth a step even though sources deliver, once the queue has stood for so long. */
     private static final long STEP_QUEUE_US = 75_000;
 
-    /** Once is enough for this much. */
+    private static final long STANDING_US = 1_000_000;
+
+    /** This much counts at first sight. */
     private static final long ALARMING_QUEUE_US = 400_000;
 
     private static final long MOST_QUEUE_US = 1_500_000;
@@ -45,6 +47,7 @@ public final class Congestion {
     private long queueUs;
     private long previousQueueUs;
     private long sampledUs;
+    private long queuedSinceUs;
     private long latestUs = Long.MAX_VALUE / 2;
     private int transfers;
     private double steps;
@@ -79,7 +82,8 @@ public final class Congestion {
         previousQueueUs = queueUs(nowUs);
         queueUs = Math.min(tookUs - baseUs, MOST_QUEUE_US);
         sampledUs = nowUs;
-        boolean believed = isRestrained() || previousQueueUs > 0 || queueUs >= ALARMING_QUEUE_US;
+        queuedSinceUs = previousQueueUs > 0 ? queuedSinceUs : nowUs;
+        boolean believed = isRestrained() || nowUs - queuedSinceUs >= STANDING_US || queueUs >= ALARMING_QUEUE_US;
         if (queueUs >= STEP_QUEUE_US && believed && !wasReceiving) {
             raiseTo(Math.min(RUNG_STEPS, (double) queueUs / STEP_QUEUE_US), nowUs);
         }
