@@ -103,7 +103,6 @@
     <field name="spent" id="2" type="int32" description="A lease number, or -1."/>
     <field name="wantsAck" id="3" type="uint8"/>
     <field name="habits" id="4" type="Habits"/>
-    <field name="spentEarlier" id="5" type="int32" sinceVersion="1" description="A lease whose report was held back, or -1."/>
   </sbe:message>
   <sbe:message name="Ack" id="5" description="The shard's view of a term.">
     <field name="term" id="1" type="int64"/>

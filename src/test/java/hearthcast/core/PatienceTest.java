@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.scheduler.Shard;
-import hearthcast.core.transfer.Chunks;
 import hearthcast.wire.AckDecoder;
 import hearthcast.wire.RenewDecoder;
-import hearthcast.wire.StockDecoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,33 +54,6 @@ class PatienceTest {
         stage.runMs(19_500);
         assertThat(IntStream.rangeClosed(1, MANY).mapToLong(Stage::id).filter(id -> HomeId.homeShard(id, 2) == 0))
                 .allMatch(id -> restarted.explainBox(id).lending());
-    }
-
-    @Test
-    void aBoxWithASlotToSpareReportsTwoSpentLeasesInOneDatagram() {
-        int serial = MANY + 1;
-        Home box = stage.box(serial, 2);
-        Home viewer = stage.viewer(MANY + 2);
-        Shard home = shards.get(HomeId.homeShard(Stage.id(serial), 2));
-        // The others list no shelves, so that every lease is on this box.
-        stage.lost =
-                datagram -> datagram.type() == StockDecoder.TEMPLATE_ID && datagram.from() != Stage.address(serial);
-        start(MANY);
-
-        upload(box, viewer);
-        assertThat(home.explainBox(Stage.id(serial)).leased()).isOne();
-        upload(box, viewer);
-        assertThat(home.explainBox(Stage.id(serial)).leased()).isZero();
-        assertThat(stage.sent(RenewDecoder.TEMPLATE_ID))
-                .filteredOn(datagram -> datagram.from() == Stage.address(serial))
-                .hasSize(1);
-    }
-
-    private void upload(Home box, Home viewer) {
-        Ending.request(viewer);
-        stage.runMs(10);
-        box.open(stage.leases.getLast(), 0, Chunks.COUNT, () -> {}).end(0, 0);
-        stage.runMs(10);
     }
 
     private void start(int boxes) {

@@ -47,7 +47,6 @@ public final class Lending {
     private final TermIds termIds;
     private final BooleanSupplier mayLend;
     private final Patience patience = new Patience();
-    private final HeldReport heldReport = new HeldReport();
     private Offer wanted;
     private Offer offer;
 
@@ -64,7 +63,6 @@ public final class Lending {
     private long leaveAtUs = NEVER;
     private long nextSendUs;
     private int unanswered;
-
     private int sequence;
 
     private long helloUs = -1;
@@ -135,20 +133,13 @@ public final class Lending {
 
     /** A valid lease shows that the shard is alive as well as an ack does. */
     public void onLease() {
-        heldReport.onUploadStarted(link.nowUs() + link.tuning().maxLeaseUs());
         patience.onLease(link.nowUs());
         onHeard();
     }
 
     public void onSpent(long leaseTerm, int number) {
-        heldReport.onUploadEnded();
-        if (leaseTerm != term()) {
-            return;
-        }
-        long now = link.nowUs();
-        boolean wantsAck = unanswered > 0 || now - stampHeardUs > STAMP_VALID_US;
-        if (wantsAck || !patience.isAllowed() || offer.slots() == 1 || !heldReport.hold(number, now)) {
-            pledge(number, wantsAck);
+        if (leaseTerm == term()) {
+            pledge(number, unanswered > 0 || link.nowUs() - stampHeardUs > STAMP_VALID_US);
         }
     }
 
@@ -180,7 +171,6 @@ public final class Lending {
         stampUs = welcome.stampUs();
         stampHeardUs = now;
         confirmed = false;
-        heldReport.take();
         patience.reset();
         heardSinceExtension = true;
         leaving = false;
@@ -218,7 +208,7 @@ public final class Lending {
         patience.onAck(ack.patienceUs(), now);
         unanswered = 0;
         nextSendUs = renewalDueUs();
-        if (ack.standing() == Standing.ROLL_CALL || (heldReport.isHeld() && !patience.isAllowed())) {
+        if (ack.standing() == Standing.ROLL_CALL) {
             pledge(-1, false);
         }
         return true;
@@ -236,13 +226,9 @@ public final class Lending {
             heardSinceExtension = false;
         }
         if (confirmed) {
-            RenewEncoder renew = link.begin(RENEW.get())
-                    .spent(spent)
-                    .spentEarlier(heldReport.take())
-                    .wantsAck((short) (wantsAck ? 1 : 0));
+            RenewEncoder renew = link.begin(RENEW.get()).spent(spent).wantsAck((short) (wantsAck ? 1 : 0));
             write(renew.pledge(), renew.habits(), now);
             link.send(shard, renew);
-
         } else {
             LendEncoder lend = link.begin(LEND.get())
                     .cookie(cookie)

@@ -33,10 +33,6 @@ final class Patience {
         heardUs = nowUs;
     }
 
-    boolean isAllowed() {
-        return allowedUs > 0;
-    }
-
     boolean lasts(long nowUs) {
         // Once the shard has answered during a lull, the lull is no longer suspicious.
         return nowUs - heardUs < (heardUs > leasedUs ? allowedUs : Math.min(allowedUs, GAPS * usualGapUs));

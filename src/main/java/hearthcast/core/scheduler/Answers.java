@@ -7,7 +7,6 @@ import hearthcast.core.auth.Ticket;
 import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Chunks;
 import hearthcast.wire.AnswerEncoder;
 
 /** Writes one answer at a time, taking a slot for each lease in it and signing the lease for box and ledger. */
@@ -48,9 +47,7 @@ final class Answers {
     void grant(Lender box, int chunks) {
         float bytesPerS = box.nextBytesPerS();
         long endUs = Math.min(context.nowUs + wish.leaseUs, box.termEndUs);
-        Track track = context.catalog().track(segment);
-        double takesUs = track == null ? 0 : 1e6 * track.segmentBytes() * chunks / Chunks.COUNT / bytesPerS;
-        int number = slots.lease(box, wish.home, endUs, context.nowUs + (long) takesUs);
+        int number = slots.lease(box, wish.home, endUs);
         context.count(ShardCounter.LEASES);
         long expiresUs = box.boxClockUs + Tuning.discountDrift(endUs - box.heardUs);
         write(box.id, box.epoch, box.term, number, expiresUs, chunks)

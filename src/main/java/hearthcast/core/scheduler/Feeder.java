@@ -151,7 +151,7 @@ final class Feeder {
 
     private boolean isQuick(Lender box, Wish wish) {
         Track track = context.catalog().track(wish.segment);
-        double budgetUs = box.uploads() == 0 ? wish.leaseUs * 0.9 : wish.budgetUs;
+        double budgetUs = box.leased == 0 ? wish.leaseUs * 0.9 : wish.budgetUs;
         return track != null
                 && box.nextBytesPerS() * budgetUs / 1e6 >= (double) track.segmentBytes() * wish.chunks / Chunks.COUNT;
     }

@@ -63,13 +63,18 @@ final class Jam {
         return clearWindows == 0;
     }
 
+    /** The share of recent leases that ended badly. */
+    double failedShare() {
+        return failures < LEAST_FAILURES ? 0 : Math.min(1, failures / leases);
+    }
+
     /** Takes the shard's running totals. */
     void onWindow(long allLeases, long allFailures) {
         leases += ((double) (allLeases - leasesBefore) - leases) * SMOOTHING;
         failures += ((double) (allFailures - failuresBefore) - failures) * SMOOTHING;
         leasesBefore = allLeases;
         failuresBefore = allFailures;
-        double failedShare = failures < LEAST_FAILURES ? 0 : Math.min(1, failures / leases);
+        double failedShare = failedShare();
         boolean excessive = failedShare > usualShare + TOLERATED_EXCESS;
 
         boolean wary = clearWindows < WARY_WINDOWS;

@@ -23,15 +23,6 @@ final class Lender {
     int leased;
     int nextNumber;
 
-    /** Whether the last ack allowed patience, which also lets the box hold a report back. */
-    boolean patient;
-
-    /** The lease whose report it would hold, or -1. Once presumed spent, it takes a slot but no share of the uplink. */
-    int unreported = -1;
-
-    long presumeSpentUs = Long.MAX_VALUE;
-    boolean presumedSpent;
-
     /** Bit n is set while the lease made n before the latest has had no review. */
     long unreviewed;
 
@@ -72,10 +63,6 @@ final class Lender {
 
     /** The speed that one more upload would get. */
     float nextBytesPerS() {
-        return bytesPerS / (uploads() + 1);
-    }
-
-    int uploads() {
-        return presumedSpent ? leased - 1 : leased;
+        return bytesPerS / (leased + 1);
     }
 }

@@ -19,6 +19,8 @@ final class Load {
     private static final double STRAINED_MISS_SHARE = 0.1;
     private static final double STRAINED_SLOT_SHARE = 0.6;
     private static final double BUSY_SLOT_SHARE = 0.7;
+    private static final double EASY_SLOT_SHARE = 0.3;
+    private static final double EASY_FAILED_SHARE = 0.1;
     private static final double LEAST_SHARE = 0.05;
 
     /** Each ordinary lease earns one hedge or retry on a box. So many may be saved, and as many again as slots are lent. */
@@ -134,6 +136,11 @@ final class Load {
     /** Whether the region's own viewers need every slot. */
     boolean isFull() {
         return missShare > STRAINED_MISS_SHARE;
+    }
+
+    /** Whether few slots are taken, asks find boxes and transfers go well, so that no single box is much missed. */
+    boolean isEasy() {
+        return slotShare() < EASY_SLOT_SHARE && !isFull() && jam.failedShare() < EASY_FAILED_SHARE;
     }
 
     /** From 0 to 1: how much of its capacity the shard has leased. */

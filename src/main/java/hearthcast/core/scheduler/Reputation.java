@@ -90,7 +90,7 @@ final class Reputation {
             return null;
         }
         context.count(ShardCounter.REVIEWS);
-        int sharers = outcome == Outcome.SLOW ? Math.max(1, box.uploads()) : box.slotCount();
+        int sharers = outcome == Outcome.SLOW ? Math.max(1, box.leased) : box.slotCount();
         boolean freed = slots.giveUp(box, review.number(), viewer);
         if (!isFirstReview(box, review.number())) {
             roster.rescore(box);

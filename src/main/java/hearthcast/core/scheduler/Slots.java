@@ -18,16 +18,14 @@ final class Slots {
     private final byte[] tallies = new byte[TALLIES];
     private final PerSecond givenUp = new PerSecond();
     private int leased;
-    private int presumed;
 
     Slots(Context context, Roster roster) {
         this.context = context;
         this.roster = roster;
     }
 
-    /** Those presumed spent aside. */
     int leased() {
-        return leased - presumed;
+        return leased;
     }
 
     /** How many more leases this home may take. */
@@ -35,12 +33,8 @@ final class Slots {
         return MOST_PER_HOLDER - tallies[tally(holder)];
     }
 
-    /**
-     * Returns the lease's number.
-     *
-     * @param doneUs when the upload is expected to finish
-     */
-    int lease(Lender box, long holder, long endUs, long doneUs) {
+    /** Returns the lease's number. */
+    int lease(Lender box, long holder, long endUs) {
         if (endUs > box.termEndUs || endUs <= context.nowUs) {
             throw new IllegalStateException("a lease must end within its term");
         }
@@ -51,11 +45,6 @@ final class Slots {
                 box.slots[slot] = endUs;
                 box.slots[slot + 1] = (long) box.nextNumber << 32 | tally;
                 box.unreviewed = box.unreviewed << 1 | 1;
-                if (box.patient && box.leased == 0 && box.slotCount() > 1) {
-                    box.unreported = box.nextNumber;
-                    box.presumeSpentUs = doneUs;
-                    roster.dueBy(box, doneUs);
-                }
                 box.leased++;
                 leased++;
                 roster.dueBy(box, endUs);
@@ -85,30 +74,23 @@ final class Slots {
         return slot >= 0;
     }
 
-    /** Frees the slots of expired leases, and returns when time will next change one. */
+    /** Frees the slots of expired leases, and returns when the next one expires. */
     long expire(Lender box) {
         long nextUs = Long.MAX_VALUE;
         for (int slot = 0; slot < box.slots.length; slot += Lender.LONGS_PER_SLOT) {
             if (box.slots[slot] > context.nowUs) {
                 nextUs = Math.min(nextUs, box.slots[slot]);
             } else if (box.slots[slot] != 0) {
-                if (!box.presumedSpent || number(box, slot) != box.unreported) {
-                    context.count(ShardCounter.LEASES_EXPIRED);
-                }
+                context.count(ShardCounter.LEASES_EXPIRED);
                 free(box, slot);
             }
         }
-        if (box.presumeSpentUs <= context.nowUs) {
-            box.presumeSpentUs = Long.MAX_VALUE;
-            box.presumedSpent = true;
-            presumed++;
-        }
-        return Math.min(nextUs, box.presumeSpentUs);
+        return nextUs;
     }
 
     private static int find(Lender box, int number) {
         for (int slot = 0; slot < box.slots.length; slot += Lender.LONGS_PER_SLOT) {
-            if (box.slots[slot] != 0 && number(box, slot) == number) {
+            if (box.slots[slot] != 0 && (int) (box.slots[slot + 1] >>> 32) == number) {
                 return slot;
             }
         }
@@ -116,20 +98,10 @@ final class Slots {
     }
 
     private void free(Lender box, int slot) {
-        if (number(box, slot) == box.unreported) {
-            presumed -= box.presumedSpent ? 1 : 0;
-            box.presumedSpent = false;
-            box.presumeSpentUs = Long.MAX_VALUE;
-            box.unreported = -1;
-        }
         tallies[(int) box.slots[slot + 1]]--;
         box.slots[slot] = 0;
         box.leased--;
         leased--;
-    }
-
-    private static int number(Lender box, int slot) {
-        return (int) (box.slots[slot + 1] >>> 32);
     }
 
     private static int tally(long holder) {

@@ -33,7 +33,7 @@ final class Split {
             }
             double deliverable = box.nextBytesPerS() * budgetUs / 1e6 / chunkBytes;
             // A box that is slow already would make its other uploads late.
-            if (deliverable >= Math.min(wanted, box.uploads() == 0 ? LEAST_CHUNKS : Chunks.COUNT * 3 / 4)) {
+            if (deliverable >= Math.min(wanted, box.leased == 0 ? LEAST_CHUNKS : Chunks.COUNT * 3 / 4)) {
                 boxes[size++] = box;
                 bytesPerS += box.nextBytesPerS();
             }

@@ -43,9 +43,6 @@ final class Terms {
     /** In a smaller shard acks cost next to nothing, and every box counts. */
     private static final int MANY_BOXES = 1_000;
 
-    /** Above this, a successor would need the idle boxes too. */
-    private static final double LIGHT_SLOT_SHARE = 0.3;
-
     /** Every box is looked at once in this many ticks. */
     private static final int SWEEP_TICKS = 8;
 
@@ -121,9 +118,9 @@ final class Terms {
         }
         context.count(ShardCounter.RENEWALS);
         boolean freed = renew.spent() >= 0 && slots.release(box, renew.spent());
-        freed |= renew.spentEarlier() >= 0 && slots.release(box, renew.spentEarlier());
+
         extend(box, pledge, renew.habits());
-        if (renew.wantsAck() != 0 || draining || (box.patient && !mayBePatient(box))) {
+        if (renew.wantsAck() != 0 || draining) {
             acknowledge(box, Standing.GOOD);
         }
         return freed ? box : null;
@@ -242,7 +239,7 @@ final class Terms {
 
     private void acknowledge(Lender box, Standing standing) {
         context.count(ShardCounter.ACKS);
-        box.patient = mayBePatient(box);
+
         context.send(
                 box,
                 context.link
@@ -250,12 +247,12 @@ final class Terms {
                         .term(box.term)
                         .stampUs(context.nowUs)
                         .digest(box.digest)
-                        .patienceUs(box.patient ? PATIENCE_US : 0)
+                        .patienceUs(hasBoxesToSpare() ? PATIENCE_US : 0)
                         .standing(draining && standing == Standing.GOOD ? Standing.DRAINING : standing));
     }
 
-    private boolean mayBePatient(Lender box) {
-        return box.relays == 0 && load.boxes() >= MANY_BOXES && load.slotShare() < LIGHT_SLOT_SHARE && !load.isFull();
+    private boolean hasBoxesToSpare() {
+        return load.boxes() >= MANY_BOXES && load.isEasy();
     }
 
     private void replyUnknown(long term) {
