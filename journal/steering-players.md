@@ -42,4 +42,22 @@ with peers off and a cap of 1.8 Mbps, it did not:
 
 At 3.2 Mbps neither version of hls.js then stalled. At 1.8 Mbps both still did (figures in `docs/players.md`): the lowest
 rung was refused just after the failed attempts, although it played steadily at that cap when nothing else had been asked
-for. The likely cause is that the attempts are charged in full to the shard's share of the cap. That was not confirmed.
+for.
+
+## Why the lowest rung was refused
+
+The guess was that failed attempts at upper rungs had used up the shard's share of the cap. But a log of each segment showed
+the lowest rung failing after several had arrived. At 1.8 Mbps its 500 KB take 2.3 s. A shard grants the lowest
+rung whenever its share allows, even late in the request, so a 4 s attempt could end with most of a segment verified. The
+gateway threw that away, paused, and began again on a share that the lost chunks had drained.
+
+For 30 s after a shortage, one request now gets all of the gateway's 9 s, and keeps its chunks from lease to lease. It is not
+done always, because a longer deadline also delays the hedge against a slow peer. Before, three of four runs stalled; after, one of six.
+
+In that one the sound was refused while pictures arrived back to back. Probably it queued behind them at the origin, was dropped
+as silent, and used up the home's leases; a script that asked in the same way did not reproduce the refusal. A fetch in a shortage now
+gives way to earlier ones for up to 1 s. In the script, pictures then took 3.3 s on average in place of 4.3 s (though it also fetched
+fewer sounds), and none of six browser runs stalled. Six runs cannot show that a fault of one in six is gone.
+
+The return to the top rung is slower in the runs without a stall, before the change as well as after. hls.js weights its
+bandwidth estimate by how long each load took, so a few slow loads outweigh many instant ones.

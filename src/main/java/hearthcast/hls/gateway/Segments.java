@@ -4,8 +4,10 @@ import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +26,7 @@ final class Segments {
     private static final Duration GRACE = Duration.ofMillis(200);
     private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
     private static final Duration SHORTAGE_LASTS = Duration.ofSeconds(30);
+    private static final Duration MOST_GIVING_WAY = Duration.ofSeconds(1);
 
     private record Kept(byte[] content, long atNs) {}
 
@@ -48,9 +51,12 @@ final class Segments {
     Fetched fetch(long segment, Duration attempt, Duration patience, boolean startup)
             throws Unavailable, InterruptedException {
         long startNs = System.nanoTime();
-        Duration left = patience;
+        if (isShortage()) {
+            giveWay(segment, Collections.min(List.of(MOST_GIVING_WAY, patience.dividedBy(4))));
+        }
+        Duration left = patience.minusNanos(System.nanoTime() - startNs);
         while (true) {
-            Duration deadline = System.nanoTime() - shortUntilNs < 0 || left.compareTo(attempt) < 0 ? left : attempt;
+            Duration deadline = isShortage() || left.compareTo(attempt) < 0 ? left : attempt;
             try {
                 // A fetch that another request began may run on after this one's time is up.
                 Fetched fetched = await(start(segment, deadline, startup), left.plus(GRACE));
@@ -73,6 +79,29 @@ final class Segments {
                 Thread.sleep(pause);
             }
         }
+    }
+
+    /**
+     * Lets earlier fetches finish first. The origin sends one transfer at a time when its cap is tight, so a player that
+     * asks for picture after picture would otherwise starve its own sound.
+     */
+    private void giveWay(long segment, Duration most) throws InterruptedException {
+        CompletableFuture<Void> earlier;
+        synchronized (this) {
+            if (recent.containsKey(segment) || underway.containsKey(segment)) {
+                return;
+            }
+            earlier = CompletableFuture.allOf(underway.values().toArray(CompletableFuture<?>[]::new));
+        }
+        try {
+            earlier.get(most.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // How they end is their own requests' concern.
+        }
+    }
+
+    private boolean isShortage() {
+        return System.nanoTime() - shortUntilNs < 0;
     }
 
     private void onShortage() {
