@@ -60,6 +60,9 @@ file. Instead it replaces the mint's lowest byte and fills spare bits of a word 
 no more MAC rounds, and 56 bits left to guess, one datagram a try. A multiple of the mean segment size would have needed no
 change to the catalogue, but would reject honest receipts for a film's busiest scene.
 
+At 500,000 receipts a second from 1M boxes, on six shared cores, two runs each: 291,000 and 299,000 receipts per CPU-second
+before, 293,000 and 322,000 after.
+
 ## Payout periods
 
 Calendar months in the state machine would let one leader's wrong clock discard a month. A frozen file for each period
