@@ -9,9 +9,6 @@ public interface Batch {
 
     int size();
 
-    /** For how long every read has filled a batch, this one included; 0 if this one emptied the socket. */
-    long behindUs();
-
     /** The buffer's capacity is the datagram's length. It is valid until the next call. */
     DirectBuffer datagram(int index);
 }

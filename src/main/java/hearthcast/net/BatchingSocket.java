@@ -161,8 +161,6 @@ final class BatchingSocket implements DatagramSocket {
                 batch++) {
             received.size = Math.max(0, Libc.recvmmsg(socket.intValue(), in.headers(0), in.capacity));
             datagrams += received.size;
-            received.fullSinceUs =
-                    received.size < in.capacity ? Long.MAX_VALUE : Math.min(received.fullSinceUs, Loop.nowUs());
             expectant.accept(received);
             reading = true;
             for (int i = 0; i < received.size; i++) {
@@ -192,12 +190,6 @@ final class BatchingSocket implements DatagramSocket {
 
     private final class Received implements Batch {
         private int size;
-        private long fullSinceUs = Long.MAX_VALUE;
-
-        @Override
-        public long behindUs() {
-            return Math.max(0, Loop.nowUs() - fullSinceUs);
-        }
 
         @Override
         public int size() {

@@ -48,7 +48,6 @@ public final class Shard implements Node {
     private final Placer placer;
     private final LookAhead lookAhead;
     private final AskGuard guard;
-    private final Backlog backlog = new Backlog();
     private final Wish wish = new Wish();
 
     private final AskDecoder ask = new AskDecoder();
@@ -106,24 +105,17 @@ public final class Shard implements Node {
 
     @Override
     public void expect(Batch batch) {
-        backlog.onBatch(batch.behindUs(), env.nowUs());
-        if (!backlog.isShedding()) {
-            lookAhead.read(batch);
-        }
+        lookAhead.read(batch);
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        Inbound inbound = context.link.inbound();
-        if (backlog.isShedding() && inbound.frame(datagram, length) && inbound.type() == AskDecoder.TEMPLATE_ID) {
-            context.count(ShardCounter.ASKS_SHED);
-            return;
-        }
         context.nowUs = env.nowUs();
         if (!context.link.open(datagram, length, from)) {
             context.count(ShardCounter.DATAGRAMS_REFUSED);
             return;
         }
+        Inbound inbound = context.link.inbound();
         try {
             if (!(inbound.home() == HomeId.SERVER ? fromServer(inbound) : fromHome(inbound, length))) {
                 context.count(ShardCounter.DATAGRAMS_MALFORMED);

@@ -9,7 +9,6 @@ public enum ShardCounter {
     ASKS_FIRST,
     ASKS_UNMET,
     ASKS_UNMET_LAST_RESORT,
-    ASKS_SHED,
     ASKS_OVER_LIMIT,
     ASKS_OVER_HEDGE_BUDGET,
     ANSWERS_PARTIAL,
