@@ -14,7 +14,7 @@ final class HomeTable {
     static final int PARTS = 256;
 
     private static final int LEAST_CELLS = 4;
-    private static final double MOST_FILL = 0.7;
+    private static final double MOST_FILL = 0.8;
 
     /** A cell is a home and its number. */
     private final long[][] parts = new long[PARTS][2 * LEAST_CELLS];
@@ -115,7 +115,7 @@ final class HomeTable {
 
     private void grow(int part) {
         long[] old = parts[part];
-        long[] cells = new long[old.length / 4 * 6];
+        long[] cells = new long[old.length + old.length / 6 * 2];
         for (int at = 0; at < old.length; at += 2) {
             if (old[at + 1] != 0) {
                 System.arraycopy(old, at, cells, find(cells, old[at]), 2);
