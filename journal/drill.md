@@ -33,7 +33,7 @@ and again from 290 to 305 s. Four things were wrong, two in the harness and two 
 |---|---|---|
 | Cold code: a fleet goes from 0 to 1,100 requests a second at time 0 | 208 of 223 timers that were over 100 ms late fell in the first 10 s | A fleet rehearses the transport on a socket of its own while the boxes wait out their term. |
 | First touch of the heap in a virtual machine | Timers were 295 ms late on a machine that was 29% busy. With the heap touched beforehand, none was 100 ms late in the same 30 s. | `-XX:+AlwaysPreTouch` |
-| Netty accepts 16 connections for each turn of the loop | 211,000 leases had expired by the time their box saw them. At 50 ms a turn, the limit is 320 a second against 560 arriving. | The listener accepts its whole backlog. The origin had the same weakness. |
+| Netty accepts 16 connections for each turn of the loop | 211,000 leases had expired by the time their box saw them. At 50 ms a turn, the limit is 320 a second against 560 arriving. | The listener's limit was raised. That did not work on Linux, as [overload.md](overload.md) tells. |
 | Viewers retried silent sources without a budget, and shards distrusted every box at once | 10 to 20 asks for each request during the collapse | A retry budget and relative distrust in the cores |
 
 The wrong guess was that compiling explained all the lateness. The rehearsal alone left timers 550 ms late, and it was a
@@ -71,9 +71,7 @@ feedback as in the first large run, damped by the retry budget but not removed.
 It was also shorter than planned, 240 s against 450, because starting the machines and copying the program to them took
 17 minutes of the machine time allowed.
 
-What to try next: two cores a machine; and a limit on retries that tightens when a whole shard's transfers fail, so that offered
-load falls below the first-try rate instead of staying above it. 7,096 tickets named a segment that their box did not hold, which
-no other run showed and which is not explained.
+The faults in the product that it showed, and their fixes, are in [overload.md](overload.md).
 
 ## A queue that the lag probe could not see
 

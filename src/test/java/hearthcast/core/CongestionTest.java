@@ -10,6 +10,8 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.core.viewer.Alarm;
+import hearthcast.core.viewer.Congestion;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import java.util.ArrayList;
@@ -80,6 +82,15 @@ class CongestionTest {
         held.forEach(Runnable::run);
         stage.runMs(100);
         assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void aLateAnswerThatAnotherRegionOvertookIsNoQueue() {
+        Congestion congestion = new Congestion(new Alarm(stage.env(Stage.address(50))));
+        congestion.onAnswer(8_000, false, 1_000_000);
+        congestion.onHeard(50_000, 5_070_000);
+        congestion.onAnswer(3_000_000, false, 8_000_000);
+        assertThat(congestion.graceUs(8_000_000)).isZero();
     }
 
     @Test

@@ -172,7 +172,9 @@ final class Asker {
         suspectUntilUs.remove(shard);
         if (ask.query.purpose != Purpose.FOLLOW) {
             (ask.step.abroad() ? abroad : atHome).sample(now - ask.sentUs);
-            if (!ask.step.abroad()) {
+            if (ask.step.abroad()) {
+                congestion.onHeard(now - ask.sentUs, now);
+            } else {
                 congestion.onAnswer(now - ask.sentUs, ask.wasReceiving, now);
             }
         }

@@ -46,6 +46,7 @@ public final class Congestion {
     private long baseUs = Long.MAX_VALUE;
     private long queueUs;
     private long previousQueueUs;
+    private long heardUs;
     private long sampledUs;
     private long queuedSinceUs;
     private long latestUs = Long.MAX_VALUE / 2;
@@ -74,10 +75,10 @@ public final class Congestion {
      * @param wasReceiving what {@link #isReceiving} said when the ask was sent
      */
     public void onAnswer(long tookUs, boolean wasReceiving, long nowUs) {
-        if (sampledUs > nowUs - tookUs && tookUs > 2 * latestUs) {
+        if (heardUs > nowUs - tookUs && tookUs > 2 * latestUs) {
             return;
         }
-        latestUs = tookUs;
+        onHeard(tookUs, nowUs);
         baseUs = tookUs < baseUs ? tookUs : baseUs + Math.min(tookUs - baseUs, MOST_QUEUE_US) / BASE_SAMPLES;
         previousQueueUs = queueUs(nowUs);
         queueUs = Math.min(tookUs - baseUs, MOST_QUEUE_US);
@@ -87,6 +88,12 @@ public final class Congestion {
         if (queueUs >= STEP_QUEUE_US && believed && !wasReceiving) {
             raiseTo(Math.min(RUNG_STEPS, (double) queueUs / STEP_QUEUE_US), nowUs);
         }
+    }
+
+    /** Takes an answer from further away. It cannot measure the queue, but can show that a slower one did not wait in it. */
+    public void onHeard(long tookUs, long nowUs) {
+        latestUs = tookUs;
+        heardUs = nowUs;
     }
 
     /** Call as each fetch starts. A home that has been idle, or only copies, has no smooth requests to relieve it. */

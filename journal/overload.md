@@ -1,0 +1,90 @@
+# Overload
+
+## The problem
+
+On a thousand one-core machines, 58% of requests were refused for the whole run, at 6.5 asks a request. 15 million leases were stale
+when their box saw them, 7,096 named a segment that the box did not hold, and 1,442 requests ended late. The simulator showed none of
+it, since its processors and datagram paths are never busy. The present figures are in `docs/drills.md`.
+
+## Three ways to see it again
+
+| Rig | Costs | Shows |
+|---|---|---|
+| `Evening` and `Bottleneck` in the tests: the real cores behind one queue, with a sketch of TCP | Half a second a run | Feedback loops. The old cores refused 87 to 99% at only 1.2 times capacity, and some runs stayed collapsed with 40% to spare. |
+| `tools/starve`: a drill whose homes share their core with busy loops | Three minutes | What the runtime does when it is late |
+| 24 one-core machines with 700 viewers each | 4 core-hours a pair of runs | The same signature as the thousand: 99.9% busy, a fleet process with 0.29 of the core, 9 asks a request, stale and unheld leases |
+
+We did not give the simulator a model of processors. Its transfers are fluid and have no packets to charge for, and the largest fault
+below was in a library, where no model would have had it.
+
+## What was wrong
+
+**The listener took one connection for each turn of its loop.** We had raised Netty's limit from 16 to 4,096 and believed that settled.
+But its epoll transport stops when the last "read" differs from the size attempted, and for an accept those are the new descriptor's
+number and 1. A turn of 25 ms therefore meant 40 connections a second, the rest expired in the kernel's queue, and every source
+looked silent while timers and asks looked nearly healthy. It came to light because the first new viewer cured the model and did nothing for
+the starved drill, where 15,000 leases were still stale. The origin had the same fault.
+
+**Retries fed the queue.** The listener's fix alone still refused over 90% on a fifth of a core.
+
+**Roll calls never stopped.** Each shard called all its boxes 1.2 times a second. They now have a budget of four calls a box and one more
+every 20 s, which a real collapse does not use up, since it leaves fewer boxes to call each time.
+
+**Relays multiplied**, to 4,600 a shard, because doubted or slandered relays do not count as supply. No limit was needed once viewers
+stopped blaming sources in congestion: 2,104 against 9,325 in the same drill.
+
+**The unheld segments were relays'.** Only 8 shelves were evicted in the whole run, a box is forgotten only after 600 s, and a wrapped
+generation could only bring back a box's own shelves. With 40% loss the simulator gave 16 such leases with a live stream, and none
+without. A relay dropped segments as its run moved on, and all of them after 10 s without orders, while the shard believed its last list
+for ever. No wrong byte was served, since the box turns the lease away. Now the same run has none: a shard believes a list for 6.5 s, and the relay keeps what it
+listed until that and a lease have passed. It can still happen when a cache has no room for three more segments, or a disk loses one.
+
+**The deadline's margin was a guess at the backlog.** Widening it with measured lateness broke again at 1,100 viewers a machine, 4 s into the
+run, and with a twentieth of a core. Bounding a turn would not help, because the timer would still queue behind earlier ones. The last timer
+of a request now runs ahead of the backlog, between any two tasks. It held with ordinary timers 3.3 s late. What remains is a thread that
+gets no processor at all for 320 ms.
+
+## Who should notice congestion
+
+| Signal | Why, or why not |
+|---|---|
+| A viewer's failing sources | A region that loses its boxes looks the same, and needs every retry. |
+| Lost asks | Loss need not come from load, and a dead scheduler looks the same. Tried, and dropping it changed nothing in the model. |
+| Answers later than the path's shortest | **Chosen for viewers.** Asks need no box, and the storms never delay them. |
+| The share of a shard's leases that end badly | **Chosen for shards**, because with only the way between homes congested the new viewers still refused 76 to 100%. |
+
+Refused, in percent, in the model with a queue of 250 ms, from 12 s after the squeeze begins:
+
+| Demand over capacity | 1.2 | 2 | 3 | 5 | Refused 4 to 8 s after relief, at 5 |
+|---|--:|--:|--:|--:|--:|
+| Before | 96 | 99 | 99 | 100 | 0, but 33 to 69 after 20 s at the lesser overloads |
+| Lower rungs after a bad request, then skip requests blindly | 2 | 20 | 39 | 68 | 49 |
+| Skip only at the lowest rung, and only if the first answer is late | 4 | 12 | 22 | 68 | 0 |
+| Also lower the request whose answer is late: **chosen** | 0 | 1 | 10 | 65 | 0 |
+| Only transfers congested, without the shard's part | 90 | 98 | 98 | 100 | 25 |
+| The same with it | 3 | 9 | 30 | 60 | 0 |
+
+The lowest rung costs about a third of the top one there, so at 5 times nothing could refuse much less than half.
+
+## Wrong guesses
+
+**That racing a slow source must stop in congestion.** It saved nothing in the model or the drill, and 3% of requests after a cold start
+were refused, since 3% of boxes are slow.
+
+**That any late answer is a queue.** A paused scheduler answers seconds late when it wakes, and one stall of a machine delays several
+answers. In `every-fault` these gave 918 and then 276 downgrades per 100,000. An answer now does not count if a far quicker one came meanwhile, and
+a queue must stand for a second unless it exceeds 400 ms.
+
+**That a shard may act when half its leases fail for 3 s.** Far homes that have just started, with a fifth of pairs unreachable, fail that often,
+and their refusals rose from 129 to 2,183 per 100,000. The shard now adds up the excess over 52%, so that total failure takes 5 s to count
+and partial failure longer.
+
+## Still weak
+
+- Homes react together, so the load swings. At 1.2 times capacity 70 to 80% of requests are lowered, and the link is about 70% used.
+- A queue too short to count, with heavy loss, is noticed only through failed requests. When the threshold was 100 ms and the queue just
+  under it, 10 to 13% were refused at up to twice capacity.
+- When asks and renewals alone fill the link, nothing is served: 100% refused at 5 times capacity with a 2 s queue.
+- A shard does not lower live rungs, and its part has been tried only in the model.
+- Backing off unanswered asks costs where loss is extreme but harmless to transfers. At 40% loss in the simulator, refusals rose from 481 to
+  1,554 per 100,000.
