@@ -27,6 +27,7 @@ final class Requests {
     private static final int SILENCE_US = 1_000_000;
     private static final int PAUSE_US = 50_000;
     private static final int TIMER_STEP_US = 256;
+    private static final int USUAL_SAMPLES = 10_000;
 
     private final Fleet fleet;
     private final Wire wire;
@@ -41,6 +42,8 @@ final class Requests {
     private final Suspects suspects;
     private final int[] places;
     private long periodUs;
+    private double usualUs;
+    private long samples;
 
     Requests(Fleet fleet, Wire wire, Asks asks, Handover handover, List<Viewer> viewers) {
         this.fleet = fleet;
@@ -100,8 +103,9 @@ final class Requests {
             return;
         }
         viewer.clear(ask.shard);
-        viewer.roundTrip.sample(wire.nowUs() - ask.sentUs);
-        viewer.congestion.onAnswer(wire.nowUs() - ask.sentUs, false, wire.nowUs());
+        if (ask.dueUs >= wire.window.startUs() + periodUs) {
+            learn(viewer, wire.nowUs() - ask.sentUs);
+        }
         boolean isOpen = ask.dueUs == viewer.dueUs && viewer.missingChunks > 0;
         boolean wasMissing = isOpen && !viewer.decided;
         long segment = SegmentKey.onTrack(ask.segment, answer.track());
@@ -130,6 +134,20 @@ final class Requests {
         if (isOpen && fleet.mix() == Mix.FULL) {
             onReply(viewer, chunks > 0, ask.shard);
         }
+    }
+
+    /**
+     * A real viewer's timer has a long history. One that began with a single answer, from the first period's cold code
+     * above all, would be ruled by it throughout a trial. So each starts from what is usual on this thread.
+     */
+    private void learn(Viewer viewer, long tookUs) {
+        usualUs += ((double) tookUs - usualUs) / (double) Math.min(++samples, USUAL_SAMPLES);
+        if (!viewer.hasHistory) {
+            viewer.hasHistory = true;
+            viewer.roundTrip.sample((long) usualUs);
+        }
+        viewer.roundTrip.sample(tookUs);
+        viewer.congestion.onAnswer(tookUs, false, wire.nowUs());
     }
 
     private void onReply(Viewer viewer, boolean granted, int shard) {

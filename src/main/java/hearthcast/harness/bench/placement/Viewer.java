@@ -30,6 +30,7 @@ final class Viewer {
     final RoundTrip roundTrip = new RoundTrip(FIRST_GUESS_US);
     final Congestion congestion;
     final AskPace pace;
+    boolean hasHistory;
     long nextNumber;
 
     /** Its newest ask's place in {@link Asks}. */
