@@ -13,7 +13,7 @@ was user time, nearly all of it cache misses: some twenty dependent loads per de
 | `AskGuard` in 256 parts with one generation | Built. One look-up instead of two, and no rehash of a whole table at once. |
 | Cache home keys | Not built. All the functions that hash are about 7% of CPU together. |
 | Sweep less per tick | Not built. The census and the term sweep are about 1.2% together. |
-| Fewer datagrams: longer terms, no acks, plans of several segments | Not built, and not measured. The kernel is 60% of CPU, so this is the only way to opentracker's figure. Longer terms lengthen failover by as much. |
+| Fewer datagrams | See [fewer-datagrams.md](fewer-datagrams.md). |
 
 On that Xeon the full mix went from 89,936 per CPU-second (at 60,000 a second) to 103,761 with prefetching (at 80,000) and
 120,869 with the timer (at 100,000). These are single runs at different rates under different background load, and the
@@ -36,8 +36,31 @@ while downgrades fell from 45.7% to 41.7%.
 - Greetings and renewals shared one allowance per turn. Beyond about 400,000 boxes renewals used it up and the last boxes
   never joined. That timed out every full-mix run of the controlled comparison.
 
-## Open
+## Why prefetching did so little
 
-- Near saturation datagrams are lost in bursts. The stalls behind that are not traced.
-- With four or more threads the scheduler allocates about 50 bytes per decision during a trial. The likely cause is
-  `AskGuard` still growing, since each viewer takes a while to reach every shard. That is not confirmed.
+The first prefetching pass cost 22 ns for each cache line. A loop of independent loads over 400 MB costs 17 ns a load on the same
+Xeon, 6 ns for each further line of the same object, and 4 ns within a few megabytes, so the pass should have been three
+times quicker. A profile with inlined frames showed three reasons.
+
+| Cause | Change |
+|---|---|
+| A library map branches on what each probe loads. A mispredicted one waits for memory alone, and a look-up took 90 ns. | `HomeTable`, whose `peek` has no branch. Shelves and titles index arrays. |
+| Each turn of a loop followed three pointers, so few turns fitted in the processor's window. | One step for each loop, over batches of 256 in place of 64 |
+| Storing a reference runs the collector's barrier, which under G1 is a fence. | The pass keeps indexes. |
+
+One rewrite touched the wrong fields of `Lender`, and the misses simply moved to the code that decides. Flat rows were weighed
+again: they would save 3 or 4 of about 30 distinct pages touched for each decision, so `Lender` stayed an object. Caching each
+box's key would save about 2%, for 24 bytes a box, and was not built.
+
+On an idle EPYC, three runs each in turn, these changes together with both savings in datagrams took the full mix from 79,533, 84,175
+and 83,705 per CPU-second (`c841cc1`) to 83,798, 100,267 and 99,337 (`a9853e9`). The bare mix did not move: 130,023, 129,870 and 119,465
+against 131,264, 114,988 and 135,635. We had tuned on the Xeon. [kernel-path.md](kernel-path.md) goes on from there.
+
+## Pauses
+
+With four or more threads the scheduler had allocated about 50 bytes for each decision. That was `AskGuard` growing, as each viewer
+took minutes to reach every shard: 35.7 bytes in a cold trial on four shards, and 1.7 once the tables were full.
+
+A successor allocates while it takes in a dead shard's boxes, and all of it survives, so G1 stopped it for 20 to 90 ms about once a
+second. In one region of 778,000 boxes across machines, p99.9 after a kill was 59.7 ms with G1 and 25.3 ms with Shenandoah, one
+run each. Shenandoah keeps small pointers and huge pages, which ZGC does not.
