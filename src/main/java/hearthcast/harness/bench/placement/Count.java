@@ -20,7 +20,10 @@ enum Count {
     GENERATOR_DROPS,
     SCHEDULER_DROPS,
 
+    /** All of it, and the part that was spent in the kernel. */
     SCHEDULER_CPU_US,
+    SCHEDULER_KERNEL_US,
+
     SCHEDULER_ALLOCATED_BYTES,
     SCHEDULER_LIVE_BYTES,
 

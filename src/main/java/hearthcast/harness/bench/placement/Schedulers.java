@@ -7,6 +7,9 @@ import hearthcast.harness.bench.BenchCluster;
 import hearthcast.process.Child;
 import hearthcast.process.Resources;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +18,11 @@ import java.util.stream.IntStream;
 
 /** This host's scheduler processes, watched from outside. */
 final class Schedulers implements Meter {
+    /** See proc_pid_stat(5). */
+    private static final int STIME = 12;
+
+    private static final long CLOCK_TICK_US = 10_000;
+
     private record Watched(Child child, Jvm jvm, Set<Long> shards, long emptyBytes, boolean isFirst) {}
 
     private final BenchCluster local;
@@ -38,7 +46,7 @@ final class Schedulers implements Meter {
     @Override
     public void read(Tally into, int sign) {
         local.checkAlive();
-        running.forEach(one -> into.add(Count.SCHEDULER_CPU_US, sign * cpuUs(one)));
+        running.forEach(one -> readCpu(one, into, sign));
     }
 
     @Override
@@ -51,7 +59,7 @@ final class Schedulers implements Meter {
     public void onKill(Tally into) {
         for (Watched victim : running.stream().filter(Watched::isFirst).toList()) {
             readRest(victim, into, 1);
-            into.add(Count.SCHEDULER_CPU_US, cpuUs(victim));
+            readCpu(victim, into, 1);
             victim.child.kill();
             running.remove(victim);
         }
@@ -62,8 +70,19 @@ final class Schedulers implements Meter {
         running.forEach(one -> into.add(Count.SCHEDULER_LIVE_BYTES, one.jvm.liveBytes() - one.emptyBytes));
     }
 
-    private static long cpuUs(Watched one) {
-        return one.child.cpuTime().toNanos() / 1_000;
+    private static void readCpu(Watched one, Tally into, int sign) {
+        into.add(Count.SCHEDULER_CPU_US, sign * one.child.cpuTime().toNanos() / 1_000);
+        into.add(Count.SCHEDULER_KERNEL_US, sign * kernelUs(one.child.pid()));
+    }
+
+    private static long kernelUs(long pid) {
+        try {
+            String stat = Files.readString(Path.of("/proc", Long.toString(pid), "stat"));
+            String[] afterName = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            return Long.parseLong(afterName[STIME]) * CLOCK_TICK_US;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void readRest(Watched one, Tally into, int sign) {
