@@ -4,8 +4,8 @@ import org.agrona.DirectBuffer;
 
 /** Datagrams that arrived together. They are untrusted. */
 public interface Batch {
-    /** No batch is larger. */
-    int CAPACITY = 256;
+    /** No batch is larger. Enough to share a system call, and few enough that what is fetched for one stays cached. */
+    int CAPACITY = 32;
 
     int size();
 

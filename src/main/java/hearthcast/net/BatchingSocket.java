@@ -28,13 +28,13 @@ final class BatchingSocket implements DatagramSocket {
     private final Socket socket;
     private final long address;
 
+    private final MessageVector in = new MessageVector();
     private final MessageVector out = new MessageVector();
     private final Received received = new Received();
     private final Runnable onReadable = this::onReadable;
     private final Runnable poll = this::poll;
     private final Runnable flushAtEndOfTurn = this::flushAtEndOfTurn;
 
-    private MessageVector in = new MessageVector();
     private Receiver receiver = (_, _, _) -> {};
     private Consumer<Batch> expectant = _ -> {};
     private int readEveryUs;
@@ -83,7 +83,6 @@ final class BatchingSocket implements DatagramSocket {
     @Override
     public void dedicate(int everyUs) {
         readEveryUs = everyUs;
-        in = new MessageVector(Batch.CAPACITY);
         try {
             socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
         } catch (IOException e) {
@@ -157,9 +156,9 @@ final class BatchingSocket implements DatagramSocket {
     private int read() {
         int datagrams = 0;
         for (int batch = 0;
-                datagrams < DATAGRAMS_PER_TURN && datagrams == batch * in.capacity && socket.isOpen();
+                datagrams < DATAGRAMS_PER_TURN && datagrams == batch * MessageVector.CAPACITY && socket.isOpen();
                 batch++) {
-            received.size = Math.max(0, Libc.recvmmsg(socket.intValue(), in.headers(0), in.capacity));
+            received.size = Math.max(0, Libc.recvmmsg(socket.intValue(), in.headers(0), MessageVector.CAPACITY));
             datagrams += received.size;
             expectant.accept(received);
             reading = true;

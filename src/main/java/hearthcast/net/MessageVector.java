@@ -1,6 +1,7 @@
 package hearthcast.net;
 
 import hearthcast.core.Address;
+import hearthcast.core.Batch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -8,8 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, {@code sockaddr_in} and payload. */
 final class MessageVector {
-    /** Enough to make a system call's own cost small. */
-    static final int CAPACITY = 64;
+    static final int CAPACITY = Batch.CAPACITY;
 
     /** More than any valid datagram, so that one which was cut short is seen to be too long. */
     private static final int PAYLOAD_BYTES = 1_472;
@@ -32,20 +32,13 @@ final class MessageVector {
     private static final short AF_INET = 2;
     private static final int SOCKADDR_IN_BYTES = 16;
 
-    final int capacity;
-
     private final UnsafeBuffer memory;
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
     MessageVector() {
-        this(CAPACITY);
-    }
-
-    MessageVector(int capacity) {
-        this.capacity = capacity;
-        memory = new UnsafeBuffer(ByteBuffer.allocateDirect(capacity * (HEADER_BYTES + SLOT_BYTES)));
+        memory = new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
         long base = memory.addressOffset();
-        for (int i = 0; i < capacity; i++) {
+        for (int i = 0; i < CAPACITY; i++) {
             int header = i * HEADER_BYTES;
             memory.putLong(header + MSG_NAME, base + slot(i) + SIN_FAMILY);
             memory.putInt(header + MSG_NAMELEN, SOCKADDR_IN_BYTES);
@@ -90,6 +83,6 @@ final class MessageVector {
     }
 
     private int slot(int index) {
-        return capacity * HEADER_BYTES + index * SLOT_BYTES;
+        return CAPACITY * HEADER_BYTES + index * SLOT_BYTES;
     }
 }

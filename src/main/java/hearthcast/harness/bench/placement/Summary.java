@@ -47,7 +47,9 @@ final class Summary {
         result.put("held", wasHeld(tally));
         result.put("undecided", tally.undecided(Time.DECISION));
         result.put("scheduler_cores", ratio(tally.get(Count.SCHEDULER_CPU_US), seconds * 1_000_000));
-        result.put("scheduler_kernel_share", ratio(tally.get(Count.SCHEDULER_KERNEL_US), tally.get(Count.SCHEDULER_CPU_US)));
+        result.put(
+                "scheduler_kernel_share",
+                ratio(tally.get(Count.SCHEDULER_KERNEL_US), tally.get(Count.SCHEDULER_CPU_US)));
         result.put("allocated_bytes_per_decision", ratio(tally.get(Count.SCHEDULER_ALLOCATED_BYTES), decided));
         result.put("leases_per_decision", ratio(tally.get(Count.LEASES), decided));
         result.put("leases_checked_share", ratio(tally.get(Count.LEASES_CHECKED), tally.get(Count.LEASES)));
