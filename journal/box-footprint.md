@@ -27,6 +27,38 @@ and library users would all have to hand them back.
 
 An archive of the application's classes saved about 6 MiB, which did not pay for building one on every machine.
 
-What remains is mostly the JVM and 7,700 classes: about 90 MB before the heap. The margin was 2 to 9 MB over four runs. Every box holds the whole
-catalogue, and one of 20,000 titles with six tracks each takes the peak to 147 MB, which misses the aim. Its `Track` records
-alone are 3.8 MB; packing the catalogue into arrays is the next step.
+That left 2 to 9 MB of margin with one title, and 147 MB with 20,000.
+
+## With 20,000 titles and a full cache
+
+The script now gives the box a large catalogue that keeps changing and 45,500 segment files. Memory here is the peak in MB.
+The middle rows come from a quicker trial, with eight boxes side by side that only played, while all popularities changed
+every 25 s. They played a segment every 2 s in its first three rows, and every 3 s in the next two.
+
+| Step | Trial | Script |
+|---|---|---|
+| Before | | 146.8, and 0.116 cores |
+| Titles packed into arrays, and unpacked when asked for | 142.9 | |
+| A collection leaves no dead space and shrinks the heap at once | 133.9 | |
+| The cache listed in one pass; a collection after 3 MiB of growth, from the start | 127.9 | |
+| Pages' compressed bytes on disk only; the cache indexed by shelf | 121.3 | |
+| No pool of Netty buffers; segments allocated old, and a 2 MiB young space | 114.9 | 120.3 after 17 minutes, 123.1 after 30 |
+| Cold compiled code dropped at 6 MB; no class archive; the keeper looks twice as often | | 110.6 after 2 minutes, 115.3 after 21 |
+
+The guess was that the catalogue was the whole gap. Packing it alone did little, because the keeper allowed garbage in
+proportion to the live heap, the collector kept what it had freed, and the start listed every path of the cache at once. The
+origin shared that listing, where it would have been 54 million paths; it now sweeps in the background.
+
+A short run hides compiled code, which grew from 3.9 to 6.5 MB in half an hour. Lowering the compile threshold shows in a
+minute where that ends: 7 MB more outside the heap, and 1 MB more with the limit.
+
+Tried and dropped:
+
+- An archive of exactly the box's classes was 51 MB, and resident memory was the same, relocated or not.
+- One malloc arena, and less inlining, each changed the peak by about 1 MB, which is within the noise.
+- Unpacking a whole compressed page on demand, with no packed form, would parse 150 KB of JSON on the network thread for an
+  upload. Not built.
+- Mapping the catalogue from a file would save at most its 2 MB, and touched pages count as resident anyway. Not built.
+
+The price is pauses: 27 ms at the median about every 2 s, where there was one every 11 s, and up to 340 ms while other work
+filled the same cores. About 3.5 MB of the heap is still the indexes and signatures of jars, most of which a box never uses.
