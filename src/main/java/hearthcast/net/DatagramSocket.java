@@ -57,7 +57,7 @@ public interface DatagramSocket extends AutoCloseable {
 
     /**
      * Call on the loop, for a socket that sends only datagrams small enough for any path. Where datagrams are read in
-     * batches, these become larger, and a busy socket is read at this interval rather than whenever it is readable, as a
+     * batches, a busy socket is read at this interval rather than whenever it is readable, as a
      * network card moderates its interrupts. The caller must close it, as the loop may not.
      */
     default void dedicate(int readEveryUs) {}
