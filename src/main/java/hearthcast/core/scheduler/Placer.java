@@ -72,7 +72,7 @@ final class Placer {
 
     /** See {@link LookAhead}. */
     long peek(long home, long segment) {
-        return asksByHome.peek(home) + slots.allowance(home) + spreads.peek(segment);
+        return asksByHome.peek(home) + slots.peek(home) + spreads.peek(segment);
     }
 
     void place(Wish wish) {

@@ -116,7 +116,7 @@ final class Roster {
     }
 
     boolean isLending(Lender box) {
-        return box.termEndUs - context.nowUs >= leastRoomUs();
+        return context.nowUs < unusableFromUs(box);
     }
 
     boolean isUsable(Lender box) {
@@ -169,7 +169,8 @@ final class Roster {
         dueUs[box.index] = atUs;
     }
 
-    long leastRoomUs() {
-        return Math.min(LEAST_ROOM_US, context.tuning.maxLeaseUs());
+    /** When the term will have too little room left for a lease. */
+    long unusableFromUs(Lender box) {
+        return box.termEndUs - Math.min(LEAST_ROOM_US, context.tuning.maxLeaseUs()) + 1;
     }
 }

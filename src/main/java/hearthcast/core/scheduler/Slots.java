@@ -60,9 +60,22 @@ final class Slots {
      * otherwise tie up any number. The rest wait for the box to spend them, or expire.
      */
     boolean giveUp(Lender box, int number, long holder) {
-        return find(box, number) >= 0
-                && givenUp.count(holder, context.nowUs) <= MOST_PER_HOLDER
-                && release(box, number);
+        if (find(box, number) < 0 || givenUp.count(holder, context.nowUs) > MOST_PER_HOLDER) {
+            return false;
+        }
+        release(box, number);
+        reschedule(box);
+        return true;
+    }
+
+    /** Spares the sweep a visit for leases that have ended early, or for a term that has been extended. */
+    void reschedule(Lender box) {
+        roster.setDue(box, Math.min(expire(box), roster.unusableFromUs(box)));
+    }
+
+    /** See {@link LookAhead}. */
+    long peek(long holder) {
+        return tallies[tally(holder)] + givenUp.peek(holder);
     }
 
     /** Frees the slot of this lease of the current term, if it still has one. */

@@ -160,7 +160,7 @@ final class Terms {
 
     private void review(Lender box) {
         long leaseEndUs = slots.expire(box);
-        long dueUs = box.termEndUs - roster.leastRoomUs() + 1;
+        long dueUs = roster.unusableFromUs(box);
         // One lost renewal is no departure.
         long goneUs = box.termEndUs + context.tuning.renewEveryUs() / 2;
         if (context.nowUs - box.termEndUs >= REMEMBER_US) {
@@ -221,7 +221,7 @@ final class Terms {
                     : 1;
             Reputation.forgive(box);
         }
-        roster.setDue(box, Math.min(slots.expire(box), box.termEndUs - roster.leastRoomUs() + 1));
+        slots.reschedule(box);
         roster.rescore(box);
     }
 
