@@ -63,6 +63,11 @@ change to the catalogue, but would reject honest receipts for a film's busiest s
 At 500,000 receipts a second from 1M boxes, on six shared cores, two runs each: 291,000 and 299,000 receipts per CPU-second
 before, 293,000 and 322,000 after.
 
+The first build put a worth in every mint, so a ledger that had not been upgraded rejected every receipt. On a loopback cluster
+of 12 boxes whose schedulers were upgraded first, 369 of 2,479 honest receipts were lost while `status` showed all healthy.
+A title published by the first version has no known largest segment anyway, so its leases now keep the old mint. The same
+run then credited 2,371 of 2,371.
+
 ## Payout periods
 
 Calendar months in the state machine would let one leader's wrong clock discard a month. A frozen file for each period

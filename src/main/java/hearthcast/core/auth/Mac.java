@@ -74,13 +74,18 @@ public final class Mac {
         return (mintMac(box, term, worthAndNumber, holder) & ~Worth.MASK) | worth;
     }
 
-    /** The most bytes that the lease can earn, or -1 if the mint is forged. Mints of version 0.1.0 name no worth. */
+    /** For a segment of unknown size. It is the only mint of version 0.1.0, so a ledger of any version credits it. */
+    public long mintWithoutWorth(long box, long term, int number, long holder) {
+        return mintMac(box, term, number, holder);
+    }
+
+    /** The most bytes that the lease can earn, or -1 if the mint is forged. */
     public long mintedBytes(long box, long term, int number, long holder, long mint) {
         int worth = (int) mint & Worth.MASK;
         if (mint(box, term, number, holder, worth) == mint) {
             return Worth.bytes(worth);
         }
-        return mintMac(box, term, number, holder) == mint ? Worth.UNKNOWN_SEGMENT_BYTES : -1;
+        return mintWithoutWorth(box, term, number, holder) == mint ? Worth.UNKNOWN_SEGMENT_BYTES : -1;
     }
 
     /** Under the holder's key: says how many bytes it verified under the lease with this mint. */

@@ -17,10 +17,9 @@ public final class Worth {
 
     private Worth() {}
 
-    /** Covers any range of so many chunks, of a segment of at most this size, or 0 if that is unknown. */
+    /** Covers any range of so many chunks, of a segment of at most this size. */
     public static int of(int segmentBytes, int chunks) {
-        long mostSegmentBytes = segmentBytes > 0 ? segmentBytes : UNKNOWN_SEGMENT_BYTES;
-        int below = (int) Math.max(ONE, Math.ceilDiv(mostSegmentBytes * chunks, Chunks.COUNT) - 1);
+        int below = (int) Math.max(ONE, Math.ceilDiv((long) segmentBytes * chunks, Chunks.COUNT) - 1);
         int exponent = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(below) - FRACTION_BITS;
         return exponent * ONE + (below >> exponent) - ONE;
     }

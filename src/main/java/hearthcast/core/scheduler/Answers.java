@@ -80,11 +80,7 @@ final class Answers {
     /** Under an epoch that has just been retired the lease is worthless, and its slot frees itself. */
     private AnswerEncoder.GrantsEncoder write(
             long box, int boxEpoch, long term, int number, long expiresUs, int chunks) {
-        Track track = context.catalog().track(segment);
-        int worth = Worth.of(track == null ? 0 : track.largestBytes(), chunks);
-        long mint = mac.useMasterKey(context.link.keyring(), wish.epoch)
-                ? mac.mint(box, term, number, wish.home, worth)
-                : 0;
+        long mint = mac.useMasterKey(context.link.keyring(), wish.epoch) ? mint(box, term, number, chunks) : 0;
         long seal = mac.useHomeKey(context.link.keyring(), boxEpoch, box)
                 ? mac.seal(term, number, wish.home, segment, expiresUs, Ticket.terms(chunks, wish.epoch), mint)
                 : 0;
@@ -96,5 +92,12 @@ final class Answers {
                 .chunks((short) chunks)
                 .mint(mint)
                 .seal(seal);
+    }
+
+    private long mint(long box, long term, int number, int chunks) {
+        Track track = context.catalog().track(segment);
+        return track == null || track.largestBytes() <= 0
+                ? mac.mintWithoutWorth(box, term, number, wish.home)
+                : mac.mint(box, term, number, wish.home, Worth.of(track.largestBytes(), chunks));
     }
 }

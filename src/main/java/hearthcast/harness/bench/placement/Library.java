@@ -60,7 +60,7 @@ final class Library {
     }
 
     private static Track rung(int kbps, int lower) {
-        return new Track(kbps, kbps * 500, 4_000, SEGMENTS, lower);
+        return new Track(kbps, kbps * 500, 4_000, SEGMENTS, lower, kbps * 500);
     }
 
     private static List<Offer> boxes(int percent, int slots, int mbps, int cacheGb) {
