@@ -50,7 +50,7 @@ final class BenchPlacementCommand implements Callable<Integer> {
     @Option(
             names = "--kill-after",
             paramLabel = "S",
-            description = "Kills the first scheduler this far into the trial. Its boxes need up to 45 s to move.")
+            description = "Kills the first scheduler this far into the trial. Its boxes need up to 48 s to move.")
     @Nullable
     Integer killAfter;
 

@@ -1,0 +1,37 @@
+# A load generator that does not measure itself
+
+**Problem.** The first placement generator gave p99.9 of 13 to 20 ms on one thread, and lost requests in bursts. It ran a Netty
+timer for each turn, read sockets in rotation, made an object for each lease under G1, and ended 16 ms of leases at once.
+Nothing in its result said whose stall a slow answer was. It also had its own copy of a box's renewal rules, and no failover.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Wait in epoll | Rejected. On loopback the scheduler would pay to wake the generator, which the baselines do not. |
+| One `poll` with no timeout over a thread's sockets | Built. It costs about 0.1 µs a socket each turn, which is over half of a thread with 512 sockets and shrinks by itself as turns fill. |
+| Boxes as rows in arrays, with a copy of the rules | Dropped. The rules changed three times in one day, and failover would have been a second copy. |
+| The product's `Lending` for each box | Built, after making a pledge free of garbage. It is several objects a box, so a batch's boxes are fetched together first. |
+| The product's whole viewer | Rejected: it allocates for each request. Its route, timer, pace and sense of congestion are used instead. |
+| Slots as shared atomics, freed by the viewer | Replaced. A lease goes to its box's thread, which alone knows its term and slots. The same message serves across machines. |
+
+With the new generator, one shard at 60,000 a second had p99.9 1.5 ms, of which the generator's own was at most 0.5. A thread
+spends about 5.5 µs on a decision besides polling, and two carried 140,000 a second at 0.8 ms of their own. These are single runs on a
+Xeon that was busy with other work. Three other runs there, before the last changes, had 5, 9 and 23 ms of the generator's own. One cause
+was saturation; a slow reading at the window's edge and a branch first taken there were removed on suspicion, without a measured gain.
+
+## The steady state
+
+The scheduler seemed to allocate about 50 bytes a decision with four shards or more. A viewer reaches each shard only every
+few requests, so `AskGuard` was still growing. With every viewer introduced to every shard beforehand, four shards went from 35.7
+bytes a decision to 1.7, and from 716 to 825 bytes a box. The memory is real: it grows with viewers times shards.
+
+## What it got wrong
+
+- **Harsher retries than real viewers'.** Without the product's back-off, an overloaded region left 57% of requests undecided; with
+  it, 3 to 5%.
+- **Three right grants counted as wrong.** A box held a slot for the whole upload, although the viewer's next ask had given the lease
+  up. That takes an answer some 0.3 s late. The cause was worked out, not recorded; after the fix no run, however overloaded, had any.
+- **Hedge timers without a history.** A viewer's first answer, often from cold code, ruled its timer for the whole trial. Timers now
+  start from the thread's usual round trip. No run showed a gain from this, and it is one of three changes after which
+  [the figures on many machines](../docs/scale.md#results) were worse.
