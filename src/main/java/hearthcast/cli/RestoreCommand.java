@@ -92,7 +92,11 @@ abstract class RestoreCommand implements Runnable {
 
     @Command(
             name = "restore",
-            description = {"Puts a stopped control back as it was at a backup. Changes made since then are lost.", HOW})
+            description = {
+                "Puts a stopped control back as it was at a backup. Changes made since then are lost.",
+                HOW,
+                "Take a new backup afterwards: a second restore of this one can give a title's id to another."
+            })
     static final class OfControl extends RestoreCommand {
         OfControl() {
             super(Role.CONTROL);

@@ -28,7 +28,8 @@ final class ControlState implements StateMachine {
 
     /**
      * Ids given out after a backup are still in use, by homes and by bytes on origins and boxes. So a restored state skips
-     * this many, and more for the backup's age, which also keeps two restores of one backup apart.
+     * this many, and more for the backup's age. That keeps two restores of one backup apart only while ids are given out
+     * more slowly than they are skipped.
      */
     private static final long SKIPPED_SERIALS = 1L << 28;
 
