@@ -14,16 +14,16 @@ import org.junit.jupiter.api.io.TempDir;
 class PlacementBenchTest {
     @Test
     void killedSchedulersBoxesMoveAndNoGrantIsWrong(@TempDir Path dir) throws IOException {
-        // Few enough boxes that their shard asks no patience of them, so they leave within two terms.
-        var settings = new Settings(Mix.FULL, 2, 2, 2, 300L, 1, 64, Duration.ofSeconds(18), Duration.ZERO, true);
+        // Shards of this size let their boxes be patient, which frees them of a dead shard within 40 s.
+        var settings = new Settings(Mix.FULL, 2, 2, 2, 400L, 1, 64, Duration.ofSeconds(40), Duration.ZERO, true);
 
         Map<String, Object> result = PlacementBench.run(dir, settings, _ -> {});
 
-        assertThat(result).containsEntry("wrong", 0L);
+        assertThat(result).containsEntry("wrong", 0L).containsEntry("boxes", 2_038L);
         assertThat((Long) result.get("decisions_per_s")).isPositive();
         assertThat((Double) result.get("leases_checked_share")).isPositive();
         Map<?, ?> kill = (Map<?, ?>) result.get("kill");
-        assertThat((Long) kill.get("boxes_moved")).isPositive();
+        assertThat((Long) kill.get("boxes_moved")).isGreaterThan((Long) kill.get("boxes") / 4);
         assertThat((Double) kill.get("first_grant_s")).isPositive();
     }
 
