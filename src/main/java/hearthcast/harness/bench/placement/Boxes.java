@@ -56,7 +56,7 @@ final class Boxes {
     private final WelcomeDecoder welcome = new WelcomeDecoder();
     private final AckDecoder ack = new AckDecoder();
 
-    /** Boxes from this number on are switched off. */
+    /** Boxes from this number on are not yet switched on. */
     private int running;
 
     private int called;
@@ -87,10 +87,9 @@ final class Boxes {
         }
     }
 
-    /** Switches boxes on, evenly over this time, or off. With {@code afresh}, those that were on pledge again. */
+    /** Switches boxes on, up to this number, evenly over this time. With {@code afresh}, those that were on pledge again. */
     void run(int count, long overUs, boolean afresh) {
         wanted = count;
-        running = Math.min(running, count);
         called = afresh ? 0 : running;
         callGapUs = (double) overUs / Math.max(1, wanted - called);
         nextCallUs = (double) wire.nowUs();

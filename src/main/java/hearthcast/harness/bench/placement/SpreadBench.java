@@ -66,7 +66,7 @@ public final class SpreadBench {
         }
         local.start(Role.CONTROL, Role.ORIGIN, Role.SCHEDULER);
         if (host == 0) {
-            PlacementBench.loadCatalog(local, new Library(settings.titles(), seed));
+            Stand.loadCatalog(local, new Library(settings.titles(), seed));
             long lateUs = awaitStart();
             return part(Part.Job.CONTROL, lateUs, Meter.watch(window(false), List.of()));
         }
