@@ -81,6 +81,8 @@ and partial failure longer.
 
 ## Still weak
 
+- On 99 machines that ran near saturation, `three-storms-large` refused 309 per 100,000. Viewers lowered rungs and gave up requests for queues
+  that did no harm, some of them at a scheduler's machine, where holding back transfers cannot help.
 - Homes react together, so the load swings. At 1.2 times capacity 70 to 80% of requests are lowered, and the link is about 70% used.
 - A queue too short to count, with heavy loss, is noticed only through failed requests. When the threshold was 100 ms and the queue just
   under it, 10 to 13% were refused at up to twice capacity.
