@@ -14,6 +14,20 @@ LAUNCHER = Path(__file__).resolve().parents[2] / "hearthcast"
 LOOPBACK = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def read_page(url):
+    try:
+        with LOOPBACK.open(url, timeout=1) as answer:
+            return answer.read().decode()
+    except OSError:
+        return None
+
+
+def parse_metrics(page):
+    lines = (page or "").splitlines()
+    pairs = (line.removeprefix("hearthcast_").rsplit(" ", 1) for line in lines if line.startswith("hearthcast_"))
+    return {name: float(value) for name, value in pairs}
+
+
 class Stuck(Exception):
     """The cluster did not reach a state that the rest of the run needs."""
 
@@ -86,16 +100,10 @@ class Node:
         monitor = self.monitor
         if monitor is None or self.process is None or self.process.poll() is not None:
             return None
-        try:
-            with LOOPBACK.open(monitor + path, timeout=1) as answer:
-                return answer.read().decode()
-        except OSError:
-            return None
+        return read_page(monitor + path)
 
     def metrics(self):
-        lines = (self.get("/metrics") or "").splitlines()
-        pairs = (line.removeprefix("hearthcast_").rsplit(" ", 1) for line in lines if line.startswith("hearthcast_"))
-        return {name: float(value) for name, value in pairs}
+        return parse_metrics(self.get("/metrics"))
 
     def ready(self):
         if self.arguments[0] != "box":
