@@ -73,7 +73,12 @@ were refused, since 3% of boxes are slow.
 
 **That any late answer is a queue.** A paused scheduler answers seconds late when it wakes, and one stall of a machine delays several
 answers. In `every-fault` these gave 918 and then 276 downgrades per 100,000. An answer now does not count if a far quicker one came meanwhile, and
-a queue must stand for a second unless it exceeds 400 ms.
+a queue must stand for a second.
+
+**That a standing queue is reason enough.** On 99 busy machines, viewers lowered 13,778 per 100,000 and gave up 21,000 requests, for queues that a 4 s
+deadline could bear. A queue under 300 ms now counts only once a request has lost a source or ended close to its deadline, and only such trouble leads to
+giving up. On another 99 machines that gave 10,243 and 4,800, with as many refused in all (300 against 309). On a third of a core, downgrades fell from
+6,903 to 308. In the model's row above, the price is 0, 11, 15 and 73% refused.
 
 **That a shard may act when half its leases fail for 3 s.** Far homes that have just started, with a fifth of pairs unreachable, fail that often,
 and their refusals rose from 129 to 2,183 per 100,000. The shard now adds up the excess over 52%, so that total failure takes 5 s to count
@@ -81,8 +86,8 @@ and partial failure longer.
 
 ## Still weak
 
-- On 99 machines that ran near saturation, `three-storms-large` refused 309 per 100,000. Viewers lowered rungs and gave up requests for queues
-  that did no harm, some of them at a scheduler's machine, where holding back transfers cannot help.
+- On 99 machines that a region's collapse saturated, `three-storms-large` refused 300 per 100,000, where the simulator refuses 0.6.
+- A viewer needs one troubled request before it holds back, so the first seconds of an overload are worse than they could be.
 - Homes react together, so the load swings. At 1.2 times capacity 70 to 80% of requests are lowered, and the link is about 70% used.
 - A queue too short to count, with heavy loss, is noticed only through failed requests. When the threshold was 100 ms and the queue just
   under it, 10 to 13% were refused at up to twice capacity.

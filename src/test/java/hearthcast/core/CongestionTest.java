@@ -56,6 +56,23 @@ class CongestionTest {
     }
 
     @Test
+    void aQueueThatDoesNoHarmLowersNothing() {
+        play();
+        roundTripMs(200);
+        assertThat(List.of(play(), play(), play(), play())).containsOnly(TOP);
+    }
+
+    @Test
+    void nothingIsGivenUpWhileTheLowestRungArrivesInGoodTime() {
+        play();
+        roundTripMs(500);
+        for (int request = 0; request < 20; request++) {
+            play();
+        }
+        assertThat(viewer.counters().get(HomeCounter.REQUESTS_SHED)).isZero();
+    }
+
+    @Test
     void oneStallThatDelaysSeveralAnswersLowersNothing() {
         play();
         roundTripMs(200);
@@ -97,6 +114,7 @@ class CongestionTest {
     void aHomeThatWasIdleStartsAfresh() {
         play();
         roundTripMs(500);
+        play();
         assertThat(play()).isEqualTo(LOWEST);
         roundTripMs(8);
         stage.runMs(60_000);

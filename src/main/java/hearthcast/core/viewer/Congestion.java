@@ -23,8 +23,8 @@ public final class Congestion {
 
     private static final long STANDING_US = 1_000_000;
 
-    /** This much counts at first sight. */
-    private static final long ALARMING_QUEUE_US = 400_000;
+    /** A queue counts only once it has done harm, or stands at this much. */
+    private static final long ALARMING_QUEUE_US = 300_000;
 
     private static final long MOST_QUEUE_US = 1_500_000;
     private static final long SAMPLE_VALID_US = 10_000_000;
@@ -54,6 +54,7 @@ public final class Congestion {
     private double steps;
     private double reliefSteps = FIRST_RELIEF_STEPS;
     private long raisedUs;
+    private long harmfulUntilUs;
 
     public Congestion(Alarm alarm) {
         this.alarm = alarm;
@@ -84,7 +85,11 @@ public final class Congestion {
         queueUs = Math.min(tookUs - baseUs, MOST_QUEUE_US);
         sampledUs = nowUs;
         queuedSinceUs = previousQueueUs > 0 ? queuedSinceUs : nowUs;
-        boolean believed = isRestrained() || nowUs - queuedSinceUs >= STANDING_US || queueUs >= ALARMING_QUEUE_US;
+        boolean standing = nowUs - queuedSinceUs >= STANDING_US;
+        boolean harmful = nowUs < harmfulUntilUs;
+        boolean believed = harmful
+                ? isRestrained() || standing
+                : standing && Math.min(queueUs, previousQueueUs) >= ALARMING_QUEUE_US;
         if (queueUs >= STEP_QUEUE_US && believed && !wasReceiving) {
             raiseTo(Math.min(RUNG_STEPS, (double) queueUs / STEP_QUEUE_US), nowUs);
         }
@@ -101,18 +106,27 @@ public final class Congestion {
         steps = nowUs - raisedUs < RESTRAINT_VALID_US ? steps : 0;
     }
 
-    /** Takes the end of a player's request that was tried. */
-    public void onEnd(boolean played, int overdueAsks, int failedSources, long nowUs) {
+    /**
+     * Takes the end of a player's request that was tried.
+     *
+     * @param wasTight whether it took nearly all of its time
+     */
+    public void onEnd(boolean played, boolean wasTight, int overdueAsks, int failedSources, long nowUs) {
         long queue = queueUs(nowUs);
         boolean queued = queue > 0 || (isRestrained() && previousQueueUs > 0);
         int mishaps = overdueAsks + failedSources;
         // Nothing is given up until the lowest rung has been tried.
         double most = steps < RUNG_STEPS ? RUNG_STEPS : MOST_STEPS;
+        if (queued && (!played || failedSources > 0 || wasTight)) {
+            harmfulUntilUs = nowUs + RESTRAINT_VALID_US;
+        }
         if (queued && (!played || (mishaps >= MANY_MISHAPS && failedSources > 1))) {
             raiseTo(Math.min(most, steps + FAILED_STEPS), nowUs);
-        } else if (isRestrained() && queued && (mishaps > 0 || queue >= STEP_QUEUE_US)) {
-            raiseTo(Math.min(most, steps + TROUBLED_STEPS), nowUs);
-        } else if (queue == 0 || steps > RUNG_STEPS) {
+        } else if (isRestrained()
+                && queued
+                && (failedSources > 0 || (nowUs < harmfulUntilUs && (mishaps > 0 || queue >= STEP_QUEUE_US)))) {
+            raiseTo(Math.min(failedSources > 0 || wasTight ? most : RUNG_STEPS, steps + TROUBLED_STEPS), nowUs);
+        } else if (queue == 0 || steps > RUNG_STEPS || nowUs >= harmfulUntilUs) {
             steps = Math.max(0, steps - reliefSteps);
             reliefSteps = Math.min(RUNG_STEPS, 2 * reliefSteps);
         }

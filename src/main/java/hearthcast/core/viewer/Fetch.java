@@ -117,7 +117,8 @@ final class Fetch {
         endUs = Math.min(endUs, deadlineUs - (long) marginUs);
         legs.observe(now);
         if ((answered || congestion.queueUs(now) > 0) && isForPlayer() && (legs.isComplete() || now >= endUs)) {
-            congestion.onEnd(legs.isComplete(), pace.overdue(), legs.failures(), now);
+            congestion.onEnd(
+                    legs.isComplete(), endUs - now < allowedUs * HEDGE_MARGIN, pace.overdue(), legs.failures(), now);
         }
         if (legs.isComplete()) {
             finish();

@@ -65,7 +65,7 @@ final class Requests {
     /** Opens a request for the viewer's segment. In the bare mix it goes to this shard and no other. */
     void start(Viewer viewer, long dueUs, int bareShard) {
         // Nothing is fetched here, so a request ends as the next one starts.
-        viewer.congestion.onEnd(viewer.decided, viewer.pace.overdue(), 0, dueUs);
+        viewer.congestion.onEnd(viewer.decided, false, viewer.pace.overdue(), 0, dueUs);
         viewer.congestion.forgetIfOld(dueUs);
         viewer.pace.restart();
         viewer.dueUs = dueUs;
