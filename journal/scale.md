@@ -45,7 +45,7 @@ All have 777,780 boxes and 152,778 requests a second for each region, and a kill
 
 - **The successor stopped for the collector.** Nearly all that a shard allocates while boxes join survives, so G1 paused it for 20 to 90 ms
   about once a second. The scheduler now uses Shenandoah.
-- **Six schedulers a region seemed enough** after one good run. On slower machines the same shape collapsed, and eight did too in four of twelve runs.
+- **Six schedulers a region seemed enough** after one good run. On slower machines the same shape collapsed, and eight did too in four of eighteen runs.
   The shard's own core was the limit: its socket dropped datagrams while the machine was two thirds busy.
 - **Page faults were a wrong guess.** Touching the heap beforehand gave 137 and 91 ms, against 66 and 617 on the same machines.
 - **The later build's worse figures were first put down to the machines.** Running both builds on the same ones showed that the build matters too.
