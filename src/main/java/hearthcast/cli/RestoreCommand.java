@@ -95,7 +95,7 @@ abstract class RestoreCommand implements Runnable {
             description = {
                 "Puts a stopped control back as it was at a backup. Changes made since then are lost.",
                 HOW,
-                "Take a new backup afterwards: a second restore of this one can give a title's id to another."
+                "Take a new backup afterwards: after a second restore of this one, publishing may fail on used ids."
             })
     static final class OfControl extends RestoreCommand {
         OfControl() {

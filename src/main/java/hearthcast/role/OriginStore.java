@@ -1,6 +1,7 @@
 package hearthcast.role;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.SegmentCodec;
@@ -9,6 +10,7 @@ import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * The published segments, on the origin's disk. Thread-safe; everything but reading blocks.
  *
  * <p>A key is written once. Boxes may already hold its bytes, and two editions under one key would make honest boxes
- * look corrupt to a viewer that mixes them.
+ * look corrupt to a viewer that mixes them. That outlasts a purge, since a box that missed it still has the old bytes.
  */
 final class OriginStore implements SegmentStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OriginStore.class);
@@ -40,6 +42,10 @@ final class OriginStore implements SegmentStore, AutoCloseable {
     private static final Duration RECENT = Duration.ofMinutes(1);
 
     private final SegmentFiles files;
+
+    /** An empty file for each title that was purged. */
+    private final Path tombstones;
+
     private final Verifier verifier;
     private final Thread sweeper;
     private final LongAdder failedReads = new LongAdder();
@@ -48,6 +54,7 @@ final class OriginStore implements SegmentStore, AutoCloseable {
 
     OriginStore(Path folder, Verifier verifier) throws IOException {
         this.files = new SegmentFiles(folder, verifier);
+        this.tombstones = folder.resolve("purged");
         this.verifier = verifier;
         Instant abandonedBefore = Instant.now().minus(RECENT);
         sweeper = Thread.ofPlatform().daemon().name("origin-sweep").start(() -> sweep(abandonedBefore));
@@ -59,6 +66,10 @@ final class OriginStore implements SegmentStore, AutoCloseable {
             long key = SegmentCodec.key(segment);
             if (!verifier.isGenuine(key, segment)) {
                 throw new BadInput("segment " + SegmentKey.format(key) + " is not signed with this cluster's key");
+            }
+            if (Files.exists(tombstone(SegmentKey.title(key)))) {
+                throw new BadInput(
+                        "title id " + SegmentKey.title(key) + " has been purged; publish again for a new id");
             }
         }
         for (Segment segment : segments) {
@@ -118,6 +129,7 @@ final class OriginStore implements SegmentStore, AutoCloseable {
     void purge(IntPredicate titles) throws IOException {
         for (int title : files.titles()) {
             if (titles.test(title)) {
+                DurableFiles.write(tombstone(title));
                 files.deleteTitle(title);
             }
         }
@@ -127,6 +139,10 @@ final class OriginStore implements SegmentStore, AutoCloseable {
     public void close() {
         sweeper.interrupt();
         readers.close();
+    }
+
+    private Path tombstone(int title) {
+        return tombstones.resolve(Integer.toString(title));
     }
 
     /** Deletes what crashes left half written. A large store takes minutes to list, so serving does not wait for it. */

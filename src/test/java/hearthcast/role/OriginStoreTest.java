@@ -3,6 +3,7 @@ package hearthcast.role;
 import static hearthcast.media.TestSegments.VERIFIER;
 import static hearthcast.media.TestSegments.segment;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.control.TestCluster;
 import hearthcast.core.catalog.SegmentKey;
@@ -18,6 +19,21 @@ import org.junit.jupiter.api.io.TempDir;
 class OriginStoreTest {
     @TempDir
     Path folder;
+
+    @Test
+    void aPurgedTitlesIdIsNeverStoredAgainEvenAfterARestart() throws Exception {
+        long key = SegmentKey.of(1, 0, 0);
+        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+            store.put(List.of(segment(key, 100)));
+            store.purge(title -> title == 1);
+        }
+        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+            assertThatThrownBy(() -> store.put(List.of(segment(key, 200)))).hasMessageContaining("has been purged");
+            assertThat(store.newest(1)).isEmpty();
+            store.put(List.of(segment(SegmentKey.of(2, 0, 0), 200)));
+            assertThat(store.newest(2)).hasSize(1);
+        }
+    }
 
     @Test
     void aStartDeletesAbandonedDraftsAndNoneThatMayBeInUse() throws Exception {
