@@ -17,7 +17,7 @@ from cluster import LAUNCHER, parse_metrics, read_page
 
 SCENARIO = Path(__file__).resolve().with_name("patience.toml")
 COMMAND = ["unshare", "--map-root-user", "--net", sys.executable, "-B", Path(__file__).resolve()]
-COUNTERS = ("acks_total", "renewals_total", "leases_total", "terms_total", "roll_calls_total", "boxes")
+COUNTERS = ("acks_total", "renewals_total", "leases_total", "terms_total", "boxes_called_total", "boxes")
 
 # The message type is the UDP packet's 22nd byte (docs/protocols.md); wire.xml numbers Renew 4 and Ack 5.
 LOSSES = {
@@ -122,9 +122,9 @@ def before_faults(r):
         target, at = (fault["region"], fault["index"]), fault["at_s"]
         rows = [row for row in r["sample"] if (row["region"], row["index"]) == target and at - ACK_CYCLE_S - 1 <= row["at_s"] < at]
         grown = {name: rows[-1][name] - rows[0][name] for name in COUNTERS}
-        # A new term and a roll call always bring an ack. A spent lease and a roll call bring a renewal that asks for none.
-        acks = grown["acks_total"] - grown["terms_total"] - grown["roll_calls_total"]
-        idle = grown["renewals_total"] - grown["leases_total"] - grown["roll_calls_total"]
+        # A new term and a call to a box always bring an ack. A spent lease and a call bring a renewal that asks for none.
+        acks = grown["acks_total"] - grown["terms_total"] - grown["boxes_called_total"]
+        idle = grown["renewals_total"] - grown["leases_total"] - grown["boxes_called_total"]
         yield f"{target[0]} {target[1]} at {at} s", min(row["boxes"] for row in rows), acks / idle if idle > 0 else float("inf")
 
 

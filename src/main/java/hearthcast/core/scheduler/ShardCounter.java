@@ -27,6 +27,7 @@ public enum ShardCounter {
     REVIEWS_BAD_HEEDED,
     REVIEWS_FORGED,
     ROLL_CALLS,
+    BOXES_CALLED,
     FILLS,
     NOW_BOXES,
     NOW_SLOTS,

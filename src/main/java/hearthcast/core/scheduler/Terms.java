@@ -135,6 +135,7 @@ final class Terms {
 
     /** Gives the box no more work until it has answered. */
     void doubt(Lender box) {
+        context.count(ShardCounter.BOXES_CALLED);
         box.doubted = true;
         roster.rescore(box);
         acknowledge(box, Standing.ROLL_CALL);
