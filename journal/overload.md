@@ -84,9 +84,19 @@ giving up. On another 99 machines that gave 10,243 and 4,800, with as many refus
 and their refusals rose from 129 to 2,183 per 100,000. The shard now adds up the excess over 52%, so that total failure takes 5 s to count
 and partial failure longer.
 
+## The machines, or a regression?
+
+`three-storms-large` was clean before this work and then refused 309 and 300 per 100,000. We ran `cf6839d` once more, with 4 cores for each scheduler in
+place of 2, and 7 for each home machine in place of 4. It refused 1.5 and downgraded 6,497, against the simulator's 0.61 and 6,320, and viewers gave up 9
+requests where they had given up 4,800. So holding back does little harm when there are cores to spare. A home machine then used about 3.3 cores on
+average and 4.9 at its peak, and a scheduler's 2.5 at its peak (medians), which the smaller machines did not have.
+
+That leaves open whether the older build would have done better on the machines that saturated. Telling needs both builds on the same machines, and there was
+machine time for only one run. The receipts of the two misses also showed that their partition had come over 30 s late, after the last request.
+
 ## Still weak
 
-- On 99 machines that a region's collapse saturated, `three-storms-large` refused 300 per 100,000, where the simulator refuses 0.6.
+- On 99 machines that a region's collapse saturated, `three-storms-large` refused 300 per 100,000, where the simulator refuses 0.6 and larger machines 1.5.
 - A viewer needs one troubled request before it holds back, so the first seconds of an overload are worse than they could be.
 - Homes react together, so the load swings. At 1.2 times capacity 70 to 80% of requests are lowered, and the link is about 70% used.
 - A queue too short to count, with heavy loss, is noticed only through failed requests. When the threshold was 100 ms and the queue just
