@@ -129,6 +129,8 @@ final class OriginStore implements SegmentStore, AutoCloseable {
     void purge(IntPredicate titles) throws IOException {
         for (int title : files.titles()) {
             if (titles.test(title)) {
+                // A full disk has no room for the tombstone until the segments have gone.
+                files.emptyTitle(title);
                 DurableFiles.write(tombstone(title));
                 files.deleteTitle(title);
             }

@@ -65,6 +65,13 @@ final class SegmentFiles {
         Files.deleteIfExists(path(key));
     }
 
+    /** Deletes the title's segments and leaves its folder. */
+    void emptyTitle(int title) throws IOException {
+        for (int track : tracks(title)) {
+            deleteTree(root.resolve(title + "/" + track));
+        }
+    }
+
     void deleteTitle(int title) throws IOException {
         deleteTree(root.resolve(Integer.toString(title)));
     }

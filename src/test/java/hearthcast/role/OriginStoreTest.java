@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.control.TestCluster;
 import hearthcast.core.catalog.SegmentKey;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -19,6 +20,19 @@ import org.junit.jupiter.api.io.TempDir;
 class OriginStoreTest {
     @TempDir
     Path folder;
+
+    @Test
+    void aPurgeFreesTheSegmentsEvenIfItsTombstoneCannotBeWrittenAndIsFinishedLater() throws Exception {
+        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+            store.put(List.of(segment(SegmentKey.of(1, 0, 0), 100)));
+            Path obstacle = Files.createFile(folder.resolve("purged"));
+            assertThatThrownBy(() -> store.purge(_ -> true)).isInstanceOf(IOException.class);
+            assertThat(store.newest(1)).isEmpty();
+            Files.delete(obstacle);
+            store.purge(_ -> true);
+            assertThat(folder.resolve("purged/1")).exists();
+        }
+    }
 
     @Test
     void aPurgedTitlesIdIsNeverStoredAgainEvenAfterARestart() throws Exception {
