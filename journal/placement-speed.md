@@ -45,7 +45,7 @@ times quicker. A profile with inlined frames showed three reasons.
 | Cause | Change |
 |---|---|
 | A library map branches on what each probe loads. A mispredicted one waits for memory alone, and a look-up took 90 ns. | `HomeTable`, whose `peek` has no branch. Shelves and titles index arrays. |
-| Each turn of a loop followed three pointers, so few turns fitted in the processor's window. | One step for each loop, over batches of 256 in place of 64 |
+| Each turn of a loop followed three pointers, so few turns fitted in the processor's window. | One step for each loop, over batches of 256 in place of 64; [later 32](kernel-path.md) |
 | Storing a reference runs the collector's barrier, which under G1 is a fence. | The pass keeps indexes. |
 
 One rewrite touched the wrong fields of `Lender`, and the misses simply moved to the code that decides. Flat rows were weighed
@@ -63,4 +63,8 @@ took minutes to reach every shard: 35.7 bytes in a cold trial on four shards, an
 
 A successor allocates while it takes in a dead shard's boxes, and all of it survives, so G1 stopped it for 20 to 90 ms about once a
 second. In one region of 778,000 boxes across machines, p99.9 after a kill was 59.7 ms with G1 and 25.3 ms with Shenandoah, one
-run each. Shenandoah keeps small pointers and huge pages, which ZGC does not.
+run each. Shenandoah keeps small pointers, which ZGC does not.
+
+We assumed that it kept huge pages too, since it took the flag. A profile then showed misses in memory that had just been prefetched, and
+`smaps` showed 16 MB of huge pages where G1 had 2.4 GB. With the whole heap committed at the start and never given back, user time for a bare
+decision on the Xeon fell from 3.3 to 2.2 µs, against 2.5 for an earlier build under G1, in one run each side by side. The full-scale runs predate that.
