@@ -1,7 +1,6 @@
 package hearthcast.net;
 
 import hearthcast.core.Batch;
-import hearthcast.core.wire.Outbound;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
@@ -158,16 +157,11 @@ final class BatchingSocket implements DatagramSocket {
         for (int batch = 0;
                 datagrams < DATAGRAMS_PER_TURN && datagrams == batch * MessageVector.CAPACITY && socket.isOpen();
                 batch++) {
-            received.size = Math.max(0, Libc.recvmmsg(socket.intValue(), in.headers(0), MessageVector.CAPACITY));
+            received.size = in.receive(socket.intValue());
             datagrams += received.size;
             expectant.accept(received);
             reading = true;
-            for (int i = 0; i < received.size; i++) {
-                int length = in.receivedBytes(i);
-                if (length <= Outbound.MAX_BYTES) {
-                    receiver.onDatagram(in.payload(i, length), length, in.peer(i));
-                }
-            }
+            in.deliver(received.size, receiver);
             reading = false;
             flush();
         }
@@ -179,10 +173,9 @@ final class BatchingSocket implements DatagramSocket {
         flush();
     }
 
-    /** The call fails only on the first datagram that it tries, which is then lost; the others still go. */
     private void flush() {
-        for (int sent = 0; sent < queued && socket.isOpen(); ) {
-            sent += Math.max(1, Libc.sendmmsg(socket.intValue(), out.headers(sent), queued - sent));
+        if (socket.isOpen()) {
+            out.send(socket.intValue(), queued);
         }
         queued = 0;
     }

@@ -2,6 +2,7 @@ package hearthcast.net;
 
 import hearthcast.core.Address;
 import hearthcast.core.Batch;
+import hearthcast.core.wire.Outbound;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -32,11 +33,11 @@ final class MessageVector {
     private static final short AF_INET = 2;
     private static final int SOCKADDR_IN_BYTES = 16;
 
-    private final UnsafeBuffer memory;
+    private final UnsafeBuffer memory =
+            new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
     MessageVector() {
-        memory = new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
         long base = memory.addressOffset();
         for (int i = 0; i < CAPACITY; i++) {
             int header = i * HEADER_BYTES;
@@ -50,8 +51,30 @@ final class MessageVector {
         }
     }
 
+    /** Reads one batch from the socket, and returns its size. */
+    int receive(int fd) {
+        return Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
+    }
+
+    /** Hands over the first {@code count} datagrams, but for any that is longer than the wire format allows. */
+    void deliver(int count, DatagramSocket.Receiver receiver) {
+        for (int i = 0; i < count; i++) {
+            int length = receivedBytes(i);
+            if (length <= Outbound.MAX_BYTES) {
+                receiver.onDatagram(payload(i, length), length, peer(i));
+            }
+        }
+    }
+
+    /** The call fails only on the first datagram that it tries, which is then lost; the others still go. */
+    void send(int fd, int count) {
+        for (int sent = 0; sent < count; ) {
+            sent += Math.max(1, Libc.sendmmsg(fd, headers(sent), count - sent));
+        }
+    }
+
     /** The native address of the headers from {@code index} on. */
-    long headers(int index) {
+    private long headers(int index) {
         return memory.addressOffset() + (long) index * HEADER_BYTES;
     }
 
@@ -65,7 +88,7 @@ final class MessageVector {
         return view;
     }
 
-    long peer(int index) {
+    private long peer(int index) {
         return Address.of(
                 memory.getInt(slot(index) + SIN_ADDR, ByteOrder.BIG_ENDIAN),
                 Short.toUnsignedInt(memory.getShort(slot(index) + SIN_PORT, ByteOrder.BIG_ENDIAN)));
@@ -82,7 +105,7 @@ final class MessageVector {
         memory.putBytes(slot + PAYLOAD, datagram, 0, length);
     }
 
-    private int slot(int index) {
+    private static int slot(int index) {
         return CAPACITY * HEADER_BYTES + index * SLOT_BYTES;
     }
 }

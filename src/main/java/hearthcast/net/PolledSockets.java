@@ -5,13 +5,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import hearthcast.BadInput;
 import hearthcast.core.Address;
-import hearthcast.core.wire.Outbound;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,10 +26,8 @@ public final class PolledSockets implements AutoCloseable {
     private static final int EVENTS = 4;
     private static final int REVENTS = 6;
     private static final short POLLIN = 1;
-    private static final MethodHandle POLL = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("poll"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle POLL =
+            Libc.link("poll", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private final List<Socket> sockets = new ArrayList<>();
     private final long[] addresses;
@@ -73,13 +69,7 @@ public final class PolledSockets implements AutoCloseable {
                 continue;
             }
             ready--;
-            int count = Libc.recvmmsg(fd(socket), in.headers(0), MessageVector.CAPACITY);
-            for (int i = 0; i < count; i++) {
-                int length = in.receivedBytes(i);
-                if (length <= Outbound.MAX_BYTES) {
-                    receiver.onDatagram(in.payload(i, length), length, in.peer(i));
-                }
-            }
+            in.deliver(in.receive(fd(socket)), receiver);
         }
     }
 
@@ -94,9 +84,7 @@ public final class PolledSockets implements AutoCloseable {
 
     /** A datagram that the kernel will not take is dropped. */
     public void flush() {
-        for (int sent = 0; sent < queued; ) {
-            sent += Math.max(1, Libc.sendmmsg(fd(sending), out.headers(sent), queued - sent));
-        }
+        out.send(fd(sending), queued);
         queued = 0;
     }
 
