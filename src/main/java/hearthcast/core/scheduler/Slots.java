@@ -60,10 +60,11 @@ final class Slots {
      * otherwise tie up any number. The rest wait for the box to spend them, or expire.
      */
     boolean giveUp(Lender box, int number, long holder) {
-        if (find(box, number) < 0 || givenUp.count(holder, context.nowUs) > MOST_PER_HOLDER) {
+        int slot = find(box, number);
+        if (slot < 0 || givenUp.count(holder, context.nowUs) > MOST_PER_HOLDER) {
             return false;
         }
-        release(box, number);
+        free(box, slot);
         reschedule(box);
         return true;
     }
