@@ -15,7 +15,7 @@ trap 'rm -rf "$work"' EXIT
 name=$("$build/bin/hearthcast" --version | tr ' ' -)-$(uname -s | tr '[:upper:]' '[:lower:]')-$(uname -m)
 home=$work/$name
 mkdir -p "$home/jvm"
-cp -R "$build"/{hearthcast.jar,lib} "$root"/src/dist/* "$root"/{docs,scenarios,LICENSE,NOTICE} "$root"/*.md "$home"
+cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/* "$root"/{docs,scenarios,LICENSE,NOTICE} "$root"/*.md "$home"
 cp "$build"/jvm/{commands.conf,required.options} "$home/jvm"
 ln -s bin/hearthcast "$home/hearthcast"
 

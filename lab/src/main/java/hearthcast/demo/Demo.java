@@ -1,0 +1,118 @@
+package hearthcast.demo;
+
+import hearthcast.BadInput;
+import hearthcast.cluster.ClusterBuilder;
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.Json;
+import hearthcast.cluster.NewCluster;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Title;
+import hearthcast.hls.publish.Preheat;
+import hearthcast.process.Child;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the demo in its folder, which is also the cluster's. Its processes end with this one, however that ends. */
+public final class Demo implements AutoCloseable {
+    private static final int SCHEDULERS = 2;
+    private static final Duration PREHEAT_LIMIT = Duration.ofMinutes(3);
+
+    private final Consumer<String> progress;
+    private final FileChannel lock;
+    private final ClusterDir cluster;
+    private final LocalCluster processes;
+    private final Path infoFile;
+    private @Nullable DemoSite site;
+
+    /** Takes the folder, and makes a cluster in it unless there is one. */
+    public Demo(Path dir, Consumer<String> progress) throws IOException {
+        this.progress = progress;
+        Path folder = dir.toAbsolutePath().normalize();
+        lock = lock(folder);
+        infoFile = folder.resolve(DemoInfo.FILE);
+        Files.deleteIfExists(infoFile);
+        cluster = ClusterDir.exists(folder) ? ClusterDir.open(folder) : create(folder);
+        processes = new LocalCluster(cluster);
+    }
+
+    /** Returns once the sample plays from boxes. */
+    public DemoInfo start() throws IOException, InterruptedException {
+        progress.accept("Starting the servers and boxes; their logs are in "
+                + cluster.path().resolve("logs"));
+        processes.start();
+        progress.accept("Publishing the sample");
+        Title sample = Sample.publish(cluster);
+        progress.accept("Waiting for boxes to hold it");
+        if (!sample.live()) {
+            Preheat.await(cluster, sample.id(), PREHEAT_LIMIT, _ -> {});
+        }
+
+        String sampleUrl = processes.gateway() + "/" + Sample.TITLE + "/" + Sample.PLAYLIST;
+        DemoSite pages = new DemoSite(cluster, sampleUrl, processes.homeMetrics());
+        site = pages;
+        DemoInfo info = new DemoInfo(
+                processes.gateway(),
+                pages.dashboardUrl(),
+                pages.watchUrl(),
+                sampleUrl,
+                processes.metrics(),
+                processes.members());
+
+        DurableFiles.write(
+                infoFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(info));
+        return info;
+    }
+
+    /** Reports each process that dies, and leaves it dead: killing one is a thing to try. Returns when all are. */
+    public void watchProcesses() throws InterruptedException {
+        Set<String> dead = new HashSet<>();
+        while (dead.size() < processes.children().size()) {
+            Thread.sleep(Duration.ofSeconds(1));
+            for (Child child : processes.children()) {
+                if (child.hasCrashed() && dead.add(child.name())) {
+                    progress.accept(child.name() + " has stopped; see " + processes.log(child.name()));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        Files.deleteIfExists(infoFile);
+        if (site != null) {
+            site.close();
+        }
+        processes.close();
+        lock.close();
+    }
+
+    private static ClusterDir create(Path folder) {
+        ClusterBuilder local = new ClusterBuilder(ClusterBuilder.freePorts());
+        return NewCluster.init(
+                folder, local.region("local", SCHEDULERS, 1, Region.UNLIMITED).build());
+    }
+
+    private static FileChannel lock(Path folder) throws IOException {
+        FileChannel file;
+        try {
+            Files.createDirectories(folder);
+            file = FileChannel.open(folder.resolve("demo.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw new BadInput(folder + " is not a folder that the demo can write to", e);
+        }
+        if (file.tryLock() == null) {
+            file.close();
+            throw new BadInput("a demo is already running in " + folder + "; stop it, or choose another --dir");
+        }
+        return file;
+    }
+}

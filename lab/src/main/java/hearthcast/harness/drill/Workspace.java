@@ -1,0 +1,68 @@
+package hearthcast.harness.drill;
+
+import hearthcast.BadInput;
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.NewCluster;
+import hearthcast.harness.record.CsvRecorder;
+import hearthcast.harness.rig.DrillDir;
+import hearthcast.harness.rig.Plan;
+import hearthcast.harness.world.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Readies a host's output folder. */
+final class Workspace {
+    private static final List<String> RESULTS = List.of("report.json", "report.html", "series.csv", "load.json");
+
+    private Workspace() {}
+
+    /** Replaces whatever an earlier drill left. Hosts share keys through the scenario's seed; a lone host's are fresh. */
+    static ClusterDir create(DrillDir dir, Path scenarioFile, World world, Plan plan) {
+        if (Files.exists(dir.work()) && !Files.exists(dir.plan())) {
+            throw new BadInput(dir.work() + " exists and was not made by a drill: choose another --out");
+        }
+        ClusterSpec spec = Layout.cluster(world, plan);
+        try {
+            byte[] scenario = Files.readAllBytes(scenarioFile);
+            Folders.delete(dir.work());
+            Files.createDirectories(dir.work());
+            DrillDir.write(dir.plan(), plan);
+            Files.write(dir.scenario(), scenario);
+            CsvRecorder.clear(dir.out());
+            for (String result : RESULTS) {
+                Files.deleteIfExists(dir.out().resolve(result));
+            }
+        } catch (IOException e) {
+            throw new BadInput("cannot write to " + dir.out() + ": " + e, e);
+        }
+        return plan.isAlone()
+                ? NewCluster.init(dir.cluster(), spec)
+                : NewCluster.init(dir.cluster(), spec, world.scenario().seed());
+    }
+
+    /**
+     * For a server host that starts after the drill has: it keeps the data that it had, and a new machine starts with
+     * none. The plan is written again and the record's empty files go, since a power cut may have left them so.
+     */
+    static ClusterDir rejoin(DrillDir dir, Path scenarioFile, World world, Plan plan) throws IOException {
+        if (!ClusterDir.exists(dir.cluster())) {
+            ClusterDir fresh = create(dir, scenarioFile, world, plan);
+            fresh.spec().servers().forEach(server -> Folders.delete(fresh.dataDir(server)));
+            return fresh;
+        }
+        DrillDir.write(dir.plan(), plan);
+        Files.write(dir.scenario(), Files.readAllBytes(scenarioFile));
+        try (Stream<Path> files = Files.list(dir.out().resolve("record"))) {
+            for (Path file : files.toList()) {
+                if (Files.size(file) == 0) {
+                    Files.delete(file);
+                }
+            }
+        }
+        return ClusterDir.open(dir.cluster());
+    }
+}

@@ -1,0 +1,172 @@
+package hearthcast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.cluster.Json;
+import hearthcast.demo.DemoInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One story, since each step needs the last: a copy of the sources, its release, that release's demo, the manual. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ReleaseTest {
+    @TempDir
+    static Path root;
+
+    static Path checkout;
+    static Path installed;
+    static Process demo;
+
+    @AfterAll
+    static void stop() throws InterruptedException {
+        if (demo != null) {
+            demo.destroy();
+            demo.waitFor(1, TimeUnit.MINUTES);
+            demo.destroyForcibly();
+        }
+    }
+
+    @Test
+    @Order(1)
+    void twoLaunchersAtOnceBuildOnceAndPrintOnlyResults() throws Exception {
+        checkout = Files.createDirectory(root.resolve("a checkout"));
+        Program.run(
+                        "sh",
+                        "-c",
+                        "tar -c hearthcast pom.xml */pom.xml */src .mvn packaging scripts scenarios docs LICENSE NOTICE *.md | tar -xC \"$0\"",
+                        checkout.toString())
+                .output();
+        Files.writeString(checkout.resolve("lab/src/main/resources/leftover.txt"), "");
+
+        try (ExecutorService terminals = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Program> other = terminals.submit(() -> launch("--version"));
+            List<Program> both = List.of(launch("--version"), other.get());
+
+            assertThat(both).allSatisfy(run -> {
+                assertThat(run.output()).matches("hearthcast [0-9.]+\n");
+                assertThat(run.err()).doesNotContain("\033");
+            });
+            assertThat(both).filteredOn(run -> run.err().contains("Building")).hasSize(1);
+        }
+        assertThat(launch("--version").err()).isEmpty();
+    }
+
+    @Test
+    @Order(2)
+    void aReleaseIsBuiltAfreshWhenASourceHasBeenDeleted() throws Exception {
+        Files.delete(checkout.resolve("lab/src/main/resources/leftover.txt"));
+        Program release = launch("release", "out");
+        Path opt = Files.createDirectory(root.resolve("some where"));
+        Program.run(new ProcessBuilder(
+                                "tar", "-xzf", release.output().strip(), "-C", opt.toString(), "--strip-components=1")
+                        .directory(root.toFile()))
+                .output();
+        Program.run("rm", "-r", checkout.toString()).output();
+        installed = opt;
+
+        assertThat(release.err()).contains("Building");
+        try (var jar = new ZipFile(installed.resolve("hearthcast.jar").toFile())) {
+            assertThat(jar.getEntry("leftover.txt")).isNull();
+        }
+        assertThat(Stream.of("LICENSE", "NOTICE", "prometheus/alerts.yml", "etc/systemd/system/hearthcast-box.service"))
+                .allMatch(file -> Files.exists(installed.resolve(file)));
+    }
+
+    @Test
+    @Order(3)
+    void theNoticeNamesEveryLibraryThatIsShipped() throws IOException {
+        String notice = Files.readString(installed.resolve("NOTICE"));
+        try (Stream<Path> jars = Files.list(installed.resolve("lib"))) {
+            assertThat(jars.map(jar -> jar.getFileName().toString().replaceFirst("-.*", "-*")))
+                    .isNotEmpty()
+                    .allMatch(notice::contains);
+        }
+    }
+
+    @Test
+    @Order(4)
+    void itRunsTheDemoWithNoJavaInReach() throws Exception {
+        Path path = Files.createDirectory(root.resolve("path"));
+        Program.run(
+                        "sh",
+                        "-c",
+                        "for tool in bash dirname readlink; do ln -s \"$(command -v $tool)\" \"$0\"; done",
+                        path.toString())
+                .output();
+        Path log = root.resolve("demo.log");
+        ProcessBuilder builder =
+                new ProcessBuilder(installed.resolve("hearthcast").toString(), "demo").directory(installed.toFile());
+        builder.environment().keySet().retainAll(List.of("HEARTHCAST_PORT_SHARE"));
+        builder.environment().put("PATH", path.toString());
+        demo = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+
+        Path ready = installed.resolve("demo-data").resolve(DemoInfo.FILE);
+        while (!Files.exists(ready)) {
+            assertThat(demo.waitFor(100, TimeUnit.MILLISECONDS))
+                    .as(() -> Manual.read(log))
+                    .isFalse();
+        }
+        DemoInfo info = Json.MAPPER.readValue(ready, DemoInfo.class);
+        URLConnection segment =
+                URI.create(info.sample()).resolve("360p/00.m4s").toURL().openConnection();
+
+        try (InputStream bytes = segment.getInputStream()) {
+            assertThat(bytes.readAllBytes())
+                    .isEqualTo(Files.readAllBytes(installed.resolve("demo-data/sample/360p/00.m4s")));
+        }
+        assertThat(segment.getHeaderField("Hearthcast-Source")).isEqualTo("peer");
+        assertThat(info.processes())
+                .allSatisfy(member -> assertThat(ProcessHandle.of(member.pid())
+                                .orElseThrow()
+                                .info()
+                                .command()
+                                .orElseThrow())
+                        .startsWith(installed.toRealPath().toString()));
+    }
+
+    /** They run in the release's folder, beside its demo. The lines that start the demo and these tests are left out. */
+    @Test
+    @Order(5)
+    void theManualsExamplesRun() throws Exception {
+        List<Manual.Block> examples = Manual.pages().stream()
+                .flatMap(page -> Manual.blocks(page).stream())
+                .filter(block -> block.kind().equals("sh run"))
+                .toList();
+
+        assertThat(examples).isNotEmpty();
+        for (Manual.Block example : examples) {
+            String script = example.text().replaceAll("(?m)^(\\./)?hearthcast (demo|test)\\b.*", "");
+            ProcessBuilder shell =
+                    new ProcessBuilder("bash", "-euo", "pipefail", "-c", script).directory(installed.toFile());
+            shell.environment().put("PATH", installed.resolve("bin") + ":" + System.getenv("PATH"));
+            Program outcome = Program.run(shell);
+            assertThat(outcome.status())
+                    .as("%s%n%s%s", example, outcome.out(), outcome.err())
+                    .isZero();
+        }
+    }
+
+    private static Program launch(String... args) throws IOException, InterruptedException {
+        List<String> command = Stream.concat(
+                        Stream.of(checkout.resolve("hearthcast").toString()), Stream.of(args))
+                .toList();
+        return Program.run(new ProcessBuilder(command).directory(root.toFile()));
+    }
+}

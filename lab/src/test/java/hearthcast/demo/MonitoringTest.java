@@ -1,0 +1,145 @@
+package hearthcast.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.cli.Program;
+import hearthcast.cluster.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The two pages in a browser, and Prometheus's own checks, on a running demo. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class MonitoringTest {
+    private static final Path RULES = Path.of("packaging/prometheus/alerts.yml");
+
+    @TempDir
+    static Path root;
+
+    @TempDir
+    Path scratch;
+
+    static RunningDemo demo;
+
+    @BeforeAll
+    static void start() throws Exception {
+        demo = new RunningDemo(root.resolve("demo"));
+    }
+
+    @AfterAll
+    static void stop() {
+        if (demo != null) {
+            demo.close();
+        }
+    }
+
+    @Test
+    @Order(1)
+    void theDemosPagePlaysFromPeersAndReplaysAStorm() throws Exception {
+        try (Tab tab = new Tab(scratch)) {
+            tab.open(demo, demo.info().watch());
+            tab.awaitText("#arrivals", "\\d+p/\\d+\\.m4s\\s+peer");
+            demo.await(
+                    "a picture",
+                    () -> tab.evaluate("String(document.querySelector('video').currentTime > 1)")
+                            .equals("true"));
+
+            tab.click("button[value=blackout]");
+            tab.awaitText("main", "All five promises kept|did not run");
+            tab.evaluate(
+                    "Object.assign(document.querySelector('#clock input'), {value: 50}).dispatchEvent(new Event('input'))");
+
+            assertThat(tab.text("#storm-status")).isEmpty();
+            assertThat(tab.text("#fleets")).contains("Hearthcast", "Tracker").containsPattern("Shore: \\d\\d boxes");
+            assertThat(demo.text(tab.evaluate("document.querySelector('#fleets a').href")))
+                    .contains("town-blackout");
+        }
+        assertThat(demo.get(demo.info().watch() + "storm/report?name=..&policy=tracker")
+                        .statusCode())
+                .isEqualTo(400);
+    }
+
+    @Test
+    @Order(2)
+    void everyProcessesMetricsPassPromtoolAndHoldAllThatTheAlertsAndDashboardName() throws Exception {
+        StringBuilder all = new StringBuilder();
+        for (String url : demo.info().metrics()) {
+            Path scraped = Files.writeString(scratch.resolve("scraped"), demo.text(url));
+            Program.run(new ProcessBuilder("promtool", "check", "metrics").redirectInput(scraped.toFile()))
+                    .output();
+            all.append(Files.readString(scraped));
+        }
+        JsonNode figures = Json.MAPPER
+                .readTree(demo.text(demo.info().watch() + "dashboard.json"))
+                .path("frames")
+                .valueStream()
+                .toList()
+                .getLast()
+                .path("all");
+        String page = Files.readString(Path.of("server/src/main/resources/hearthcast/dashboard/dashboard.js"));
+
+        assertThat(matches("(hearthcast_\\w+)", Files.readString(RULES)))
+                .isNotEmpty()
+                .isSubsetOf(matches("(?m)^(hearthcast_\\w+)", all.toString()));
+        assertThat(matches("\\b(?:f|all)\\.([a-z]+_\\w+)", page)).isNotEmpty().isSubsetOf(figures.propertyNames());
+    }
+
+    @Test
+    @Order(3)
+    void prometheusAcceptsTheConfigurationAndTheAlertsFireWhenTheyShould() throws Exception {
+        Files.copy(RULES, scratch.resolve("alerts.yml"));
+        Path config = Files.copy(RULES.resolveSibling("prometheus.yml"), scratch.resolve("prometheus.yml"));
+        String targets = demo.succeed("targets");
+        Files.writeString(scratch.resolve("servers.json"), targets);
+        List<String> addresses = Json.MAPPER
+                .readTree(targets)
+                .valueStream()
+                .map(group -> "http://" + group.at("/targets/0").asString() + "/metrics")
+                .toList();
+
+        assertThat(addresses).hasSize(9).isSubsetOf(demo.info().metrics());
+        assertThat(Program.run("promtool", "check", "config", config.toString()).output())
+                .contains("rules found");
+        Program.run("promtool", "test", "rules", "lab/src/test/resources/hearthcast/demo/alerts-test.yml")
+                .output();
+    }
+
+    @Test
+    @Order(4)
+    void theDashboardShowsARefusalAndADeadServer() throws Exception {
+        try (Tab tab = new Tab(scratch)) {
+            tab.open(demo, demo.info().dashboard());
+            tab.awaitText("#health", "All 9 servers healthy");
+            tab.awaitText("#tiles", "with 4 boxes lending");
+            tab.awaitText("#about-homes", "5 homes, of which 5 answer");
+
+            demo.info().processes().stream()
+                    .filter(member -> member.role().equals("scheduler"))
+                    .forEach(member ->
+                            ProcessHandle.of(member.pid()).orElseThrow().destroyForcibly());
+            tab.awaitText("#servers", "scheduler-local-1\\s+down");
+            tab.awaitText("#regions", "no scheduler");
+            assertThat(demo.get(demo.url("sample/240p/29.m4s")).statusCode()).isEqualTo(503);
+            tab.awaitText("#home-charts", "no scheduler\\s*0\\.\\d");
+        }
+    }
+
+    private static Set<String> matches(String pattern, String text) {
+        return Pattern.compile(pattern)
+                .matcher(text)
+                .results()
+                .map(found -> found.group(1))
+                .collect(Collectors.toSet());
+    }
+}

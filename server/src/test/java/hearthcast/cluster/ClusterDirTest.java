@@ -1,0 +1,92 @@
+package hearthcast.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.control.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterDirTest {
+    private final ClusterSpec spec = TestCluster.builder().build();
+
+    @TempDir
+    Path temp;
+
+    @Test
+    void hostsThatShareASeedMakeTheSameKeys() {
+        ClusterDir a = NewCluster.init(temp.resolve("a"), spec, 7);
+        ClusterDir b = NewCluster.init(temp.resolve("b"), spec, 7);
+        byte[] message = "directory".getBytes(UTF_8);
+
+        assertThat(a.initialKeyring().credentials(5))
+                .isEqualTo(b.initialKeyring().credentials(5));
+        assertThat(a.adminToken()).isEqualTo(b.adminToken());
+        assertThat(Ed25519.verify(b.join().directoryKey(), message, Ed25519.sign(a.directorySigningKey(), message)))
+                .isTrue();
+    }
+
+    @Test
+    void withoutASeedEveryClusterHasItsOwn() {
+        ClusterDir a = NewCluster.init(temp.resolve("a"), spec);
+        ClusterDir b = NewCluster.init(temp.resolve("b"), spec);
+
+        assertThat(a.initialMasterKey()).isNotEqualTo(b.initialMasterKey());
+        assertThat(a.adminToken())
+                .isNotEqualTo(b.adminToken())
+                .isNotEqualTo(a.join().enrolmentToken());
+    }
+
+    @Test
+    void secretsAreTheOwnersAloneAndStayOutOfTheJoinFile() throws IOException {
+        ClusterDir cluster = NewCluster.init(temp, spec);
+        String join = Files.readString(cluster.joinFile());
+
+        try (Stream<Path> listed = Files.list(temp.resolve("keys"))) {
+            List<Path> keys = listed.toList();
+            assertThat(keys).isNotEmpty();
+            for (Path key : keys) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+                        .isEqualTo("rw-------");
+                assertThat(join).doesNotContain(Files.readString(key).strip());
+            }
+        }
+    }
+
+    @Test
+    void initNeverReplacesKeys() {
+        String token = NewCluster.init(temp, spec).adminToken();
+
+        assertThatThrownBy(() -> NewCluster.init(temp, spec)).isInstanceOf(BadInput.class);
+        assertThat(ClusterDir.open(temp).adminToken()).isEqualTo(token);
+    }
+
+    @Test
+    void aBadFileWritesNothing() {
+        assertThatThrownBy(() -> NewCluster.init(temp.resolve("new"), "[central]\n"))
+                .isInstanceOf(BadInput.class);
+        assertThat(temp).isEmptyDirectory();
+    }
+
+    @Test
+    void aMissingOrDamagedKeyIsNamed() throws IOException {
+        ClusterDir cluster = NewCluster.init(temp, spec);
+        Files.delete(temp.resolve("keys/admin.token"));
+        Files.writeString(temp.resolve("keys/master.key"), "abc");
+
+        assertThatThrownBy(cluster::adminToken)
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("admin.token is missing");
+        assertThatThrownBy(cluster::initialKeyring)
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("master.key is damaged");
+    }
+}

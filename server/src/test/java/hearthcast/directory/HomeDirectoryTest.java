@@ -1,0 +1,242 @@
+package hearthcast.directory;
+
+import static hearthcast.control.TestCluster.eventually;
+import static hearthcast.control.TestCluster.title;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.admin.Access;
+import hearthcast.admin.AdminClient;
+import hearthcast.admin.Listener;
+import hearthcast.admin.Metrics;
+import hearthcast.admin.Reply;
+import hearthcast.admin.ServerStatus;
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.Json;
+import hearthcast.cluster.NewCluster;
+import hearthcast.cluster.Server;
+import hearthcast.control.TestCluster;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Topology;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A home against a stand-in scheduler, which offers whatever the test gives it. */
+class HomeDirectoryTest {
+    private final ClusterSpec spec = TestCluster.builder().build();
+    private final Server scheduler = spec.regions().getFirst().schedulers().getFirst();
+    private final Metrics metrics = new Metrics();
+    private final List<String> partsFetched = new CopyOnWriteArrayList<>();
+    private final AtomicInteger polls = new AtomicInteger();
+
+    @TempDir
+    Path temp;
+
+    private ClusterDir cluster;
+    private Listener source;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = NewCluster.init(temp.resolve("cluster"), spec);
+        source = Listener.plain(scheduler.socket(scheduler.port()));
+    }
+
+    @AfterEach
+    void stop() {
+        source.close();
+    }
+
+    @Test
+    void anUnknownNameIsFetchedAtOnceAndOnlyItsPageTravels() throws IOException {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        try (HomeDirectory home = home()) {
+            Topology topology = home.topology();
+            offer(signed(cluster, 2, title(0, "old"), title(Page.IDS, "new")), part -> part);
+
+            assertThat(home.findTitle("new")).isEqualTo(title(Page.IDS, "new"));
+            assertThat(partsFetched).hasSize(2).doesNotHaveDuplicates();
+            assertThat(home.topology()).isSameAs(topology);
+        }
+    }
+
+    @Test
+    void aFloodOfUnknownNamesCausesFewPolls() throws Exception {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        try (HomeDirectory home = home()) {
+            long startNs = System.nanoTime();
+            for (int i = 0; i < 500; i++) {
+                home.refreshSoon();
+                Thread.sleep(2);
+            }
+
+            assertThat(polls.get()).isBetween(2, (int) ((System.nanoTime() - startNs) / 500_000_000) + 3);
+        }
+    }
+
+    @Test
+    void forgedAlteredAndOlderDirectoriesChangeNothing() throws Exception {
+        offer(signed(cluster, 5, title(0, "real")), part -> part);
+        try (HomeDirectory home = home()) {
+            offer(signed(NewCluster.init(temp.resolve("forger"), spec), 6, title(0, "forged")), part -> part);
+            assertThat(home.findTitle("forged")).isNull();
+            eventually("the forgery is counted", () -> rejected() > 0);
+
+            byte[] swapped = Part.of(new Page(Map.of(0, title(0, "altered")), Map.of(), Set.of()))
+                    .bytes();
+            offer(signed(cluster, 7, title(0, "signed")), _ -> swapped);
+            double before = rejected();
+            assertThat(home.findTitle("altered")).isNull();
+            eventually("the altered page is counted", () -> !partsFetched.isEmpty() && rejected() > before);
+
+            offer(signed(cluster, 4, title(0, "older")), part -> part);
+            assertThat(home.findTitle("older")).isNull();
+
+            assertThat(home.listing().version()).isEqualTo(5);
+            assertThat(home.catalog().titles()).containsExactly(title(0, "real"));
+        }
+    }
+
+    @Test
+    void aHomeStartsFromItsCacheWithNoServerUp() throws IOException {
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        home().close();
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aDamagedPageIsFetchedAloneAndReplacedPagesAreDeleted() throws IOException {
+        offer(signed(cluster, 1, title(0, "first"), title(Page.IDS, "other")), part -> part);
+        Listing second = signed(cluster, 2, title(0, "second"), title(Page.IDS, "other"));
+        try (HomeDirectory home = home()) {
+            offer(second, part -> part);
+            assertThat(home.findTitle("second")).isNotNull();
+        }
+        Path pages = temp.resolve("box/directory-pages");
+        assertThat(pages.toFile().list())
+                .containsExactlyInAnyOrderElementsOf(second.head().pages().values());
+
+        String damaged = second.head().pages().get(1);
+        Files.writeString(pages.resolve(damaged), "rot");
+        partsFetched.clear();
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("other")).isNotNull();
+        }
+        assertThat(partsFetched).containsExactly(damaged);
+    }
+
+    @Test
+    void pagesThatTheDiskRefusedAreUsedAndStoredLater() throws Exception {
+        Path obstacle = Files.createDirectories(temp.resolve("box")).resolve("directory-pages");
+        Files.writeString(obstacle, "a file where a folder belongs");
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+            assertThat(temp.resolve("box/directory.json")).doesNotExist();
+
+            Files.delete(obstacle);
+            home.refreshSoon();
+            eventually("the directory is stored", () -> home.settledVersion() == 1);
+        }
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aCacheWithThePagesInsideItIsStillRead() throws IOException {
+        Listing listing = signed(cluster, 1, title(0, "kept"));
+        DurableFiles.write(
+                temp.resolve("box/directory.json"),
+                Json.MAPPER.writeValueAsBytes(Map.of("head", listing.signed(), "parts", listing.parts(false))));
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aTornCacheCountsAsNone() throws IOException {
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        home().close();
+        Path cache = temp.resolve("box/directory.json");
+        Files.writeString(cache, Files.readString(cache).substring(0, 200));
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void homesCannotFetchTheSettingsAndAreSpreadOutAsTheyMultiply() throws IOException {
+        Listing listing = signed(cluster, 1, title(0, "public"));
+        Supply supply = new Supply(() -> true);
+        supply.publish(listing);
+        supply.serveHomes(source);
+        URI uri = cluster.join().regions().getFirst().getFirst();
+
+        try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
+            Fetcher greedy = new Fetcher(client, cluster.join().directoryKey(), true);
+            assertThatThrownBy(() -> greedy.newest(uri, null)).hasMessageContaining("no such part");
+
+            long startNs = System.nanoTime();
+            long waitMs = 0;
+            for (int home = 0; home < 400; home++) {
+                waitMs = greedy.poll(uri, listing, 0).pollAfterMs();
+            }
+            assertThat(waitMs + (System.nanoTime() - startNs) / 1_000_000).isGreaterThan(400 * 5);
+        }
+    }
+
+    private HomeDirectory home() throws IOException {
+        HomeDirectory home = HomeDirectory.start(cluster.join(), 0, temp.resolve("box"));
+        home.reportTo(metrics);
+        return home;
+    }
+
+    private double rejected() {
+        return new ServerStatus(List.of(), metrics.samples()).sum("directory_rejected");
+    }
+
+    private void offer(Listing listing, UnaryOperator<byte[]> tamper) {
+        source.route("GET", Supply.PART, Access.ANYONE, 0, request -> {
+            partsFetched.add(request.query("hash"));
+            return Reply.bytes(tamper.apply(listing.parts(false).get(request.query("hash"))));
+        });
+        source.route("GET", Supply.HEAD, Access.ANYONE, 0, _ -> {
+            polls.incrementAndGet();
+            return Reply.json(new Supply.Offer(listing.signed(), Supply.MAX_POLL_MS));
+        });
+    }
+
+    private Listing signed(ClusterDir signer, long version, Title... titles) {
+        Map<Integer, Page> pages = new HashMap<>();
+        for (Title title : titles) {
+            pages.put(title.id() / Page.IDS, new Page(Map.of(title.id(), title), Map.of(), Set.of()));
+        }
+        Keys keys = new Keys(Map.of(0, signer.initialMasterKey()), 0, 0, Set.of(), "");
+        Settings settings = new Settings(spec, true, Set.of(), CapSplit.NONE.change(1, 1, 1), keys);
+        return Listing.sign(version, settings, pages, signer.directorySigningKey(), null);
+    }
+}
