@@ -1,8 +1,13 @@
 package hearthcast.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,16 +18,37 @@ import java.util.TreeSet;
  * @param masters the master key of each epoch that is accepted
  * @param epoch the one in which new credentials are made
  * @param changeOverS the time over which homes spread their moves to it
+ * @param retired oldest first
  */
 public record Keys(
-        Map<Integer, Key> masters, int epoch, int changeOverS, Set<Long> revoked, String enrolmentTokenHash) {
+        Map<Integer, Key> masters,
+        int epoch,
+        int changeOverS,
+        Set<Long> revoked,
+        String enrolmentTokenHash,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RetiredKey> retired) {
     public Keys {
         masters = Map.copyOf(masters);
         revoked = Collections.unmodifiableSet(new TreeSet<>(revoked));
+        retired = List.copyOf(retired);
     }
 
     public Keys withMasters(Map<Integer, Key> accepted) {
-        return new Keys(accepted, epoch, changeOverS, revoked, enrolmentTokenHash);
+        return new Keys(accepted, epoch, changeOverS, revoked, enrolmentTokenHash, retired);
+    }
+
+    public Keys withRetired(List<RetiredKey> kept) {
+        return new Keys(masters, epoch, changeOverS, revoked, enrolmentTokenHash, kept);
+    }
+
+    /** For the ledger alone: it also accepts the retired keys. */
+    public Keyring receiptKeyring() {
+        Map<Integer, Key> all = new HashMap<>();
+        retired.forEach(key -> all.put(key.epoch(), key.master()));
+        all.putAll(masters);
+        return new Keyring(all, epoch, revoked);
     }
 
     public Keyring keyring() {

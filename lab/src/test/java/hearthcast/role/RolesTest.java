@@ -178,7 +178,7 @@ class RolesTest {
                 () -> Enrolment.credentials(cluster.dir().join(), null, folder.resolve("viewer"))
                                 .epoch()
                         == 1);
-        long retired = control.retireEpochs();
+        long retired = control.retireEpochs(false);
         for (Server server : List.of(cluster.scheduler(), cluster.origin())) {
             eventually(server.name() + " knows", () -> cluster.status(server).sum("directory_version") >= retired);
         }

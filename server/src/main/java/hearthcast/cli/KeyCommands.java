@@ -40,6 +40,11 @@ final class KeyCommands {
         boolean retire;
 
         @Option(
+                names = "--stolen",
+                description = "With --retire: the ledger also stops crediting receipts of earlier epochs.")
+        boolean stolen;
+
+        @Option(
                 names = "--enrolment-token",
                 description = "Instead, replaces the token in join.json. Boxes that are enrolled carry on.")
         boolean enrolmentToken;
@@ -66,8 +71,15 @@ final class KeyCommands {
             if (overS < 0) {
                 throw new BadInput("--over-s cannot be negative");
             }
+            if (stolen && !retire) {
+                throw new BadInput("--stolen goes only with --retire");
+            }
             if (retire) {
-                return spread(control, control.retireEpochs(), "Only the current epoch is accepted.");
+                String receipts = stolen ? "expire." : "are still credited; if a key was stolen, add --stolen.";
+                return spread(
+                        control,
+                        control.retireEpochs(stolen),
+                        "Only the current epoch is accepted. Receipts of earlier ones " + receipts);
             }
             return enrolmentToken ? replaceToken(cluster, control) : startEpoch(control);
         }

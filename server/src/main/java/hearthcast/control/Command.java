@@ -66,7 +66,10 @@ sealed interface Command {
 
     record UseEpoch(int epoch, int changeOverS) implements OfSettings {}
 
+    /** Drops every earlier key, and with it the receipts made under it. */
     record RetireEpochs() implements OfSettings {}
+
+    record RetireKeepingReceipts() implements OfSettings {}
 
     record SetEnrolmentToken(String hash) implements OfSettings {}
 }

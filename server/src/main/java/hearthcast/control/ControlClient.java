@@ -163,9 +163,9 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.UseEpoch(epoch, changeOverS));
     }
 
-    /** Stops accepting every epoch but the current one. */
-    public long retireEpochs() throws IOException {
-        return change(new Command.RetireEpochs());
+    /** Stops accepting every epoch but the current one. The ledger still credits their receipts, unless stolen. */
+    public long retireEpochs(boolean stolen) throws IOException {
+        return change(stolen ? new Command.RetireEpochs() : new Command.RetireKeepingReceipts());
     }
 
     public long setEnrolmentToken(String token) throws IOException {

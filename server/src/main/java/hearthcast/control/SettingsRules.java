@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** How each command changes the settings, or why it may not. */
@@ -32,7 +31,7 @@ final class SettingsRules {
                 true,
                 Set.of(),
                 CapSplit.NONE.change(spec.capBytesPerS(), spec.origins().size(), version),
-                new Keys(Map.of(0, found.master()), 0, 0, Set.of(), found.enrolmentTokenHash()));
+                new Keys(Map.of(0, found.master()), 0, 0, Set.of(), found.enrolmentTokenHash(), List.of()));
     }
 
     /** The version is that of the directory which will show the change. */
@@ -58,14 +57,14 @@ final class SettingsRules {
                 require(
                         epoch == keys.nextEpoch() && keys.masters().containsKey(epoch),
                         "epoch " + epoch + " is not the one that was prepared");
-                yield old.with(new Keys(keys.masters(), epoch, changeOverS, keys.revoked(), keys.enrolmentTokenHash()));
+                yield old.with(new Keys(
+                        keys.masters(), epoch, changeOverS, keys.revoked(), keys.enrolmentTokenHash(), keys.retired()));
             }
-            case Command.RetireEpochs() -> {
-                Key current = Objects.requireNonNull(keys.masters().get(keys.epoch()));
-                yield old.with(keys.withMasters(Map.of(keys.epoch(), current)));
-            }
+            case Command.RetireEpochs() -> old.with(Retirement.afterTheft(keys));
+            case Command.RetireKeepingReceipts() -> old.with(Retirement.routine(keys, version));
             case Command.SetEnrolmentToken(String hash) ->
-                old.with(new Keys(keys.masters(), keys.epoch(), keys.changeOverS(), keys.revoked(), hash));
+                old.with(new Keys(
+                        keys.masters(), keys.epoch(), keys.changeOverS(), keys.revoked(), hash, keys.retired()));
         };
     }
 
@@ -118,7 +117,8 @@ final class SettingsRules {
         Keys keys = old.keys();
         Set<Long> revoked = toggle(keys.revoked(), home, on);
         require(revoked.size() <= MAX_REVOKED, "no more than " + MAX_REVOKED + " boxes can be revoked");
-        return new Keys(keys.masters(), keys.epoch(), keys.changeOverS(), revoked, keys.enrolmentTokenHash());
+        return new Keys(
+                keys.masters(), keys.epoch(), keys.changeOverS(), revoked, keys.enrolmentTokenHash(), keys.retired());
     }
 
     /** A rotation that was cut short carries on with the key that it had already spread. */

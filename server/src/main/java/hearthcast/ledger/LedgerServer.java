@@ -77,7 +77,8 @@ public final class LedgerServer implements AutoCloseable {
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
         new LedgerRoutes(replica, accounts).register(admin);
 
-        DirectorySync keys = own(DirectorySync.start(cluster, me, dataDir, admin));
+        DirectorySync directory = own(DirectorySync.start(cluster, me, dataDir, admin));
+        ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
             startFront(number, me, replica, keys, metrics);

@@ -317,7 +317,7 @@ class ControlServerTest {
         assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("bad"))).hasMessageContaining("revoked");
 
         control.setEnrolmentToken("replaced");
-        awaitReplicas(control.retireEpochs());
+        awaitReplicas(control.retireEpochs(false));
         assertThat(new Mac().useHomeKey(control.listing().keyring(), 0, good.id()))
                 .isFalse();
         assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("asleep"))).hasMessageContaining("retired");

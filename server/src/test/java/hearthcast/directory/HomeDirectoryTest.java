@@ -235,7 +235,7 @@ class HomeDirectoryTest {
         for (Title title : titles) {
             pages.put(title.id() / Page.IDS, new Page(Map.of(title.id(), title), Map.of(), Set.of()));
         }
-        Keys keys = new Keys(Map.of(0, signer.initialMasterKey()), 0, 0, Set.of(), "");
+        Keys keys = new Keys(Map.of(0, signer.initialMasterKey()), 0, 0, Set.of(), "", List.of());
         Settings settings = new Settings(spec, true, Set.of(), CapSplit.NONE.change(1, 1, 1), keys);
         return Listing.sign(version, settings, pages, signer.directorySigningKey(), null);
     }
