@@ -9,6 +9,7 @@ import hearthcast.core.catalog.Topology;
 import java.io.IOException;
 import java.security.PrivateKey;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,32 @@ public final class Listing implements Directory {
 
     public @Nullable Title titleNamed(String name) {
         return pages.titleNamed(name);
+    }
+
+    /** The editions that names lead to, in order of id. The catalogue also has those that players are finishing. */
+    public List<Title> titles() {
+        return catalog().titles().stream().filter(this::isCurrent).toList();
+    }
+
+    /** Whether this edition's name still leads to it. */
+    public boolean isCurrent(Title title) {
+        Title named = titleNamed(title.name());
+        return named != null && named.id() == title.id();
+    }
+
+    /** Homes have none. */
+    public Page pageOf(int title) {
+        return ((OpenPages) pages).pageOf(title);
+    }
+
+    /** Homes have none. */
+    public List<Page> pages() {
+        return ((OpenPages) pages).all();
+    }
+
+    /** Null for a title that was loaded without one. Homes have none. */
+    public @Nullable Publication publication(int title) {
+        return pageOf(title).publications().get(title);
     }
 
     public boolean isPurged(int title) {

@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,9 @@ final class OpenPages implements Pages {
     private OpenPages(Map<Integer, Part<Page>> parts) {
         this.parts = parts;
         parts.values().forEach(page -> page.value().titles().values().forEach(title -> named.put(title.name(), title)));
-        catalog = Catalog.of(named.values());
+        catalog = Catalog.of(parts.values().stream()
+                .flatMap(page -> page.value().playable().stream())
+                .toList());
     }
 
     /** Encodes only the pages that differ from this version's. */
@@ -38,6 +41,15 @@ final class OpenPages implements Pages {
             next.put(page.getKey(), Part.reuseOrFetch(parts.get(page.getKey()), page.getValue(), source, Page.class));
         }
         return new OpenPages(next);
+    }
+
+    Page pageOf(int title) {
+        Part<Page> page = parts.get(title / Page.IDS);
+        return page == null ? Page.EMPTY : page.value();
+    }
+
+    List<Page> all() {
+        return parts.values().stream().map(Part::value).toList();
     }
 
     /** By page number. */
@@ -66,7 +78,6 @@ final class OpenPages implements Pages {
 
     @Override
     public boolean isPurged(int title) {
-        Part<Page> page = parts.get(title / Page.IDS);
-        return page != null && page.value().purged().contains(title);
+        return pageOf(title).purged().contains(title);
     }
 }

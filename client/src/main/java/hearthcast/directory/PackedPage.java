@@ -24,11 +24,12 @@ final class PackedPage {
 
     private final byte[] packed;
     private final int[] purged;
+    private final int[] replaced;
 
     PackedPage(Part<Page> part) {
         hash = part.hash();
         Page page = part.value();
-        List<Title> titles = List.copyOf(page.titles().values());
+        List<Title> titles = page.playable();
         ids = titles.stream().mapToInt(Title::id).toArray();
         nameHashes = titles.stream().mapToInt(title -> title.name().hashCode()).toArray();
         starts = new int[titles.size()];
@@ -38,6 +39,7 @@ final class PackedPage {
             pack(titles.get(at), out);
         }
         packed = out.toByteArray();
+        replaced = page.replaced().keySet().stream().mapToInt(Integer::intValue).toArray();
         purged = page.purged().stream().mapToInt(Integer::intValue).toArray();
     }
 
@@ -55,7 +57,7 @@ final class PackedPage {
     Title titleNamed(String name) {
         int wanted = name.hashCode();
         for (int at = 0; at < nameHashes.length; at++) {
-            if (nameHashes[at] == wanted) {
+            if (nameHashes[at] == wanted && Arrays.binarySearch(replaced, ids[at]) < 0) {
                 Title title = unpack(at);
                 if (title.name().equals(name)) {
                     return title;

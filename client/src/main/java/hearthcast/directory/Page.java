@@ -1,25 +1,66 @@
 package hearthcast.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.core.catalog.Title;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * The part of the catalogue with one run of ids: the unit in which it is hashed and fetched.
+ * The part of the catalogue with one run of ids: the unit in which it is hashed and fetched. The last three fields are
+ * left out when empty, since a page that was stored without them must keep its hash.
  *
+ * @param titles the editions that names lead to
  * @param withdrawn the names of titles that were unpublished or replaced, whose bytes may still be kept
  * @param purged titles whose bytes must be deleted
+ * @param replaced those of the withdrawn that players may still finish, by id
+ * @param publications of titles and of the withdrawn, where known
+ * @param drafts uploads that have begun and are not committed
  */
-public record Page(Map<Integer, Title> titles, Map<Integer, String> withdrawn, Set<Integer> purged) {
+public record Page(
+        Map<Integer, Title> titles,
+        Map<Integer, String> withdrawn,
+        Set<Integer> purged,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Title> replaced,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Publication> publications,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Publication> drafts) {
     public static final int IDS = 256;
     public static final Page EMPTY = new Page(Map.of(), Map.of(), Set.of());
 
     public Page {
-        titles = Collections.unmodifiableMap(new TreeMap<>(titles));
-        withdrawn = Collections.unmodifiableMap(new TreeMap<>(withdrawn));
+        titles = sorted(titles);
+        withdrawn = sorted(withdrawn);
         purged = Collections.unmodifiableSet(new TreeSet<>(purged));
+        replaced = sorted(replaced);
+        publications = sorted(publications);
+        drafts = sorted(drafts);
+    }
+
+    public Page(Map<Integer, Title> titles, Map<Integer, String> withdrawn, Set<Integer> purged) {
+        this(titles, withdrawn, purged, Map.of(), Map.of(), Map.of());
+    }
+
+    /** The editions that can be played, in order of id. */
+    List<Title> playable() {
+        return Stream.concat(titles.values().stream(), replaced.values().stream())
+                .sorted(Comparator.comparingInt(Title::id))
+                .toList();
+    }
+
+    private static <V> Map<Integer, V> sorted(Map<Integer, V> map) {
+        return Collections.unmodifiableMap(new TreeMap<>(map));
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.cluster.Json;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
@@ -69,6 +70,32 @@ class PagesTest {
         assertThat(home.catalog().titles()).containsExactly(title(1, "kept"));
         assertThat(home.titleNamed("gone")).isNull();
         assertThat(List.of(1, 2, 9, Page.IDS)).filteredOn(home::isPurged).containsExactly(2, 9);
+    }
+
+    @Example
+    void aReplacedEditionIsFoundByItsIdAndNeverByItsName() throws IOException {
+        OpenPages control = OpenPages.NONE.with(Map.of(
+                0,
+                new Page(
+                        Map.of(1, title(1, "film")),
+                        Map.of(0, "film"),
+                        Set.of(),
+                        Map.of(0, title(0, "film")),
+                        Map.of(),
+                        Map.of())));
+
+        for (Pages pages : List.of(fetched(OpenPages.NONE, control), fetched(PackedPages.NONE, control))) {
+            assertThat(pages.titleNamed("film")).isEqualTo(title(1, "film"));
+            assertThat(pages.catalog().title(0)).isEqualTo(title(0, "film"));
+        }
+    }
+
+    @Example
+    void aPageOfTheFirstFormatKeepsItsBytes() {
+        String stored = "{\"titles\":{},\"withdrawn\":{\"4\":\"film\"},\"purged\":[2]}";
+
+        assertThat(Json.MAPPER.writeValueAsString(Json.MAPPER.readValue(stored, Page.class)))
+                .isEqualTo(stored);
     }
 
     @Example

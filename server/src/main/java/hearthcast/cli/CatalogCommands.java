@@ -5,11 +5,18 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.control.ControlClient;
 import hearthcast.control.PopularityFile;
 import hearthcast.core.catalog.Title;
+import hearthcast.directory.Listing;
+import hearthcast.directory.Page;
+import hearthcast.directory.Publication;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,22 +25,60 @@ import picocli.CommandLine.Parameters;
 final class CatalogCommands {
     private CatalogCommands() {}
 
-    @Command(name = "titles", description = "Lists the published titles.")
+    @Command(name = "titles", description = "Lists the published titles, with their sizes and dates.")
     static final class Titles extends OperatorCommand {
+        private static final String ROW = "%8s  %-10s  %10s  %10s  %10s  %-20s  %s";
+
+        @Option(
+                names = "--all",
+                description = "Also lists replaced, unpublished and unfinished editions that origins hold.")
+        boolean all;
+
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            List<Title> titles = control.listing().catalog().titles();
-            say("%8s  %-9s  %10s  %10s  %s".formatted("ID", "KIND", "POPULARITY", "ANNOUNCED", "NAME"));
-            for (Title title : titles) {
-                say("%8d  %-9s  %10.6f  %10d  %s"
-                        .formatted(
-                                title.id(),
-                                title.live() ? "live" : "on-demand",
-                                title.popularity(),
-                                title.announcedViewers(),
-                                title.name()));
+            Listing listing = control.listing();
+            SortedMap<Integer, String> rows = new TreeMap<>();
+            for (Page page : listing.pages()) {
+                if (all) {
+                    page.drafts().forEach((id, draft) -> rows.put(id, row(id, "unfinished", draft, draft.name())));
+                    page.withdrawn()
+                            .forEach((id, name) -> rows.put(id, row(id, "withdrawn", listing.publication(id), name)));
+                    page.replaced()
+                            .forEach((id, title) -> rows.put(id, row(title, "replaced", listing.publication(id))));
+                }
+                page.titles().forEach((id, title) -> {
+                    Publication publication = listing.publication(id);
+                    boolean inPlace = publication != null && publication.inPlace();
+                    rows.put(id, row(title, title.live() ? "live" : inPlace ? "in-place" : "on-demand", publication));
+                });
             }
+            say(ROW.formatted("ID", "KIND", "POPULARITY", "ANNOUNCED", "SIZE_MB", "PUBLISHED", "NAME"));
+            rows.values().forEach(this::say);
             return DONE;
+        }
+
+        private static String row(Title title, String kind, @Nullable Publication publication) {
+            long bytes = title.tracks().stream()
+                    .mapToLong(track -> (long) track.segmentBytes() * track.segments())
+                    .sum();
+            return ROW.formatted(
+                    title.id(),
+                    kind,
+                    "%.6f".formatted(title.popularity()),
+                    title.announcedViewers(),
+                    title.live() ? "-" : "%.1f".formatted((double) bytes / 1e6),
+                    date(publication),
+                    title.name());
+        }
+
+        private static String row(int id, String kind, @Nullable Publication publication, String name) {
+            return ROW.formatted(id, kind, "-", "-", "-", date(publication), name);
+        }
+
+        private static String date(@Nullable Publication publication) {
+            return publication == null
+                    ? "-"
+                    : Instant.ofEpochSecond(publication.atMs() / 1_000).toString();
         }
     }
 
@@ -71,7 +116,7 @@ final class CatalogCommands {
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             Map<String, Double> requests = PopularityFile.read(file);
-            List<Title> titles = control.listing().catalog().titles();
+            List<Title> titles = control.listing().titles();
             Map<String, Double> shares = new HashMap<>();
             titles.forEach(title -> shares.put(title.name(), requests.getOrDefault(title.name(), 0.0)));
             double total = shares.values().stream().mapToDouble(count -> count).sum();

@@ -132,7 +132,7 @@ final class PublishCommand extends OperatorCommand {
         while (true) {
             try {
                 Thread.sleep(LISTING_CHECK);
-                if (control.listing().catalog().title(title.id()) == null) {
+                if (!control.listing().isCurrent(title)) {
                     return;
                 }
             } catch (IOException _) {

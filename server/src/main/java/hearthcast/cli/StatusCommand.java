@@ -50,7 +50,7 @@ final class StatusCommand extends OperatorCommand {
     private void summarise(Listing listing) {
         Settings settings = listing.settings();
         long held = settings.cap().heldBytesPerS();
-        say("Titles       " + listing.catalog().titles().size());
+        say("Titles       " + listing.titles().size());
         say("Cap          " + Mbps.format(settings.cap().bytesPerS()) + " Mbps"
                 + (held > settings.cap().bytesPerS()
                         ? ", but " + Mbps.format(held) + " until every origin confirms"

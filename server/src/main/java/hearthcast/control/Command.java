@@ -26,7 +26,21 @@ sealed interface Command {
 
     record Allocate(int count) implements OfCatalog {}
 
+    /** Takes an id for a draft of this name, or finds the draft that the same package left unfinished. */
+    record Begin(String name, String fingerprint, boolean inPlace) implements OfCatalog {}
+
+    /** Lists a title. The edition that it replaces stays playable by its id. */
+    record Publish(Title title) implements OfCatalog {}
+
+    /** Lists a title and withdraws the edition that it replaces. Stored logs hold it. */
     record Commit(Title title) implements OfCatalog {}
+
+    /** Purges those of these editions that no name leads to. */
+    record Discard(List<Integer> ids) implements OfCatalog {
+        public Discard {
+            ids = List.copyOf(ids);
+        }
+    }
 
     /** Commits titles whose ids the caller chose. */
     record Load(List<Title> titles) implements OfCatalog {

@@ -83,9 +83,19 @@ public final class ControlClient implements AutoCloseable {
         return (int) send(new Command.Allocate(count)).value();
     }
 
+    /** Returns an id to upload under: that of an unfinished upload with this name and fingerprint, or a new one. */
+    public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
+        return (int) send(new Command.Begin(name, fingerprint, inPlace)).value();
+    }
+
+    /** Purges an upload that will never be committed. */
+    public long discard(int title) throws IOException {
+        return change(new Command.Discard(List.of(title)));
+    }
+
     /** Publishes a title in one step, in place of any other of its name. The same id again updates it. */
     public long commit(Title title) throws IOException {
-        return change(new Command.Commit(title));
+        return change(new Command.Publish(title));
     }
 
     /** Publishes many titles under ids of the caller's choosing, a batch at a time. Safe to repeat. */

@@ -109,7 +109,7 @@ public final class ControlServer implements AutoCloseable {
         });
         admin.metrics().gauge("control_titles", "Titles published.", () -> {
             Listing now = listing;
-            return now == null ? 0 : now.catalog().titles().size();
+            return now == null ? 0 : now.titles().size();
         });
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
         admin.route("POST", DirectorySync.CONFIRM_SHARE, Access.SERVER, 0, this::confirmShare);

@@ -149,7 +149,7 @@ final class ControlState implements StateMachine {
             switch (entry.command()) {
                 case Command.Found _, Command.Barrier _ -> {}
                 case Command.Enrol(String region) -> value = enrol(settings.spec(), region);
-                case Command.OfCatalog command -> value = titles.apply(command);
+                case Command.OfCatalog command -> value = titles.apply(command, entry.atMs());
                 case Command.OfSettings command -> settings = SettingsRules.apply(settings, command, version);
             }
             if (new View(oldVersion, settings, titles.pages()).equals(old)) {

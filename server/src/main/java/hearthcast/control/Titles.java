@@ -5,26 +5,47 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.directory.Page;
+import hearthcast.directory.Publication;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The catalogue's rules. A command is checked in full before it changes anything. The apply thread owns it. */
 final class Titles {
     static final int MAX_PUBLISHED = 200_000;
     private static final int MAX_NAME_CHARS = 255;
+    private static final int MAX_FINGERPRINT_CHARS = 64;
 
     /** A page that the current command is changing. */
-    private record Draft(Map<Integer, Title> titles, Map<Integer, String> withdrawn, Set<Integer> purged) {
-        Draft(Page page) {
-            this(new HashMap<>(page.titles()), new HashMap<>(page.withdrawn()), new HashSet<>(page.purged()));
+    private static final class Edit {
+        final Map<Integer, Title> titles;
+        final Map<Integer, String> withdrawn;
+        final Set<Integer> purged;
+        final Map<Integer, Title> replaced;
+        final Map<Integer, Publication> publications;
+        final Map<Integer, Publication> drafts;
+
+        Edit(Page page) {
+            titles = new HashMap<>(page.titles());
+            withdrawn = new HashMap<>(page.withdrawn());
+            purged = new HashSet<>(page.purged());
+            replaced = new HashMap<>(page.replaced());
+            publications = new HashMap<>(page.publications());
+            drafts = new HashMap<>(page.drafts());
+        }
+
+        Page toPage() {
+            return new Page(titles, withdrawn, purged, replaced, publications, drafts);
         }
     }
 
     private final Map<String, Title> named = new HashMap<>();
-    private final Map<Integer, Draft> drafts = new HashMap<>();
+    private final Map<Integer, Edit> edits = new HashMap<>();
     private Map<Integer, Page> pages;
     private int nextId;
 
@@ -43,31 +64,72 @@ final class Titles {
         return nextId;
     }
 
-    /** Returns the first id that was free before the command. */
-    int apply(Command.OfCatalog command) {
-        int firstFree = nextId;
+    /** Returns the first id that the command gave out, if it gave any. */
+    int apply(Command.OfCatalog command, long nowMs) {
+        int id = nextId;
         switch (command) {
             case Command.Allocate(int count) -> allocate(count);
+            case Command.Begin begin ->
+                id = begin(new Publication(begin.name(), begin.fingerprint(), begin.inPlace(), nowMs));
+            case Command.Publish(Title title) -> publish(title, nowMs);
+            case Command.Discard(List<Integer> ids) ->
+                ids.stream().filter(this::isDiscardable).forEach(this::erase);
             case Command.Commit(Title title) -> commit(List.of(title), nextId);
             case Command.Load(List<Title> titles) -> commit(titles, SegmentKey.MAX_TITLES);
-            case Command.Unpublish(String name) -> withdraw(published(name));
+            case Command.Unpublish(String name) -> unpublish(published(name));
             case Command.Purge(String name) -> purge(name);
             case Command.Announce(String name, int viewers) -> announce(published(name), viewers);
             case Command.SetPopularity(Map<String, Double> shares) -> setPopularity(shares);
         }
-        if (!drafts.isEmpty()) {
+        if (!edits.isEmpty()) {
             Map<Integer, Page> next = new HashMap<>(pages);
-            drafts.forEach((number, draft) -> next.put(number, new Page(draft.titles, draft.withdrawn, draft.purged)));
-            drafts.clear();
+            edits.forEach((number, edit) -> next.put(number, edit.toPage()));
+            edits.clear();
             pages = Map.copyOf(next);
         }
-        return firstFree;
+        return id;
     }
 
     private void allocate(int count) {
         require(count > 0, "the number of title ids must be positive");
         require(count <= SegmentKey.MAX_TITLES - nextId, "all " + SegmentKey.MAX_TITLES + " title ids are used");
         nextId += count;
+    }
+
+    private int begin(Publication upload) {
+        checkName(upload.name());
+        require(upload.fingerprint().length() <= MAX_FINGERPRINT_CHARS, "the fingerprint is too long");
+        Title current = named.get(upload.name());
+        for (Map.Entry<Integer, Publication> draft : draftsOf(upload.name()).entrySet()) {
+            if (!upload.fingerprint().isEmpty()
+                    && upload.fingerprint().equals(draft.getValue().fingerprint())
+                    && upload.inPlace() == draft.getValue().inPlace()
+                    && (current == null || current.id() < draft.getKey())) {
+                return draft.getKey();
+            }
+        }
+        int id = nextId;
+        allocate(1);
+        edit(id).drafts.put(id, upload);
+        return id;
+    }
+
+    /** Older drafts of the name go, since they could never be committed after this one. */
+    private void publish(Title title, long nowMs) {
+        Publication draft = page(title.id()).drafts().get(title.id());
+        require(draft == null || draft.name().equals(title.name()), "title id " + title.id() + " is taken");
+        Title old = named.get(title.name());
+        commit(List.of(title), nextId);
+        if (old != null && old.id() != title.id()) {
+            edit(old.id()).replaced.put(old.id(), withAudience(old, 0, 0));
+        }
+        Edit edit = edit(title.id());
+        edit.publications.putIfAbsent(
+                title.id(),
+                draft == null
+                        ? new Publication(title.name(), "", false, nowMs)
+                        : new Publication(title.name(), draft.fingerprint(), draft.inPlace(), nowMs));
+        draftsOf(title.name()).headMap(title.id()).keySet().forEach(this::erase);
     }
 
     private void commit(List<Title> titles, int idLimit) {
@@ -92,7 +154,7 @@ final class Titles {
     }
 
     private void checkAgainstCatalog(Title title) {
-        Page page = pages.getOrDefault(title.id() / Page.IDS, Page.EMPTY);
+        Page page = page(title.id());
         require(
                 !page.withdrawn().containsKey(title.id()) && !page.purged().contains(title.id()),
                 "this edition of '" + title.name() + "' has been unpublished or replaced");
@@ -160,38 +222,70 @@ final class Titles {
         });
     }
 
+    private void unpublish(Title title) {
+        withdraw(title);
+        withdrawnOf(title.name()).forEach(id -> edit(id).replaced.remove(id));
+    }
+
     private void purge(String name) {
-        Set<Integer> editions = new HashSet<>();
-        pages.values()
-                .forEach(page -> page.withdrawn().forEach((id, withdrawn) -> {
-                    if (withdrawn.equals(name)) {
-                        editions.add(id);
-                    }
-                }));
+        Set<Integer> editions = withdrawnOf(name);
+        editions.addAll(draftsOf(name).keySet());
         if (editions.isEmpty() || named.containsKey(name)) {
             Title current = published(name);
             withdraw(current);
             editions.add(current.id());
         }
-        for (int id : editions) {
-            draft(id).withdrawn.remove(id);
-            draft(id).purged.add(id);
-        }
+        editions.forEach(this::erase);
+    }
+
+    private boolean isDiscardable(int id) {
+        return id >= 0 && id < nextId && !page(id).titles().containsKey(id);
+    }
+
+    private void erase(int id) {
+        Edit edit = edit(id);
+        edit.withdrawn.remove(id);
+        edit.replaced.remove(id);
+        edit.publications.remove(id);
+        edit.drafts.remove(id);
+        edit.purged.add(id);
+    }
+
+    /** As they were before the current command. */
+    private Set<Integer> withdrawnOf(String name) {
+        return pages.values().stream()
+                .flatMap(page -> page.withdrawn().entrySet().stream())
+                .filter(withdrawn -> withdrawn.getValue().equals(name))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** As they were before the current command. */
+    private SortedMap<Integer, Publication> draftsOf(String name) {
+        SortedMap<Integer, Publication> drafts = new TreeMap<>();
+        pages.values().forEach(page -> drafts.putAll(page.drafts()));
+        drafts.values().removeIf(draft -> !draft.name().equals(name));
+        return drafts;
     }
 
     private void withdraw(Title title) {
         named.remove(title.name());
-        draft(title.id()).titles.remove(title.id());
-        draft(title.id()).withdrawn.put(title.id(), title.name());
+        edit(title.id()).titles.remove(title.id());
+        edit(title.id()).withdrawn.put(title.id(), title.name());
     }
 
     private void put(Title title) {
         named.put(title.name(), title);
-        draft(title.id()).titles.put(title.id(), title);
+        edit(title.id()).titles.put(title.id(), title);
+        edit(title.id()).drafts.remove(title.id());
     }
 
-    private Draft draft(int id) {
-        return drafts.computeIfAbsent(id / Page.IDS, number -> new Draft(pages.getOrDefault(number, Page.EMPTY)));
+    private Page page(int id) {
+        return pages.getOrDefault(id / Page.IDS, Page.EMPTY);
+    }
+
+    private Edit edit(int id) {
+        return edits.computeIfAbsent(id / Page.IDS, _ -> new Edit(page(id)));
     }
 
     private Title published(String name) {

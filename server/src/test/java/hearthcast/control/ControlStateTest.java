@@ -84,6 +84,50 @@ class ControlStateTest {
     }
 
     @Test
+    void aReplacedEditionStaysPlayableUntilItIsDiscardedOrItsNameIsUnpublished() {
+        for (int edition = 0; edition < 3; edition++) {
+            run(new Command.Publish(title(begin("film", "v" + edition), "film")));
+        }
+        assertThat(page().titles()).containsOnlyKeys(2);
+        assertThat(page().replaced()).containsOnlyKeys(0, 1);
+        assertThat(page().publications().get(2).fingerprint()).isEqualTo("v2");
+
+        run(new Command.Discard(List.of(0, 2, 3)));
+        assertThat(page().purged()).containsExactly(0);
+        assertThat(page().replaced()).containsOnlyKeys(1);
+
+        run(new Command.Unpublish("film"));
+        assertThat(page().replaced()).isEmpty();
+    }
+
+    @Test
+    void purgeCoversAnUploadThatNeverFinishedEvenIfItsNameWasNeverPublished() {
+        int killed = begin("film", "v1");
+        int other = begin("other", "v1");
+
+        assertThat(run(new Command.Purge("film")).refusal()).isEmpty();
+
+        assertThat(page().purged()).containsExactly(killed);
+        assertThat(page().drafts()).containsOnlyKeys(other);
+        assertThat(run(new Command.Publish(title(killed, "film"))).refusal()).isNotEmpty();
+    }
+
+    @Test
+    void onlyTheSamePackageResumesADraftAndALaterEditionPurgesIt() {
+        int killed = begin("film", "v1");
+        assertThat(begin("film", "v1")).isEqualTo(killed);
+        assertThat(begin("live", "")).isNotEqualTo(begin("live", ""));
+
+        run(new Command.Publish(title(begin("film", "v2"), "film")));
+
+        assertThat(page().purged()).containsExactly(killed);
+    }
+
+    private int begin(String name, String fingerprint) {
+        return (int) run(new Command.Begin(name, fingerprint, false)).value();
+    }
+
+    @Test
     void anAnnouncementEndsWithItsLiveEvent() {
         Title ended = title(0, "final");
         run(new Command.Load(List.of(new Title(0, "final", ended.tracks(), true, 0, 0))));
@@ -180,6 +224,9 @@ class ControlStateTest {
                             new Command.Allocate(number),
                             new Command.Commit(title(number, name)),
                             new Command.Load(List.of(title(number, name))),
+                            new Command.Begin(name, "v" + number % 2, false),
+                            new Command.Publish(title(number, name)),
+                            new Command.Discard(List.of(number)),
                             new Command.Unpublish(name),
                             new Command.Purge(name),
                             new Command.Announce(name, number),
@@ -190,7 +237,7 @@ class ControlStateTest {
                             new Command.Revoke(number, random.nextBoolean()),
                             new Command.PrepareEpoch(new Key(seed, number)),
                             new Command.UseEpoch(number % 3, number))
-                    .get(random.nextInt(13));
+                    .get(random.nextInt(16));
             long request = seed + random.nextInt(step + 1);
             assertThat(apply(twin, request, command)).isEqualTo(apply(state, request, command));
             assertThat(twin.view()).isEqualTo(state.view());
@@ -206,6 +253,8 @@ class ControlStateTest {
                 new Command.SetPopularity(Map.of("a", 0.5)),
                 new Command.Apply(builder().build()),
                 new Command.Allocate(1),
+                new Command.Begin("a", "v1", true),
+                new Command.Discard(List.of(0)),
                 new Command.SetCap(1),
                 new Command.ConfirmShare(0, 1),
                 new Command.Revoke(1, true),

@@ -58,6 +58,7 @@ public final class Origin implements Node, Source {
     private final LongHashSet honoured = new LongHashSet();
     private long busyUntilUs;
     private long repeatEdgesUs;
+    private boolean lending = true;
 
     public Origin(Env env, Supplier<Keyring> keys, Directory directory, EgressLimiter limiter) {
         this.env = env;
@@ -69,6 +70,11 @@ public final class Origin implements Node, Source {
 
     public Counters<OriginCounter> counters() {
         return counters;
+    }
+
+    /** While this is false, shards get shares of nothing, and so send their viewers to other origins. */
+    public void lend(boolean on) {
+        lending = on;
     }
 
     /** A live title has a new segment. */
@@ -94,7 +100,7 @@ public final class Origin implements Node, Source {
             counters.increment(OriginCounter.DATAGRAMS_REFUSED);
             return;
         }
-        long bytesPerS = shares.lend(want.shard(), want.bytesPerS(), limiter.bytesPerS(), now);
+        long bytesPerS = shares.lend(want.shard(), want.bytesPerS(), lending ? limiter.bytesPerS() : 0, now);
         link.sendToServer(
                 want.shard(),
                 link.begin(new ShareEncoder())
