@@ -1,5 +1,9 @@
 package hearthcast.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -7,14 +11,22 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +71,14 @@ public final class HttpSource {
         T read(URI url, HttpURLConnection reply) throws IOException;
     }
 
-    private final Hosts hosts;
+    private final SourceAccess access;
+    private final @Nullable SSLSocketFactory sockets;
     private final int stallMs;
 
     /** {@code stall} is the longest wait for a connection, or for the next byte. */
-    public HttpSource(Hosts hosts, Duration stall) {
-        this.hosts = hosts;
+    public HttpSource(SourceAccess access, Duration stall) {
+        this.access = access;
+        this.sockets = access.authorities().isEmpty() ? null : trusting(access.authorities());
         this.stallMs = Math.toIntExact(stall.toMillis());
     }
 
@@ -169,11 +183,11 @@ public final class HttpSource {
     private <T> T follow(URI start, @Nullable String range, Reader<T> reader) throws IOException {
         URI url = start;
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
-            if (!hosts.allows(url)) {
+            if (!access.allows(url)) {
                 String how = redirects == 0 ? "" : "it redirects to " + shown(url) + ", and ";
                 throw new Refused(how + hostOf(url) + " is not among the allowed hosts", 0);
             }
-            if (Hosts.isTls(start) && !Hosts.isTls(url)) {
+            if (SourceAccess.isTls(start) && !SourceAccess.isTls(url)) {
                 throw new Refused("it redirects from HTTPS to plain HTTP", 0);
             }
             HttpURLConnection reply = open(url, range);
@@ -200,16 +214,37 @@ public final class HttpSource {
 
     private HttpURLConnection open(URI url, @Nullable String range) throws IOException {
         HttpURLConnection request = (HttpURLConnection) url.toURL().openConnection();
+        if (sockets != null && request instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(sockets);
+        }
         request.setInstanceFollowRedirects(false);
         request.setConnectTimeout(stallMs);
         request.setReadTimeout(stallMs);
         request.setRequestProperty("User-Agent", "Hearthcast");
         request.setRequestProperty("Accept", "*/*");
-        hosts.headersFor(url).forEach(header -> request.setRequestProperty(header.getKey(), header.getValue()));
+        access.headersFor(url).forEach(header -> request.setRequestProperty(header.name(), header.value()));
         if (range != null) {
             request.setRequestProperty("Range", range);
         }
         return request;
+    }
+
+    private static SSLSocketFactory trusting(String pem) {
+        try {
+            KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
+            roots.load(null, null);
+            for (Certificate root : CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))) {
+                roots.setCertificateEntry("root" + roots.size(), root);
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(roots);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException | IOException e) {
+            throw new BadInput("the authorities to trust are not certificates in PEM form", e);
+        }
     }
 
     /** Object stores send a file that was stored compressed as it is, whatever the request accepts. */

@@ -9,13 +9,19 @@ import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The hosts that may be fetched from, and the headers for each. A header is a secret, and goes to one host only. */
-public final class Hosts {
+/**
+ * The hosts that may be fetched from, and the headers for each. A header is a secret, and goes to one host only.
+ *
+ * @param authorities PEM certificates to trust in place of the system's, or empty
+ */
+public record SourceAccess(List<Host> hosts, List<Header> headers, String authorities) {
+    public static final SourceAccess NONE = new SourceAccess(List.of(), List.of(), "");
+
     private static final int ANY_PORT = -1;
     private static final int HTTP_PORT = 80;
     private static final int HTTPS_PORT = 443;
@@ -23,7 +29,7 @@ public final class Hosts {
     /** A header's name cannot contain '='. */
     private static final Pattern HEADER = Pattern.compile("(?s)(?:([^=\\s]+)=)?([^:=\\s]+):(.*)");
 
-    private record Host(String name, int port) {
+    public record Host(String name, int port) {
         /** A host's plain address may send its callers on to its TLS one. */
         boolean covers(URI uri) {
             return name.equalsIgnoreCase(uri.getHost())
@@ -33,12 +39,17 @@ public final class Hosts {
         }
     }
 
-    private record Header(Host host, String name, String value) {}
+    public record Header(Host host, String name, String value) {
+        @Override
+        public String toString() {
+            return name + " for " + host;
+        }
+    }
 
-    private final List<Host> allowed = new ArrayList<>();
-    private final List<Header> headers = new ArrayList<>();
-
-    private Hosts() {}
+    public SourceAccess {
+        hosts = List.copyOf(hosts);
+        headers = List.copyOf(headers);
+    }
 
     /**
      * Throws {@link BadInput} for a host or header that is malformed.
@@ -47,32 +58,31 @@ public final class Hosts {
      * @param named further hosts, as {@code HOST} or {@code HOST:PORT}
      * @param headers {@code Name: value} for {@code own}, or {@code HOST=Name: value}, which also allows that host
      */
-    public static Hosts of(@Nullable URI own, List<String> named, List<String> headers) {
-        Hosts hosts = new Hosts();
+    public static SourceAccess of(@Nullable URI own, List<String> named, List<String> headers, String authorities) {
         Host first = own == null ? null : new Host(own.getHost(), portOf(own));
-        if (own != null && first != null) {
-            hosts.allowed.add(first);
-            if (own.getUserInfo() != null) {
-                String basic =
-                        Base64.getEncoder().encodeToString(own.getUserInfo().getBytes(UTF_8));
-                hosts.headers.add(new Header(first, "Authorization", "Basic " + basic));
-            }
+        List<Header> parsed = new ArrayList<>();
+        if (own != null && first != null && own.getUserInfo() != null) {
+            String basic = Base64.getEncoder().encodeToString(own.getUserInfo().getBytes(UTF_8));
+            parsed.add(new Header(first, "Authorization", "Basic " + basic));
         }
-        named.forEach(text -> hosts.allowed.add(parseHost(text)));
-        headers.forEach(text -> hosts.addHeader(text, first));
-        return hosts;
+        headers.forEach(text -> parsed.add(parseHeader(text, first)));
+        List<Host> hosts = Stream.of(
+                        Stream.ofNullable(first),
+                        named.stream().map(SourceAccess::parseHost),
+                        parsed.stream().map(Header::host))
+                .flatMap(some -> some)
+                .distinct()
+                .toList();
+        return new SourceAccess(hosts, parsed, authorities);
     }
 
     public boolean allows(URI uri) {
         return (isTls(uri) || "http".equalsIgnoreCase(uri.getScheme()))
-                && allowed.stream().anyMatch(host -> host.covers(uri));
+                && hosts.stream().anyMatch(host -> host.covers(uri));
     }
 
-    List<Map.Entry<String, String>> headersFor(URI uri) {
-        return headers.stream()
-                .filter(header -> header.host.covers(uri))
-                .map(header -> Map.entry(header.name, header.value))
-                .toList();
+    List<Header> headersFor(URI uri) {
+        return headers.stream().filter(header -> header.host.covers(uri)).toList();
     }
 
     static boolean isTls(URI uri) {
@@ -80,7 +90,7 @@ public final class Hosts {
     }
 
     /** No message repeats a header's value. */
-    private void addHeader(String text, @Nullable Host own) {
+    private static Header parseHeader(String text, @Nullable Host own) {
         Matcher parts = HEADER.matcher(text.strip());
         if (!parts.matches()) {
             throw new BadInput("a header is 'Name: value' or 'HOST=Name: value'");
@@ -96,8 +106,7 @@ public final class Hosts {
         } catch (IllegalArgumentException _) {
             throw new BadInput("the header " + name + " cannot be set, or its value is not one line of text");
         }
-        allowed.add(host);
-        headers.add(new Header(host, name, value));
+        return new Header(host, name, value);
     }
 
     private static Host parseHost(String text) {
