@@ -56,6 +56,8 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
             LoopWatch.report(loop, "box", admin);
             admin.health("scheduler", () -> isCutOff(lender) ? "none is answering" : null);
             admin.health(
+                    "usage", () -> lender == null ? null : lender.allowance().trouble());
+            admin.health(
                     "cache",
                     () -> lender != null && lender.cache().isInTrouble() ? "the disk would not take a segment" : null);
         }

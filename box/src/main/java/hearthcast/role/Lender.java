@@ -1,7 +1,7 @@
 package hearthcast.role;
 
 import hearthcast.client.HomeHost;
-import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.MirroredFile;
 import hearthcast.core.Home;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.Offer;
@@ -18,8 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.ZoneId;
-import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +32,12 @@ final class Lender implements Consumer<Exchange> {
     private static final int TICK_US = 20_000;
     private static final long REVIEW_EVERY_US = 1_000_000;
 
-    /** The most upload that a crash hides from the monthly count. */
     private static final int REVIEWS_PER_USAGE_SAVE = 10;
-
     private static final int REVIEWS_PER_HISTORY_SAVE = 60;
 
     private final Loop loop;
     private final HomeHost host;
     private final Household household;
-    private final Path usageFile;
     private final Path historyFile;
     private final DiskCache cache;
     private final FileReceiptStore receipts;
@@ -53,7 +49,6 @@ final class Lender implements Consumer<Exchange> {
 
     // The loop's own.
     private Offer advertised;
-    private byte[] savedUsage;
     private long reviews;
 
     Lender(Resources resources, Loop loop, HomeHost host, Verifier verifier, BoxSettings settings) throws IOException {
@@ -61,19 +56,18 @@ final class Lender implements Consumer<Exchange> {
         this.host = host;
         Path dataDir = settings.dataDir();
         household = settings.household();
-        usageFile = dataDir.resolve("usage");
         historyFile = dataDir.resolve("uptime");
-        savedUsage = readIfThere(usageFile);
-        allowance = new Allowance(household, Clock.system(ZoneId.systemDefault()), savedUsage);
-        history = UptimeHistory.fromBytes(readIfThere(historyFile));
+        history = readHistory(historyFile);
+        saver = new DiskThreads("box-state", 1, 4);
+        allowance = new Allowance(household, Clock.systemDefaultZone(), dataDir.resolve("usage"), saver::offer);
         cache = resources.add(
                 new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host.catalog()));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         resources.add(() -> {
-            write(usageFile, allowance.toBytes());
-            write(historyFile, history.toBytes());
+            allowance.close();
+            saveHistory(history.toBytes());
         });
-        saver = resources.add(new DiskThreads("box-state", 1, 2));
+        resources.add(saver);
         uploader = new Uploader(
                 loop, this::open, cache, Pacer.shared(loop, allowance.metered(uploadedBytes::add), TICK_US));
         advertised = offer();
@@ -122,7 +116,7 @@ final class Lender implements Consumer<Exchange> {
     }
 
     private Source.@Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        return allowance.leftBytes() > 0 ? host.home().open(ticket, first, end, cutOff) : null;
+        return allowance.mayUpload() ? host.home().open(ticket, first, end, cutOff) : null;
     }
 
     private Offer offer() {
@@ -136,27 +130,27 @@ final class Lender implements Consumer<Exchange> {
             advertised = offer;
             host.advertise(offer);
         }
-        byte[] usage = allowance.toBytes();
-        if (reviews % REVIEWS_PER_USAGE_SAVE == 0 && !Arrays.equals(usage, savedUsage)) {
-            savedUsage = usage;
-            saver.offer(() -> write(usageFile, usage));
+        if (reviews % REVIEWS_PER_USAGE_SAVE == 0) {
+            allowance.checkpoint();
         }
         if (reviews++ % REVIEWS_PER_HISTORY_SAVE == 0) {
             byte[] bytes = history.toBytes();
-            saver.offer(() -> write(historyFile, bytes));
+            saver.offer(() -> saveHistory(bytes));
         }
         loop.after(REVIEW_EVERY_US, this::review);
     }
 
-    private static byte[] readIfThere(Path file) throws IOException {
-        return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    /** Version 0.2.0 wrote the bare history, which checks its own length. */
+    private static UptimeHistory readHistory(Path file) throws IOException {
+        byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        return UptimeHistory.fromBytes(Objects.requireNonNullElse(MirroredFile.content(stored), stored));
     }
 
-    private static void write(Path file, byte[] bytes) {
+    private void saveHistory(byte[] bytes) {
         try {
-            DurableFiles.write(file, bytes);
+            MirroredFile.write(historyFile, bytes);
         } catch (IOException e) {
-            LOG.warn("cannot write {}: {}", file, e.toString());
+            LOG.warn("cannot write {}: {}", historyFile, e.toString());
         }
     }
 }

@@ -1,0 +1,42 @@
+package hearthcast.cluster;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A small file that holds its content twice, each time followed by a CRC-32C, so that damage to one half loses nothing. */
+public final class MirroredFile {
+    private MirroredFile() {}
+
+    /** Returns the size of the file. */
+    public static int write(Path file, byte[] content) throws IOException {
+        byte[] half = ByteBuffer.allocate(content.length + Integer.BYTES)
+                .put(content)
+                .putInt(checksum(content))
+                .array();
+        DurableFiles.write(file, half, half);
+        return 2 * half.length;
+    }
+
+    /** What was written, or null if neither half of these bytes is whole. */
+    public static byte @Nullable [] content(byte[] stored) {
+        int half = stored.length / 2;
+        for (int start = 0; half > Integer.BYTES && start <= half; start += half) {
+            int end = start + half - Integer.BYTES;
+            byte[] content = Arrays.copyOfRange(stored, start, end);
+            if (ByteBuffer.wrap(stored).getInt(end) == checksum(content)) {
+                return content;
+            }
+        }
+        return null;
+    }
+
+    private static int checksum(byte[] content) {
+        CRC32C crc = new CRC32C();
+        crc.update(content);
+        return (int) crc.getValue();
+    }
+}
