@@ -48,4 +48,14 @@
       <optional>true</optional>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <!-- An application has its own command line and logging. -->
+        <configuration><excludeArtifactIds>picocli,slf4j-simple</excludeArtifactIds></configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Packs a build with a Java runtime for this kind of machine, and prints the archive's path. `./hearthcast release` calls it.
-# Usage: make-release.sh BUILD OUT
+# Packs a build, and prints the archive's path. `./hearthcast release` calls it.
+# Usage: make-release.sh BUILD all|box|library OUT
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 build=$1
-out=$2
+kind=$2
+out=$3
 if ! { mkdir -p -- "$out" && [[ -w $out ]]; } 2>/dev/null; then
   echo "hearthcast: cannot write to the folder $out" >&2
   exit 2
@@ -12,23 +13,50 @@ fi
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-name=$("$build/bin/hearthcast" --version | tr ' ' -)-$(uname -s | tr '[:upper:]' '[:lower:]')-$(uname -m)
+version=$("$build/bin/hearthcast" --version | cut -d ' ' -f 2)
+platform=$(uname -s | tr '[:upper:]' '[:lower:]')-$(uname -m)
+case $kind in
+  all) name=hearthcast-$version-$platform ;;
+  box) name=hearthcast-box-$version-$platform ;;
+  library) name=hearthcast-library-$version ;;
+esac
 home=$work/$name
-mkdir -p "$home/jvm"
-cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/* "$root"/{docs,scenarios,LICENSE,NOTICE} "$root"/*.md "$home"
-cp "$build"/jvm/{commands.conf,required.options} "$home/jvm"
-ln -s bin/hearthcast "$home/hearthcast"
+mkdir "$home"
+cp "$root"/{LICENSE,NOTICE} "$home"
 
-# The last four are for looking into a running process: jcmd, flight recordings, and the benchmarks' heap readings.
-modules=java.base,java.logging,java.naming,java.net.http,java.sql,jdk.httpserver,jdk.management,jdk.net,jdk.unsupported
-modules+=,jdk.jcmd,jdk.jfr,jdk.attach,jdk.management.agent
-echo "Making the runtime" >&2
-"$build/runtime/bin/jlink" --add-modules "$modules" --strip-java-debug-attributes --no-header-files --no-man-pages \
-  --generate-cds-archive --output "$home/runtime" >&2
-if ! "$root/scripts/archive-classes.sh" "$home" >"$work/log" 2>&1; then
-  cat "$work/log" >&2
-  exit 1
-fi
+# The launcher, and a Java runtime for this kind of machine. Arguments go to jlink.
+add_runtime() {
+  mkdir "$home/jvm"
+  cp -R "$root/packaging/bin" "$home"
+  cp "$build"/jvm/{commands.conf,required.options} "$home/jvm"
+  ln -s bin/hearthcast "$home/hearthcast"
+  # The last four are for looking into a running process: jcmd, flight recordings, and the benchmarks' heap readings.
+  local modules=java.base,java.logging,java.naming,java.net.http,java.sql,jdk.httpserver,jdk.management,jdk.net,jdk.unsupported
+  modules+=,jdk.jcmd,jdk.jfr,jdk.attach,jdk.management.agent
+  echo "Making the runtime" >&2
+  "$build/runtime/bin/jlink" --add-modules "$modules" --strip-java-debug-attributes --no-header-files --no-man-pages \
+    --output "$home/runtime" "$@" >&2
+}
+
+case $kind in
+  all)
+    cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,prometheus} "$root"/{docs,scenarios} "$root"/*.md "$home"
+    add_runtime --generate-cds-archive
+    if ! "$root/scripts/archive-classes.sh" "$home" >"$work/log" 2>&1; then
+      cat "$work/log" >&2
+      exit 1
+    fi
+    ;;
+  box)
+    cp -R "$build"/box/* "$root/docs/box.md" "$home"
+    tar -C "$root/packaging" -cf - etc/{hearthcast,sysusers.d} etc/systemd/system/hearthcast-{.service.d,box.service} |
+      tar -C "$home" -xf -
+    add_runtime
+    ;;
+  library)
+    cp -R "$build/library/lib" "$build/jvm/required.options" "$root/docs/library.md" "$home"
+    ;;
+esac
 
 echo "Packing" >&2
 chmod -R a+rX,u+w,go-w "$home"

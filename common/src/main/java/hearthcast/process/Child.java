@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 /** This program in another JVM, which can be signalled and started again with the same command. Thread-safe. */
 public final class Child {
     private static final String PROGRAM = "hearthcast.cli.Main";
+    private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+    private static final JvmFlags FLAGS = new JvmFlags(JAVA);
     private static final int LOG_TAIL_BYTES = 2_000;
 
     private final String name;
@@ -39,8 +41,8 @@ public final class Child {
     /** The same under a program such as {@code nice}, which must replace itself with the JVM. */
     static Child start(List<String> wrapper, String name, List<String> args, List<String> jvmFlags, Path log) {
         List<String> command = new ArrayList<>(wrapper);
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmFlags.of(args.getFirst(), jvmFlags));
+        command.add(JAVA.toString());
+        command.addAll(FLAGS.of(args.getFirst(), jvmFlags));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), ChildMain.class.getName(), PROGRAM));
         command.addAll(args);
         ProcessBuilder builder = new ProcessBuilder(command)

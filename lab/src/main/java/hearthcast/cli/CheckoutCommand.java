@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Unmatched;
 
@@ -27,6 +28,12 @@ abstract class CheckoutCommand implements Runnable {
 
     @Command(name = "release", description = "In a checkout, makes an archive that runs without Java installed.")
     static final class Release extends CheckoutCommand {
+        @Option(names = "--box", description = "Only what a box needs.")
+        boolean box;
+
+        @Option(names = "--library", description = "Only the viewer library's jars, without Java.")
+        boolean library;
+
         @Parameters(paramLabel = "DIR", arity = "0..1", description = "Where it goes. Default: target.")
         @Nullable
         Path folder;

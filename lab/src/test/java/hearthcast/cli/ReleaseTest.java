@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.cluster.Json;
 import hearthcast.demo.DemoInfo;
+import hearthcast.role.BoxInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -32,6 +33,8 @@ class ReleaseTest {
 
     static Path checkout;
     static Path installed;
+    static Path box;
+    static Path library;
     static Process demo;
 
     @AfterAll
@@ -73,13 +76,10 @@ class ReleaseTest {
     void aReleaseIsBuiltAfreshWhenASourceHasBeenDeleted() throws Exception {
         Files.delete(checkout.resolve("lab/src/main/resources/leftover.txt"));
         Program release = launch("release", "out");
-        Path opt = Files.createDirectory(root.resolve("some where"));
-        Program.run(new ProcessBuilder(
-                                "tar", "-xzf", release.output().strip(), "-C", opt.toString(), "--strip-components=1")
-                        .directory(root.toFile()))
-                .output();
+        installed = unpack(release, "some where");
+        box = unpack(launch("release", "--box", "out"), "box");
+        library = unpack(launch("release", "--library", "out"), "library");
         Program.run("rm", "-r", checkout.toString()).output();
-        installed = opt;
 
         assertThat(release.err()).contains("Building");
         try (var jar = new ZipFile(installed.resolve("hearthcast.jar").toFile())) {
@@ -117,13 +117,7 @@ class ReleaseTest {
         builder.environment().put("PATH", path.toString());
         demo = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
 
-        Path ready = installed.resolve("demo-data").resolve(DemoInfo.FILE);
-        while (!Files.exists(ready)) {
-            assertThat(demo.waitFor(100, TimeUnit.MILLISECONDS))
-                    .as(() -> Manual.read(log))
-                    .isFalse();
-        }
-        DemoInfo info = Json.MAPPER.readValue(ready, DemoInfo.class);
+        DemoInfo info = await(installed.resolve("demo-data").resolve(DemoInfo.FILE), DemoInfo.class, demo, log);
         URLConnection segment =
                 URI.create(info.sample()).resolve("360p/00.m4s").toURL().openConnection();
 
@@ -161,6 +155,89 @@ class ReleaseTest {
                     .as("%s%n%s%s", example, outcome.out(), outcome.err())
                     .isZero();
         }
+    }
+
+    @Test
+    @Order(6)
+    void theBoxAndTheLibraryComeWithoutServersOrHarness() throws IOException {
+        for (Path archive : List.of(box, library)) {
+            assertThat(archive.resolve("lib").toFile().list())
+                    .anyMatch(jar -> jar.startsWith("hearthcast-client"))
+                    .noneMatch(jar -> jar.matches("(ratis|hls|hearthcast-(raft|server|lab)).*"));
+        }
+        try (var jar = new ZipFile(box.resolve("hearthcast.jar").toFile())) {
+            assertThat(jar.stream()).noneMatch(entry -> entry.getName().contains("harness"));
+        }
+    }
+
+    @Test
+    @Order(7)
+    void theBoxArchiveJoinsTheDemoAndPlays() throws Exception {
+        Path data = root.resolve("box-data");
+        Path log = root.resolve("box.log");
+        Process process = new ProcessBuilder(
+                        box.resolve("hearthcast").toString(),
+                        "box",
+                        "--join=" + installed.resolve("demo-data/join.json"),
+                        "--data=" + data,
+                        "--gateway=127.0.0.1:0",
+                        "--metrics=127.0.0.1:0")
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            BoxInfo info = await(data.resolve(BoxInfo.FILE), BoxInfo.class, process, log);
+            try (InputStream bytes = URI.create(info.gateway())
+                    .resolve("/sample/360p/00.m4s")
+                    .toURL()
+                    .openStream()) {
+                assertThat(installed.resolve("demo-data/sample/360p/00.m4s")).hasBinaryContent(bytes.readAllBytes());
+            }
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    @Order(8)
+    void theLibraryArchiveRunsTheManualsExample() throws Exception {
+        Path saved = root.resolve("saved.m4s");
+        Program.run(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "@" + library.resolve("required.options"),
+                        "-cp",
+                        library.resolve("lib/*").toString(),
+                        "client/src/test/java/hearthcast/example/SaveTrack.java",
+                        installed.resolve("demo-data/join.json").toString(),
+                        root.resolve("viewer-data").toString(),
+                        "sample",
+                        saved.toString())
+                .output();
+
+        assertThat(saved).isNotEmptyFile();
+    }
+
+    private static <T> T await(Path file, Class<T> type, Process writer, Path log) throws InterruptedException {
+        while (!Files.exists(file)) {
+            assertThat(writer.waitFor(100, TimeUnit.MILLISECONDS))
+                    .as(() -> Manual.read(log))
+                    .isFalse();
+        }
+        return Json.MAPPER.readValue(file, type);
+    }
+
+    private static Path unpack(Program release, String name) throws IOException, InterruptedException {
+        Path folder = Files.createDirectory(root.resolve(name));
+        Program.run(new ProcessBuilder(
+                                "tar",
+                                "-xzf",
+                                release.output().strip(),
+                                "-C",
+                                folder.toString(),
+                                "--strip-components=1")
+                        .directory(root.toFile()))
+                .output();
+        return folder;
     }
 
     private static Program launch(String... args) throws IOException, InterruptedException {
