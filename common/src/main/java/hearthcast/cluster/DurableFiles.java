@@ -16,13 +16,11 @@ public final class DurableFiles {
     /** The JDK copies each write into a native buffer of its size, and keeps that for the thread. */
     private static final int PIECE_BYTES = 128 << 10;
 
-    private static final String DRAFT = ".draft-";
-
     private DurableFiles() {}
 
     /** Whether this is a write in progress, or what a crash left of one. */
     public static boolean isDraft(Path file) {
-        return String.valueOf(file.getFileName()).startsWith(DRAFT);
+        return String.valueOf(file.getFileName()).startsWith(Draft.PREFIX);
     }
 
     /** Refuses a name that a user gave for a new file, if it is taken or its folder is missing. Returns the folder. */
@@ -39,25 +37,34 @@ public final class DurableFiles {
 
     /** Afterwards the file has its old content or the new, never part of either. Only its owner can read it. */
     public static void write(Path file, byte[]... parts) throws IOException {
-        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        Files.createDirectories(folder);
-        Path draft = Files.createTempFile(folder, DRAFT, "");
-        try {
-            try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+        Files.createDirectories(folderOf(file));
+        try (Draft draft = Draft.ownerOnly(file)) {
+            try (FileChannel out = FileChannel.open(draft.path(), StandardOpenOption.WRITE)) {
                 for (byte[] part : parts) {
                     int at = 0;
                     while (at < part.length) {
                         at += out.write(ByteBuffer.wrap(part, at, Math.min(PIECE_BYTES, part.length - at)));
                     }
                 }
-                out.force(true);
             }
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(draft);
+            draft.commit();
         }
-        try (FileChannel channel = FileChannel.open(folder)) {
+    }
+
+    /** Flushes a file, or a folder's entries. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
+    }
+
+    /** Renames a file or folder that is already flushed, durably. */
+    public static void rename(Path from, Path to) throws IOException {
+        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        sync(folderOf(to));
+    }
+
+    static Path folderOf(Path file) {
+        return Objects.requireNonNull(file.toAbsolutePath().getParent());
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.replica;
 
+import hearthcast.cluster.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -95,7 +96,7 @@ final class Applier extends BaseStateMachine {
             if (syncedOpenSegment == null
                     || !Files.exists(syncedOpenSegment)
                     || getLastAppliedTermIndex().getIndex() < truncatedIndex) {
-                DataDir.sync(segments);
+                DurableFiles.sync(segments);
                 try (DirectoryStream<Path> open = Files.newDirectoryStream(segments, "log_inprogress_*")) {
                     open.forEach(segment -> syncedOpenSegment = segment);
                 }

@@ -1,13 +1,10 @@
 package hearthcast.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 
 import hearthcast.BadInput;
 import hearthcast.cluster.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -72,7 +69,7 @@ final class DataDir {
             for (Path dir = segments().toAbsolutePath();
                     dir != null && dir.startsWith(existing);
                     dir = dir.getParent()) {
-                sync(dir);
+                DurableFiles.sync(dir);
             }
         }
         if (!readIfPresent(root.resolve("identity")).equals(identity)) {
@@ -93,7 +90,7 @@ final class DataDir {
 
     void markWhole() throws IOException {
         if (Files.deleteIfExists(root.resolve("lost"))) {
-            sync(root);
+            DurableFiles.sync(root);
         }
     }
 
@@ -114,23 +111,10 @@ final class DataDir {
         Path probe = Files.createDirectories(root).resolve("headroom");
         try {
             Files.write(probe, new byte[HEADROOM_BYTES]);
-            sync(probe);
+            DurableFiles.sync(probe);
         } finally {
             Files.deleteIfExists(probe);
         }
-    }
-
-    /** Flushes a file, or a directory's entries. */
-    static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
-        }
-    }
-
-    /** Renames a file that is already flushed, durably. */
-    static void rename(Path from, Path to) throws IOException {
-        Files.move(from, to, ATOMIC_MOVE);
-        sync(to.toAbsolutePath().resolveSibling("."));
     }
 
     static String readIfPresent(Path file) throws IOException {

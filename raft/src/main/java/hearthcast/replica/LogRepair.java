@@ -2,6 +2,7 @@ package hearthcast.replica;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import hearthcast.cluster.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -82,7 +83,7 @@ final class LogRepair {
             }
             Files.move(run.segment.file, dir.resolve("log_" + run.segment.first + "-" + run.last.getIndex()));
         }
-        DataDir.sync(dir);
+        DurableFiles.sync(dir);
     }
 
     private void keepUnbrokenRun(List<Segment> segments) throws IOException {

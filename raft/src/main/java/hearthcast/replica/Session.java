@@ -1,5 +1,6 @@
 package hearthcast.replica;
 
+import hearthcast.cluster.DurableFiles;
 import hearthcast.replica.Requests.Request;
 import hearthcast.replica.SnapshotFile.Head;
 import hearthcast.replica.Unavailable.Reason;
@@ -232,13 +233,13 @@ final class Session {
     /** Before this replica asks for a vote. Asking counts its own, which must be allowed and durable. */
     void beforeStanding(RequestVoteRequestProto request) throws IOException {
         checkFloor(request);
-        DataDir.sync(dir.segments());
+        DurableFiles.sync(dir.segments());
     }
 
     RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
         checkFloor(request);
         RequestVoteReplyProto reply = alone(() -> server.requestVote(request));
-        DataDir.sync(dir.segments());
+        DurableFiles.sync(dir.segments());
         return reply;
     }
 

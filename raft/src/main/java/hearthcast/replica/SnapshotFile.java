@@ -1,5 +1,6 @@
 package hearthcast.replica;
 
+import hearthcast.cluster.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -111,7 +112,7 @@ final class SnapshotFile {
             if (!own.equals(Head.NONE) && (head.lineage != own.lineage || head.last.compareTo(own.last) <= 0)) {
                 throw new PeerException("its snapshot does not carry on from ours");
             }
-            DataDir.rename(draft, file);
+            DurableFiles.rename(draft, file);
         } finally {
             Files.deleteIfExists(draft);
         }
@@ -137,12 +138,12 @@ final class SnapshotFile {
 
     private void promoteDraft() throws IOException {
         if (!Files.exists(file)) {
-            DataDir.rename(draft, file);
+            DurableFiles.rename(draft, file);
             return;
         }
         Files.createLink(retiring, file);
-        DataDir.rename(draft, file);
-        DataDir.rename(retiring, draft);
+        DurableFiles.rename(draft, file);
+        DurableFiles.rename(retiring, draft);
     }
 
     private static Optional<Head> verify(Path path) throws IOException {

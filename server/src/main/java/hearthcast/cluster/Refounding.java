@@ -3,13 +3,11 @@ package hearthcast.cluster;
 import hearthcast.replica.Replica;
 import hearthcast.replica.StateMachine;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.IoUtil;
 
@@ -46,10 +44,7 @@ public final class Refounding {
             if (Files.exists(dir)) {
                 earlier.add(Files.move(dir, dir.resolveSibling(dir.getFileName() + suffix)));
             }
-            Files.move(draft(dir), dir);
-            try (FileChannel folder = FileChannel.open(Objects.requireNonNull(dir.getParent()))) {
-                folder.force(true);
-            }
+            DurableFiles.rename(draft(dir), dir);
         }
         return earlier;
     }

@@ -1,6 +1,7 @@
 package hearthcast.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.Draft;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.core.ledger.Accounts;
 import java.io.BufferedInputStream;
@@ -8,10 +9,8 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32;
@@ -35,21 +34,18 @@ final class Backup {
 
     static void write(Path file, Source source) throws IOException {
         Path folder = DurableFiles.requireNew(file);
-        Path scratch = Files.createTempDirectory(folder, ".draft-");
-        try {
+        Path scratch = Files.createTempDirectory(folder, Draft.PREFIX);
+        try (Draft draft = Draft.ownerOnly(file)) {
             List<Path> groups = source.fetch(scratch);
-            Path draft = Files.createTempFile(scratch, "backup", "");
             try (ZipOutputStream zip =
-                    new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES))) {
+                    new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(draft.path()), BUFFER_BYTES))) {
                 zip.setLevel(Deflater.NO_COMPRESSION);
                 for (int group = 0; group < groups.size(); group++) {
                     zip.putNextEntry(new ZipEntry(entryName(group)));
                     Files.copy(groups.get(group), zip);
                 }
             }
-            sync(draft);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            sync(folder);
+            draft.commit();
         } finally {
             IoUtil.delete(scratch.toFile(), true);
         }
@@ -99,11 +95,5 @@ final class Backup {
     private static BadInput unusable(Path file, IOException cause) {
         String reason = Files.exists(file) ? Objects.toString(cause.getMessage(), "it ends early") : "no such file";
         return new BadInput(file + " is not a usable ledger backup: " + reason, cause);
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 }

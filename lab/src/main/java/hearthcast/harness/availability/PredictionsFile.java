@@ -1,10 +1,10 @@
 package hearthcast.harness.availability;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.Draft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.SequenceWriter;
@@ -20,21 +20,19 @@ public final class PredictionsFile {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new BadInput(file + ": not a regular file");
         }
-        Path draft = file.resolveSibling("." + file.getFileName() + ".tmp");
-        try {
+        try (Draft draft = Draft.of(file)) {
             Accuracy accuracy;
             try (SequenceWriter rows = CsvMapper.shared()
                     .writer()
                     .with(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING)
                     .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-                    .writeValues(Files.newBufferedWriter(draft))) {
+                    .writeValues(Files.newBufferedWriter(draft.path()))) {
                 rows.write(List.of("box", "at_s", "p_stays"));
                 accuracy = replay.run((box, atS, pStays) -> rows.write(List.of(box, atS, pStays)));
             }
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            draft.commitUnsynced();
             return accuracy;
         } catch (IOException | JacksonException e) {
-            draft.toFile().delete();
             boolean hasFolder = Files.isDirectory(file.resolveSibling("."));
             throw new BadInput("cannot write " + file + ": " + (hasFolder ? e.getMessage() : "no such folder"), e);
         }

@@ -1,12 +1,12 @@
 package hearthcast.harness.report;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.Draft;
 import hearthcast.harness.record.Kind;
 import hearthcast.harness.record.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,10 +87,12 @@ public final class Report {
     }
 
     private static void replace(Path file, String text) {
-        Path draft = file.resolveSibling("." + file.getFileName() + ".tmp");
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());
-            Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+            try (Draft draft = Draft.of(file)) {
+                Files.writeString(draft.path(), text);
+                draft.commitUnsynced();
+            }
         } catch (IOException e) {
             throw new BadInput("cannot write " + file + ": " + e.getMessage(), e);
         }

@@ -1,12 +1,12 @@
 package hearthcast.harness.rig;
 
+import hearthcast.cluster.Draft;
 import hearthcast.cluster.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 
 /** One host's output folder. The drill's processes on that host talk through small files in it. */
@@ -42,10 +42,10 @@ public record DrillDir(Path out) {
 
     /** Readers see the old value or the new. Nothing is synced, since no reader outlives the machine. */
     public static void write(Path file, Object value) {
-        Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        try {
-            Files.write(draft, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (Draft draft = Draft.of(file)) {
+            Files.write(
+                    draft.path(), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+            draft.commitUnsynced();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
