@@ -21,6 +21,10 @@ public record ServerStatus(List<String> problems, List<Sample> samples) {
         }
     }
 
+    public boolean has(String name) {
+        return samples.stream().anyMatch(sample -> sample.name.equals(name));
+    }
+
     /** Adds up all series of this name, or those with the given label values; 0 if there are none. */
     public double sum(String name, String... labelValues) {
         return samples.stream()

@@ -51,6 +51,18 @@ public record ClusterSpec(
         return servers.get(index);
     }
 
+    /** All that this server listens on. */
+    public List<Integer> ports(Server server) {
+        int shards = server.role() == Role.SCHEDULER
+                ? regions.get(regionIndex(server.region())).shardsPerScheduler()
+                : 1;
+        return IntStream.concat(
+                        IntStream.range(server.port(), server.port() + shards),
+                        IntStream.of(server.adminPort(), server.metricsPort(), server.raftPort()))
+                .boxed()
+                .toList();
+    }
+
     public List<String> regionNames() {
         return regions.stream().map(RegionSpec::name).toList();
     }

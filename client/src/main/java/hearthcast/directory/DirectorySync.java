@@ -37,6 +37,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     /** Control's route on which an origin confirms its share: {@code ?origin=INDEX&version=VERSION}. */
     public static final String CONFIRM_SHARE = "/shares/confirm";
 
+    /** A gauge: the server listens elsewhere, or runs other shards, than the directory says. */
+    public static final String NEEDS_RESTART = "directory_needs_restart";
+
     private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
     private static final Duration RETRY_AFTER = Duration.ofMillis(250);
     private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(2);
@@ -136,6 +139,8 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         admin.health("directory", () -> ready.getCount() == 0 ? null : "waiting for one that lists this server");
         reportTo(admin.metrics());
         admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
+        admin.metrics()
+                .gauge(NEEDS_RESTART, "1 if its ports or shards are not as listed.", () -> needsRestart() ? 1 : 0);
         supply.serveServers(admin);
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         if (homes != null) {
@@ -233,6 +238,14 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 LOG.debug("{} did not take the confirmation: {}", control.name(), e.getMessage());
             }
         }
+    }
+
+    private boolean needsRestart() {
+        Listing now = current();
+        Server listed = now == null ? null : listedAs(now).orElse(null);
+        return now != null
+                && listed != null
+                && !now.settings().spec().ports(listed).equals(configured.ports(me));
     }
 
     private void markReadyIfListed() {

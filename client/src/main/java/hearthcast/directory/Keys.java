@@ -51,6 +51,21 @@ public record Keys(
         return new Keyring(all, epoch, revoked);
     }
 
+    /** The keys of whichever has got further in rotating and retiring, and the revocations of both. */
+    public Keys mergedWith(Keys other) {
+        int ahead = Math.floorMod(other.epoch - epoch, Keyring.EPOCHS);
+        boolean isFurther = ahead == 0 ? other.traces() < traces() : ahead < Keyring.EPOCHS / 2;
+        Keys further = isFurther ? other : this;
+        Set<Long> both = new TreeSet<>(revoked);
+        both.addAll(other.revoked);
+        return new Keys(further.masters, further.epoch, further.changeOverS, both, enrolmentTokenHash, further.retired);
+    }
+
+    /** What is left of earlier epochs. It falls when one is retired, and again when its key is dropped. */
+    private int traces() {
+        return 2 * (masters.size() - (masters.containsKey(nextEpoch()) ? 2 : 1)) + retired.size();
+    }
+
     public Keyring keyring() {
         return new Keyring(masters, epoch, revoked);
     }

@@ -132,6 +132,11 @@ public final class Listing implements Directory {
         return Objects.requireNonNull(keyring, "only servers have master keys");
     }
 
+    /** The catalogue's pages by number. Homes have none. */
+    public Map<Integer, Page> pagesByNumber() {
+        return ((OpenPages) pages).values();
+    }
+
     Head head() {
         return head;
     }

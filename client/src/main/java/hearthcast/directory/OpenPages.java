@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A server's pages: every title is an object, ready to be read. */
@@ -50,6 +51,12 @@ final class OpenPages implements Pages {
 
     List<Page> all() {
         return parts.values().stream().map(Part::value).toList();
+    }
+
+    Map<Integer, Page> values() {
+        return parts.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, page -> page.getValue().value()));
     }
 
     /** By page number. */

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.core.catalog.Title;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,11 +55,39 @@ public record Page(
         this(titles, withdrawn, purged, Map.of(), Map.of(), Map.of());
     }
 
+    /** This page of a backup, given a later one: what was purged since stays purged, and newer editions are withdrawn. */
+    public Page restoredAfter(Page later) {
+        Set<Integer> deleted = new HashSet<>(purged);
+        deleted.addAll(later.purged);
+        Map<Integer, String> stored = union(withdrawn, later.withdrawn);
+        later.titles.forEach((id, title) -> stored.put(id, title.name()));
+        stored.keySet().removeAll(titles.keySet());
+        return new Page(
+                without(titles, deleted),
+                without(stored, deleted),
+                deleted,
+                without(replaced, deleted),
+                without(union(publications, later.publications), deleted),
+                without(later.drafts, deleted));
+    }
+
     /** The editions that can be played, in order of id. */
     List<Title> playable() {
         return Stream.concat(titles.values().stream(), replaced.values().stream())
                 .sorted(Comparator.comparingInt(Title::id))
                 .toList();
+    }
+
+    private static <V> Map<Integer, V> union(Map<Integer, V> first, Map<Integer, V> second) {
+        Map<Integer, V> both = new HashMap<>(first);
+        both.putAll(second);
+        return both;
+    }
+
+    private static <V> Map<Integer, V> without(Map<Integer, V> map, Set<Integer> ids) {
+        Map<Integer, V> rest = new HashMap<>(map);
+        rest.keySet().removeAll(ids);
+        return rest;
     }
 
     private static <V> Map<Integer, V> sorted(Map<Integer, V> map) {

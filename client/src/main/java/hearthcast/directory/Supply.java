@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class Supply {
     private record Stock(Listing listing, Map<String, byte[]> forServers, Map<String, byte[]> forHomes) {}
 
     private final BooleanSupplier isCurrent;
+    private final AtomicLong newestAtCallers = new AtomicLong();
     private volatile @Nullable Stock stock;
     private long lastPollSlotMs = Long.MIN_VALUE;
 
@@ -51,10 +53,16 @@ public final class Supply {
 
     public void serveServers(AdminServer admin) {
         admin.route("GET", HEAD, Access.SERVER, 0, request -> {
+            newestAtCallers.accumulateAndGet(request.number("after"), Math::max);
             awaitNewer(request.number("after"), Math.clamp(request.number("wait_ms"), 0, MAX_WAIT_MS));
             return offer(request, 0);
         });
         admin.route("GET", PART, Access.SERVER, 0, request -> part(request, stock().forServers));
+    }
+
+    /** The highest version that a server has said it holds since the last call. */
+    public long takeNewestAtCallers() {
+        return newestAtCallers.getAndSet(0);
     }
 
     public void serveHomes(Listener listener) {

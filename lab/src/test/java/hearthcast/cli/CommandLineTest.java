@@ -3,8 +3,6 @@ package hearthcast.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -145,14 +143,8 @@ class CommandLineTest {
 
     /** An @ stands for the test's folder. */
     private static Program run(String line) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        int status = Main.commandLine()
-                .setOut(new PrintWriter(out))
-                .setErr(new PrintWriter(err))
-                .execute(Stream.of(line.split(" "))
-                        .map(word -> word.replace("@", folder.toString()))
-                        .toArray(String[]::new));
-        return new Program(status, out.toString(), err.toString());
+        return Program.hearthcast(Stream.of(line.split(" "))
+                .map(word -> word.replace("@", folder.toString()))
+                .toArray(String[]::new));
     }
 }

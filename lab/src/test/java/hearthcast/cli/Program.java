@@ -3,6 +3,8 @@ package hearthcast.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,17 @@ public record Program(int status, String out, String err) {
             Files.delete(out);
             Files.delete(err);
         }
+    }
+
+    /** One of this program's commands, in this process. */
+    public static Program hearthcast(String... args) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int status = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(args);
+        return new Program(status, out.toString(), err.toString());
     }
 
     /** What it printed, given that it has to have succeeded. */

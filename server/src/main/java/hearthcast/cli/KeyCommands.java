@@ -93,7 +93,8 @@ final class KeyCommands {
 
         /** A server without the new key would drop every datagram of the homes that had changed over. */
         private int startEpoch(ControlClient control) throws IOException {
-            List<Server> behind = control.awaitRunningServers(control.prepareEpoch(), SPREAD_LIMIT);
+            List<Server> behind =
+                    control.awaitRollout(control.prepareEpoch(), SPREAD_LIMIT).missing();
             if (!behind.isEmpty() && !force) {
                 warn("the new key has not reached " + names(behind) + "; run this again when it can, or with --force");
                 return INCOMPLETE;

@@ -3,6 +3,7 @@ package hearthcast.cli;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
+import hearthcast.control.Rollout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -14,7 +15,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** A command that talks to a running cluster. It exits with {@link #INCOMPLETE} if part of it is out of reach. */
+/**
+ * A command that talks to a running cluster. Whatever it changes is then in force on every server, or it names those where
+ * it is not. It exits with {@link #INCOMPLETE} if one of those answers, or if a server that it needs is out of reach.
+ */
 abstract class OperatorCommand implements Callable<Integer> {
     static final int DONE = 0;
     static final int INCOMPLETE = 1;
@@ -27,6 +31,8 @@ abstract class OperatorCommand implements Callable<Integer> {
     @Mixin
     ClusterOption option;
 
+    private long confirmedVersion;
+
     /** Returns the exit status. */
     abstract int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException;
 
@@ -34,7 +40,10 @@ abstract class OperatorCommand implements Callable<Integer> {
     public final Integer call() throws InterruptedException {
         ClusterDir cluster = option.open();
         try (ControlClient control = new ControlClient(cluster, PATIENCE)) {
-            return run(cluster, control);
+            int status = run(cluster, control);
+            return control.newestChange() > confirmedVersion
+                    ? Math.max(status, confirm(control, control.newestChange()))
+                    : status;
         } catch (FileSystemException e) {
             throw new UncheckedIOException(e);
         } catch (IOException e) {
@@ -51,14 +60,26 @@ abstract class OperatorCommand implements Callable<Integer> {
         command.commandLine().getErr().println("hearthcast: " + line);
     }
 
-    /** Waits for a committed change to reach the servers, and names those that it has not reached. */
+    /** Says that a committed change has been made, unless a server turns out to run without it. */
     final int spread(ControlClient control, long version, String change) throws IOException {
-        List<Server> behind = control.awaitRunningServers(version, SPREAD_LIMIT);
-        say(change);
-        if (!behind.isEmpty()) {
-            warn("the change is stored, and will reach these servers when they are back: " + names(behind));
+        int status = confirm(control, version);
+        if (status == DONE) {
+            say(change);
         }
-        return DONE;
+        return status;
+    }
+
+    private int confirm(ControlClient control, long version) throws IOException {
+        Rollout rollout = control.awaitRollout(version, SPREAD_LIMIT);
+        confirmedVersion = version;
+        rollout.lagging()
+                .forEach((server, why) ->
+                        warn("the change is stored, but not in force on " + server.name() + ", which " + why));
+        if (!rollout.silent().isEmpty()) {
+            warn("the change is stored, but not in force until they are back on these servers, which do not answer: "
+                    + names(rollout.silent()));
+        }
+        return rollout.lagging().isEmpty() ? DONE : INCOMPLETE;
     }
 
     static String names(List<Server> servers) {

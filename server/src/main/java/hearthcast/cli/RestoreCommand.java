@@ -74,6 +74,7 @@ abstract class RestoreCommand implements Runnable {
             throw new BadInput("cannot restore " + file + ": " + e, e);
         }
         replicas.forEach(replica -> out.println("Restored " + replica.name()));
+        out.println("This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
     }
 
     @Command(
@@ -93,9 +94,8 @@ abstract class RestoreCommand implements Runnable {
     @Command(
             name = "restore",
             description = {
-                "Puts a stopped control back as it was at a backup. Changes made since then are lost.",
-                HOW,
-                "Take a new backup afterwards: after a second restore of this one, publishing may fail on used ids."
+                "Puts a stopped control's catalogue back as it was at a backup. Once started, it takes settings and keys from the other servers.",
+                HOW
             })
     static final class OfControl extends RestoreCommand {
         OfControl() {

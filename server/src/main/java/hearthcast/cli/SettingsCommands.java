@@ -11,13 +11,13 @@ import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
 import hearthcast.core.Address;
-import hearthcast.directory.CapSplit;
-import hearthcast.directory.Settings;
+import hearthcast.directory.Listing;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,19 +33,41 @@ final class SettingsCommands {
         OFF
     }
 
+    /** A command that may change the cap. It needs the word of every origin that could pass it, down or not. */
+    private abstract static class OfCap extends OperatorCommand {
+        private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
+
+        final int settle(ControlClient control, String change) throws IOException, InterruptedException {
+            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
+            Listing now = control.listing();
+            for (; !now.settings().originsOverCap().isEmpty(); now = control.listing()) {
+                if (System.nanoTime() - untilNs > 0) {
+                    warn(
+                            "the cap is stored, but these origins may still use their earlier share, now or after a restart: "
+                                    + names(now.settings().originsOverCap()));
+                    return INCOMPLETE;
+                }
+                Thread.sleep(LOOK_EVERY);
+            }
+            return spread(
+                    control,
+                    now.version(),
+                    change + "The cap is " + Mbps.format(now.settings().cap().bytesPerS()) + " Mbps.");
+        }
+    }
+
     @Command(
             name = "apply",
             description = "Puts an edited cluster.toml into force: servers, regions, link budgets, cap.")
-    static final class Apply extends OperatorCommand {
+    static final class Apply extends OfCap {
         @Override
-        int run(ClusterDir cluster, ControlClient control) throws IOException {
+        int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             ClusterSpec was = control.listing().settings().spec();
             ClusterSpec spec = cluster.spec();
             if (spec.equals(was)) {
-                say("Nothing has changed.");
-                return DONE;
+                return settle(control, "Nothing has changed. ");
             }
-            long version = control.apply(spec);
+            control.apply(spec);
             for (Server ledger :
                     spec.ledgers().subList(was.ledgers().size(), spec.ledgers().size())) {
                 if (!Files.exists(Replicas.dir(cluster.dataDir(ledger)))) {
@@ -56,10 +78,7 @@ final class SettingsCommands {
             cluster.join().with(spec, cluster.join().enrolmentToken()).write(cluster.joinFile());
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
-            if (spec.capBytesPerS() != was.capBytesPerS()) {
-                say("The cap is " + Mbps.format(spec.capBytesPerS()) + " Mbps.");
-            }
-            return spread(control, version, "Applied " + cluster.specFile() + ".");
+            return settle(control, "Applied " + cluster.specFile() + ". ");
         }
 
         private void list(String heading, List<Server> these, List<Server> except) {
@@ -71,9 +90,7 @@ final class SettingsCommands {
     }
 
     @Command(name = "set", description = "Changes the cap, or switches uploads from boxes on or off, while running.")
-    static final class Set extends OperatorCommand {
-        private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
-
+    static final class Set extends OfCap {
         @Option(names = "--cap-mbps", paramLabel = "MBPS", description = "The most that all origins together may send.")
         @Nullable
         BigDecimal capMbps;
@@ -88,40 +105,17 @@ final class SettingsCommands {
                 throw new BadInput("give --cap-mbps or --peer-upload");
             }
             Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
+            String change = "";
             if (peerUpload != null) {
                 boolean on = peerUpload == Switch.ON;
-                spread(
-                        control,
-                        control.setPeerUpload(on),
-                        "Peer upload is " + (on ? "on." : "off. Boxes stop as their terms end, within about 20 s."));
-            }
-            return capMbps == null ? DONE : setCap(control, Mbps.toBytesPerS(capMbps));
-        }
-
-        /** A cut is done only when every origin has confirmed it. */
-        private int setCap(ControlClient control, long bytesPerS) throws IOException, InterruptedException {
-            control.setCap(bytesPerS);
-            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
-            for (List<Server> late = unconfirmed(control); !late.isEmpty(); late = unconfirmed(control)) {
-                if (System.nanoTime() - untilNs > 0) {
-                    warn(
-                            "the cap is stored, but these origins may still use their earlier share, now or after a restart: "
-                                    + names(late));
-                    return INCOMPLETE;
+                long version = control.setPeerUpload(on);
+                change = "Peer upload is " + (on ? "on." : "off. Boxes stop as their terms end, within about 20 s.");
+                if (capMbps == null) {
+                    return spread(control, version, change);
                 }
-                Thread.sleep(LOOK_EVERY);
             }
-            return spread(control, control.listing().version(), "The cap is " + Mbps.format(bytesPerS) + " Mbps.");
-        }
-
-        private static List<Server> unconfirmed(ControlClient control) throws IOException {
-            Settings settings = control.listing().settings();
-            return settings.spec().origins().stream()
-                    .filter(origin -> {
-                        CapSplit.Share share = settings.cap().shares().get(origin.index());
-                        return share.held() > share.granted();
-                    })
-                    .toList();
+            control.setCap(Mbps.toBytesPerS(Objects.requireNonNull(capMbps)));
+            return settle(control, change.isEmpty() ? "" : change + " ");
         }
     }
 

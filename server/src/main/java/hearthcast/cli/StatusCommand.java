@@ -8,18 +8,26 @@ import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Mbps;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
+import hearthcast.control.Rollout;
 import hearthcast.directory.Fetcher;
 import hearthcast.directory.Listing;
 import hearthcast.directory.Settings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 
 /** Asks the servers themselves and not control's leader, so that it works while control is down. */
-@Command(name = "status", description = "Summarises a cluster. Exits with 1 unless every server is healthy.")
+@Command(
+        name = "status",
+        description = "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory.")
 final class StatusCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+    /** A change that is on its way is no fault. */
+    private static final Duration SETTLE_LIMIT = Duration.ofSeconds(3);
 
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException {
@@ -40,9 +48,15 @@ final class StatusCommand extends OperatorCommand {
                 }
                 say("");
             }
+            long version = Rollout.versionAtControl(survey);
+            List<Server> answering = List.copyOf(survey.answers().keySet());
             return tabulate(
                     spec,
                     survey,
+                    version == 0
+                            ? Map.of()
+                            : Rollout.await(client, answering, version, SETTLE_LIMIT)
+                                    .lagging(),
                     listing == null ? Set.of() : listing.settings().drained());
         }
     }
@@ -63,7 +77,8 @@ final class StatusCommand extends OperatorCommand {
                         settings.keys().revoked().size()));
     }
 
-    private int tabulate(ClusterSpec spec, Survey<ServerStatus> survey, Set<String> drained) {
+    private int tabulate(
+            ClusterSpec spec, Survey<ServerStatus> survey, Map<Server, String> lagging, Set<String> drained) {
         int width = spec.servers().stream()
                 .mapToInt(server -> server.name().length())
                 .max()
@@ -81,11 +96,14 @@ final class StatusCommand extends OperatorCommand {
             } else if (!status.problems().isEmpty()) {
                 state = "unhealthy";
                 detail = String.join("; ", status.problems());
+            } else if (lagging.containsKey(server)) {
+                state = "stale";
+                detail = String.valueOf(lagging.get(server));
             } else {
                 state = drained.contains(server.name()) ? "drained" : "ok";
                 detail = detail(server, status);
             }
-            unwell += status == null || !status.problems().isEmpty() ? 1 : 0;
+            unwell += status == null || !status.problems().isEmpty() || lagging.containsKey(server) ? 1 : 0;
             say(row.formatted(server.name(), server.host() + ":" + server.port(), state, detail)
                     .stripTrailing());
         }

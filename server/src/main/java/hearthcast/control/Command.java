@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.core.auth.Key;
 import hearthcast.core.catalog.Title;
+import hearthcast.directory.Page;
+import hearthcast.directory.Settings;
 import java.util.List;
 import java.util.Map;
 
@@ -21,6 +23,12 @@ sealed interface Command {
 
     /** Changes nothing, and so tells the version in force. */
     record Barrier() implements Command {}
+
+    /** What the servers' newest directory says, when control has lost the changes that led to it. */
+    record CatchUp(long version, Settings settings) implements Command {}
+
+    /** One page of that directory, for a restored control that has yet to resume. */
+    record CatchUpPage(int number, Page page) implements Command {}
 
     sealed interface OfCatalog extends Command {}
 

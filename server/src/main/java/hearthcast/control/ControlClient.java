@@ -1,7 +1,6 @@
 package hearthcast.control;
 
 import hearthcast.admin.AdminClient;
-import hearthcast.admin.ServerStatus;
 import hearthcast.admin.Survey;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +49,7 @@ public final class ControlClient implements AutoCloseable {
     private final AdminClient client;
     private final Fetcher fetcher;
     private final SecureRandom random = new SecureRandom();
+    private final AtomicLong newestChange = new AtomicLong();
     private volatile int leader;
     private volatile @Nullable Listing known;
 
@@ -198,14 +199,26 @@ public final class ControlClient implements AutoCloseable {
                 control -> client.withTimeout(BACKUP_TIMEOUT).send(control, "GET", ControlServer.BACKUP, new byte[0]));
     }
 
-    /** Waits until every server uses this version or a later one, and returns those that do not in time. */
-    public List<Server> awaitServers(long version, Duration limit) throws IOException {
-        return await(version, limit, true);
+    /** The version that shows every change made through this client, or 0 if it has made none. */
+    public long newestChange() {
+        return newestChange.get();
     }
 
-    /** The same, but returns servers that are down without waiting for them. */
-    public List<Server> awaitRunningServers(long version, Duration limit) throws IOException {
-        return await(version, limit, false);
+    /** Waits until this version is in force on every server that answers. */
+    public Rollout awaitRollout(long version, Duration limit) throws IOException {
+        return Rollout.await(client, listing().settings().spec().servers(), version, limit);
+    }
+
+    /** Waits for servers that are down as well, and returns those where the version is not in force in time. */
+    public List<Server> awaitServers(long version, Duration limit) throws IOException {
+        long untilNs = System.nanoTime() + limit.toNanos();
+        while (true) {
+            List<Server> missing = awaitRollout(version, Duration.ZERO).missing();
+            if (missing.isEmpty() || System.nanoTime() - untilNs >= 0) {
+                return missing;
+            }
+            Pause.of(PAUSE);
+        }
     }
 
     /**
@@ -214,7 +227,7 @@ public final class ControlClient implements AutoCloseable {
      * changes at their next poll.
      */
     public void awaitPlayers(long version) throws IOException {
-        awaitRunningServers(version, Duration.ofSeconds(3));
+        awaitRollout(version, Duration.ofSeconds(3));
         Pause.of(Duration.ofMillis(Supply.MIN_POLL_MS * 3 / 2));
     }
 
@@ -223,26 +236,10 @@ public final class ControlClient implements AutoCloseable {
         client.close();
     }
 
-    private List<Server> await(long version, Duration limit, boolean evenIfDown) throws IOException {
-        List<Server> behind = new ArrayList<>(listing().settings().spec().servers());
-        long untilNs = System.nanoTime() + limit.toNanos();
-        while (true) {
-            Map<Server, ServerStatus> answers = Survey.of(client, behind, limit).answers();
-            answers.forEach((server, status) -> {
-                if (status.sum("directory_version") >= (double) version) {
-                    behind.remove(server);
-                }
-            });
-            if (behind.stream().noneMatch(server -> evenIfDown || answers.containsKey(server))
-                    || System.nanoTime() - untilNs >= 0) {
-                return behind;
-            }
-            Pause.of(PAUSE);
-        }
-    }
-
     private long change(Command command) throws IOException {
-        return send(command).version();
+        long version = send(command).version();
+        newestChange.accumulateAndGet(version, Math::max);
+        return version;
     }
 
     private Outcome send(Command command) throws IOException {

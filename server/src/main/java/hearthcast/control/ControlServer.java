@@ -1,5 +1,6 @@
 package hearthcast.control;
 
+import hearthcast.BadInput;
 import hearthcast.admin.Access;
 import hearthcast.admin.AdminServer;
 import hearthcast.admin.Listener;
@@ -36,8 +37,15 @@ public final class ControlServer implements AutoCloseable {
     static final String BACKUP = "/control/backup";
 
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
+    private static final String AWAITS_SERVERS =
+            "restored from a backup, and waiting for the other servers to say what has changed since; start them";
     private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    /** One turn of a background thread. It is tried again after an {@link IOException}. */
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
 
     private final Semaphore changes = new Semaphore(0);
     private final ControlState state = new ControlState(changes::release);
@@ -51,8 +59,11 @@ public final class ControlServer implements AutoCloseable {
     private final Replica replica;
     private final ControlLog log;
     private final Supply supply;
+    private final Recall recall;
     private final Thread signer =
-            Thread.ofPlatform().name("control-signer").daemon().unstarted(this::keepSigning);
+            Thread.ofPlatform().name("control-signer").daemon().unstarted(() -> repeat(this::sign));
+    private final Thread reconciler =
+            Thread.ofPlatform().name("control-reconciler").daemon().unstarted(() -> repeat(this::reconcile));
     private volatile @Nullable Listing listing;
 
     private ControlServer(
@@ -66,13 +77,16 @@ public final class ControlServer implements AutoCloseable {
                 Sha256.ofToken(cluster.join().enrolmentToken()));
         signingKey = cluster.directorySigningKey();
         admin = resources.add(AdminServer.start(cluster, me));
-        admin.health("directory", () -> listing == null ? "none signed yet" : null);
+        admin.health(
+                "directory",
+                () -> state.restored() != null ? AWAITS_SERVERS : listing == null ? "none signed yet" : null);
         homes = resources.add(Listener.tls(me.socket(me.port()), cluster.tls(), null));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started);
         supply = new Supply(() -> started.health().isServing());
+        recall = resources.add(new Recall(cluster, log));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
@@ -87,6 +101,7 @@ public final class ControlServer implements AutoCloseable {
                 Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers));
         server.serve();
         server.signer.start();
+        server.reconciler.start();
         return server;
     }
 
@@ -98,6 +113,7 @@ public final class ControlServer implements AutoCloseable {
     @Override
     public void close() {
         signer.interrupt();
+        reconciler.interrupt();
         resources.close();
     }
 
@@ -123,8 +139,20 @@ public final class ControlServer implements AutoCloseable {
 
     private Reply command(Request request) throws IOException, InterruptedException {
         Command command = request.json(Command.class);
-        view();
+        vet(command, view());
         return Reply.json(log.commit(request.number("request"), command));
+    }
+
+    /** These refusals come before the log, since entries that are in it already must replay as they first did. */
+    private void vet(Command command, ControlState.View view) throws IOException, InterruptedException {
+        if (command instanceof Command.CatchUp || command instanceof Command.CatchUpPage) {
+            throw new BadInput("only control itself gives this command");
+        }
+        if (command instanceof Command.Revoke(long home, boolean _)
+                && !view.settings().keys().revoked().contains(home)
+                && !log.read(() -> state.mayHaveEnrolled(home))) {
+            throw new BadInput("no box has enrolled under the id " + home);
+        }
     }
 
     private Reply confirmShare(Request request) throws IOException, InterruptedException {
@@ -151,40 +179,56 @@ public final class ControlServer implements AutoCloseable {
     private ControlState.View view() throws IOException {
         ControlState.View view = state.view();
         if (view == null || !replica.health().isServing()) {
-            throw new IOException("this control replica is not in a quorum");
+            throw new IOException(
+                    state.restored() == null ? "this control replica is not in a quorum" : AWAITS_SERVERS);
         }
         return view;
     }
 
-    private void keepSigning() {
+    private void repeat(Step step) {
         try {
-            while (true) {
-                if (changes.tryAcquire(LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS)) {
-                    changes.drainPermits();
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    step.run();
+                } catch (IOException e) {
+                    LOG.trace("Not yet: {}", e.getMessage());
                 }
-                signOrFound();
             }
         } catch (InterruptedException closing) {
-            LOG.debug("Stopped signing");
+            LOG.debug("Stopped");
         } catch (RuntimeException bug) {
             failure.completeExceptionally(bug);
         }
     }
 
-    private void signOrFound() throws InterruptedException {
-        try {
-            if (state.view() == null && replica.isLeader()) {
+    private void sign() throws IOException, InterruptedException {
+        if (changes.tryAcquire(LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS)) {
+            changes.drainPermits();
+        }
+        ControlState.View view = view();
+        Listing previous = listing;
+        if (previous == null || view.version() > previous.version()) {
+            Listing next = Listing.sign(view.version(), view.settings(), view.pages(), signingKey, previous);
+            supply.publish(next);
+            listing = next;
+        }
+    }
+
+    /** The leader founds a new cluster, resumes a restored one, and answers a server that is ahead of it. */
+    private void reconcile() throws IOException, InterruptedException {
+        Thread.sleep(LOOK_EVERY);
+        if (!replica.isLeader()) {
+            return;
+        }
+        ControlState.View restored = state.restored();
+        long newestAtServers = supply.takeNewestAtCallers();
+        ControlState.View view = state.view();
+        if (view == null) {
+            if (restored == null || recall.afterRestore(restored)) {
                 log.commit(Entry.REPEATABLE, founding);
             }
-            ControlState.View view = view();
-            Listing previous = listing;
-            if (previous == null || view.version() > previous.version()) {
-                Listing next = Listing.sign(view.version(), view.settings(), view.pages(), signingKey, previous);
-                supply.publish(next);
-                listing = next;
-            }
-        } catch (IOException e) {
-            LOG.trace("Nothing to sign yet: {}", e.getMessage());
+        } else if (newestAtServers > view.version()) {
+            recall.afterSetback(view);
         }
     }
 }

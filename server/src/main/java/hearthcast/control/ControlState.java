@@ -1,9 +1,10 @@
 package hearthcast.control;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Json;
-import hearthcast.core.auth.HomeId;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.directory.Page;
 import hearthcast.directory.Settings;
@@ -11,6 +12,7 @@ import hearthcast.replica.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +23,7 @@ import tools.jackson.core.JacksonException;
 
 /** What control replicates. Any thread may read its {@link #view}. */
 final class ControlState implements StateMachine {
-    /** Lower serials are left to harnesses, which hold the master key and make homes without enrolling them. */
-    static final long FIRST_SERIAL = 1L << 32;
-
+    private static final String STARTING = "control is still starting";
     private static final int REMEMBERED_OUTCOMES = 4_096;
 
     /**
@@ -37,18 +37,32 @@ final class ControlState implements StateMachine {
     private static final long SKIPPED_TITLES = 1L << 16;
     private static final long SECONDS_PER_SKIPPED_TITLE = 60;
 
+    /** Catching up skips so many versions, so that no server which was not heard has the same one with other content. */
+    private static final long SKIPPED_VERSIONS = 1L << 20;
+
     /** The state that goes into the directory. */
     record View(long version, Settings settings, Map<Integer, Page> pages) {}
 
     /** @param backedUpMs when a backup was taken, until a leader has resumed from it; otherwise 0 */
-    record Image(int format, View view, int nextTitle, long nextSerial, List<Outcome> outcomes, long backedUpMs) {}
+    record Image(
+            int format,
+            View view,
+            int nextTitle,
+            long nextSerial,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, byte[]> enrolled,
+            List<Outcome> outcomes,
+            long backedUpMs) {
+        Image with(View changed, int titleId) {
+            return new Image(format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs);
+        }
+    }
 
     private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
     private final Runnable onChange;
     private volatile @Nullable View view;
     private Titles titles = new Titles(Map.of(), 0);
-    private long nextSerial = FIRST_SERIAL;
-    private @Nullable Image backup;
+    private Enrolled enrolled = new Enrolled();
+    private volatile @Nullable Image backup;
 
     ControlState(Runnable onChange) {
         this.onChange = onChange;
@@ -63,7 +77,19 @@ final class ControlState implements StateMachine {
 
     /** Call on the apply thread, once there is a view. */
     Image toBackup(long nowMs) {
-        return new Image(Entry.FORMAT, Objects.requireNonNull(view), titles.nextId(), nextSerial, List.of(), nowMs);
+        return image(Objects.requireNonNull(view), List.of(), nowMs);
+    }
+
+    /** The backup's directory, until control has resumed from it. */
+    @Nullable
+    View restored() {
+        Image image = backup;
+        return image == null ? null : image.view;
+    }
+
+    /** Call on the apply thread. */
+    boolean mayHaveEnrolled(long home) {
+        return enrolled.mayInclude(home);
     }
 
     /** Null until the cluster has been founded. */
@@ -91,9 +117,7 @@ final class ControlState implements StateMachine {
     @Override
     public Snapshot capture() {
         View now = view;
-        Image image = now == null
-                ? backup
-                : new Image(Entry.FORMAT, now, titles.nextId(), nextSerial, List.copyOf(outcomes.values()), 0);
+        Image image = now == null ? backup : image(now, List.copyOf(outcomes.values()), 0);
         if (image == null) {
             return _ -> {};
         }
@@ -105,7 +129,7 @@ final class ControlState implements StateMachine {
         byte[] json = in.readAllBytes();
         outcomes.clear();
         titles = new Titles(Map.of(), 0);
-        nextSerial = FIRST_SERIAL;
+        enrolled = new Enrolled();
         backup = null;
         if (json.length == 0) {
             view = null;
@@ -127,18 +151,21 @@ final class ControlState implements StateMachine {
         }
         image.outcomes.forEach(this::remember);
         titles = new Titles(image.view.pages, image.nextTitle);
-        nextSerial = image.nextSerial;
+        enrolled = new Enrolled(image.nextSerial, image.enrolled);
         view = image.view;
         onChange.run();
     }
 
-    /**
-     * Versions follow the calendar as well as rising by themselves. If a disaster sets control back, its next change
-     * still outranks the directories that servers and homes hold.
-     */
+    private Image image(View now, List<Outcome> remembered, long backedUpMs) {
+        return new Image(
+                Entry.FORMAT, now, titles.nextId(), enrolled.nextSerial(), enrolled.marks(), remembered, backedUpMs);
+    }
+
+    /** Versions follow the calendar as well as rising by themselves, so that they stay apart if control is set back. */
     private Outcome decide(Entry entry) {
-        if (backup != null && entry.command() instanceof Command.Found) {
-            return resume(backup, entry);
+        Image restored = backup;
+        if (restored != null) {
+            return decideRestored(restored, entry);
         }
         View old = view;
         long oldVersion = old == null ? 0 : old.version;
@@ -147,7 +174,14 @@ final class ControlState implements StateMachine {
             Settings settings = old == null ? found(entry.command(), version) : old.settings;
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _ -> {}
+                case Command.Found _, Command.Barrier _, Command.CatchUpPage _ -> {}
+                case Command.CatchUp(long seen, Settings theirs) -> {
+                    if (seen > oldVersion) {
+                        version = Math.max(version, seen + SKIPPED_VERSIONS);
+                        settings = settings.with(settings.keys().mergedWith(theirs.keys()));
+                        old = null;
+                    }
+                }
                 case Command.Enrol(String region) -> value = enrol(settings.spec(), region);
                 case Command.OfCatalog command -> value = titles.apply(command, entry.atMs());
                 case Command.OfSettings command -> settings = SettingsRules.apply(settings, command, version);
@@ -163,14 +197,38 @@ final class ControlState implements StateMachine {
         }
     }
 
+    /** The servers' settings replace the backup's. The catalogue goes back, but cannot bring back what was deleted. */
+    private Outcome decideRestored(Image image, Entry entry) {
+        View was = image.view;
+        switch (entry.command()) {
+            case Command.Found _ -> {
+                return resume(image, entry);
+            }
+            case Command.CatchUp(long seen, Settings theirs) -> {
+                View next = new View(Math.max(was.version, seen + SKIPPED_VERSIONS), theirs, was.pages);
+                backup = image.with(next, image.nextTitle);
+            }
+            case Command.CatchUpPage(int number, Page theirs) -> {
+                Map<Integer, Page> pages = new HashMap<>(was.pages);
+                pages.put(number, pages.getOrDefault(number, Page.EMPTY).restoredAfter(theirs));
+                backup = image.with(
+                        new View(was.version, was.settings, pages), Math.max(image.nextTitle, (number + 1) * Page.IDS));
+            }
+            default -> {
+                return new Outcome(entry.request(), 0, 0, STARTING);
+            }
+        }
+        return new Outcome(entry.request(), 0, 0, "");
+    }
+
     private Outcome resume(Image image, Entry entry) {
         long ageS = Math.max(0, entry.atMs() - image.backedUpMs) / 1_000;
         long nextTitle = image.nextTitle + SKIPPED_TITLES + ageS / SECONDS_PER_SKIPPED_TITLE;
         titles = new Titles(image.view.pages, (int) Math.min(nextTitle, SegmentKey.MAX_TITLES));
-        nextSerial = image.nextSerial + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S;
+        enrolled = new Enrolled(image.nextSerial + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S, image.enrolled);
         long version = Math.max(image.view.version + 1, entry.atMs());
-        backup = null;
         view = new View(version, image.view.settings, titles.pages());
+        backup = null;
         onChange.run();
         return new Outcome(entry.request(), version, 0, "");
     }
@@ -179,14 +237,11 @@ final class ControlState implements StateMachine {
         if (command instanceof Command.Found found) {
             return SettingsRules.found(found, version);
         }
-        throw new BadInput("control is still starting");
+        throw new BadInput(STARTING);
     }
 
     private long enrol(ClusterSpec spec, String region) {
-        int index = region.isEmpty() ? 0 : spec.regionIndex(region);
-        Titles.require(HomeId.serial(nextSerial) == nextSerial, "all serials are used");
-        long serial = nextSerial++;
-        return HomeId.of((int) (serial % spec.ledgerGroups()), index, serial);
+        return enrolled.add(spec.ledgerGroups(), region.isEmpty() ? 0 : spec.regionIndex(region));
     }
 
     private void remember(Outcome outcome) {

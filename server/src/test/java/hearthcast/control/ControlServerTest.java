@@ -66,7 +66,9 @@ class ControlServerTest {
                 .mapToObj(id -> title(id, "title-" + id))
                 .toList());
         Credentials box = Enrolment.credentials(dir.join(), null, temp.resolve("box"));
-        long version = control.revoke(box.id() + 1);
+        long banned =
+                Enrolment.credentials(dir.join(), null, temp.resolve("banned")).id();
+        long version = control.revoke(banned);
         try (Follower ledger = cluster.follow(dir.spec().ledgers().getFirst())) {
             eventually(
                     "the ledger has the directory",
@@ -76,7 +78,7 @@ class ControlServerTest {
             try (Follower emptyDisk = cluster.follow(scheduler());
                     HomeDirectory home = HomeDirectory.start(dir.join(), 0, temp.resolve("box"))) {
                 assertThat(emptyDisk.sync().catalog().titles()).hasSize(20_000);
-                assertThat(emptyDisk.sync().get().isRevoked(box.id() + 1)).isTrue();
+                assertThat(emptyDisk.sync().get().isRevoked(banned)).isTrue();
                 assertThat(emptyDisk.sync().get().credentials(box.id())).isEqualTo(box);
                 assertThat(home.titleNamed("title-19999")).isEqualTo(title(19_999, "title-19999"));
                 assertThat(Enrolment.credentials(dir.join(), null, temp.resolve("box")))

@@ -152,8 +152,8 @@ class ControlStateTest {
         long first = run(new Command.Enrol("south")).value();
         long second = run(new Command.Enrol("")).value();
 
-        assertThat(first).isEqualTo(HomeId.of(0, 1, ControlState.FIRST_SERIAL));
-        assertThat(second).isEqualTo(HomeId.of(1, 0, ControlState.FIRST_SERIAL + 1));
+        assertThat(first).isEqualTo(HomeId.of(0, 1, Enrolled.FIRST_SERIAL));
+        assertThat(second).isEqualTo(HomeId.of(1, 0, Enrolled.FIRST_SERIAL + 1));
         assertThat(run(new Command.Enrol("east")).refusal()).contains("no region 'east'");
         assertThat(state.view().version()).isEqualTo(version);
     }

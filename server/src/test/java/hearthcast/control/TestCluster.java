@@ -5,18 +5,22 @@ import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.NewCluster;
+import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.directory.DirectorySync;
+import hearthcast.process.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 
 /** A new cluster folder and its three control replicas, in this process. */
 public final class TestCluster implements AutoCloseable {
@@ -78,6 +82,25 @@ public final class TestCluster implements AutoCloseable {
     public Follower follow(Server server) throws IOException {
         AdminServer admin = AdminServer.start(dir, server);
         return new Follower(admin, DirectorySync.start(dir, server, dir.dataDir(server), admin));
+    }
+
+    /** Every server but control. */
+    public List<Follower> followAll(Resources running) throws IOException {
+        List<Follower> all = new ArrayList<>();
+        for (Server server : dir.spec().servers()) {
+            if (server.role() != Role.CONTROL) {
+                all.add(running.add(follow(server)));
+            }
+        }
+        return all;
+    }
+
+    /** Stops control, restores all its replicas and starts them. */
+    public void restoreControl(Path backup) throws IOException {
+        stopControl();
+        ControlBackup.restore(
+                backup, dir, dir.spec().controls().stream().collect(Collectors.toMap(each -> each, dir::dataDir)));
+        startControl();
     }
 
     /** Starts the replicas that are not running. */

@@ -1,0 +1,140 @@
+package hearthcast.control;
+
+import static hearthcast.control.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.cluster.JoinFile;
+import hearthcast.cluster.Json;
+import hearthcast.cluster.Role;
+import hearthcast.cluster.Server;
+import hearthcast.core.catalog.Title;
+import hearthcast.directory.DirectorySync;
+import hearthcast.process.Resources;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A control that has been set back, among servers that have not. */
+@Timeout(180)
+class RecallTest {
+    private final Resources running = new Resources();
+
+    @TempDir
+    Path temp;
+
+    private TestCluster cluster;
+    private ControlClient control;
+    private Path backup;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = running.add(new TestCluster(temp.resolve("cluster")));
+        control = cluster.control();
+        backup = temp.resolve("backup");
+    }
+
+    @AfterEach
+    void stop() {
+        running.close();
+    }
+
+    @Test
+    void aRestoreOutranksAWrongCalendarLosesNoKeyAndRevivesNothing() throws Exception {
+        JoinFile join = cluster.dir().join();
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        Enrolment.credentials(join, null, temp.resolve("home"));
+        Enrolment.credentials(join, null, temp.resolve("thief"));
+        long banned = Enrolment.credentials(join, null, temp.resolve("banned")).id();
+        control.load(List.of(TestCluster.title(0, "kept"), TestCluster.title(1, "illegal")));
+        ControlBackup.save(control, backup);
+
+        cluster.restoreControl(ahead(Duration.ofDays(1)));
+        rotate(1);
+        Enrolment.rekey(join, temp.resolve("home"));
+        control.retireEpochs(true);
+        control.revoke(banned);
+        control.purge("illegal");
+        control.load(List.of(TestCluster.title(100_000, "later")));
+        inForce(control.setCap(1_000));
+
+        cluster.restoreControl(backup);
+        rotate(2);
+        assertThat(Enrolment.rekey(join, temp.resolve("home")).epoch()).isEqualTo(2);
+        assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("thief"))).hasMessageContaining("retired");
+        assertThat(server.get().isRevoked(banned)).isTrue();
+        assertThat(server.originCapBytesPerS()).isEqualTo(1_000);
+        assertThat(server.isPurged(1)).isTrue();
+        assertThat(server.catalog().titles()).extracting(Title::name).containsExactly("kept");
+        assertThat(control.allocateTitles(1)).isGreaterThan(100_000);
+        inForce(control.purge("later"));
+        assertThat(server.isPurged(100_000)).isTrue();
+    }
+
+    @Test
+    void aServerThatWasAwayDuringARestoreIsCaughtUpWithOnItsReturn() throws Exception {
+        Server away = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(away)) {
+            cluster.restoreControl(ahead(Duration.ofDays(3_650)));
+            control.prepareEpoch();
+            control.useEpoch(1, 0);
+            eventually("it has the epoch", () -> only.sync().get().currentEpoch() == 1);
+        }
+        cluster.restoreControl(backup);
+        try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> hasty.setPeerUpload(false)).hasMessageContaining("waiting for the other servers");
+        }
+        List<Server> others = cluster.dir().spec().servers().stream()
+                .filter(server -> server.role() == Role.LEDGER || server.role() == Role.SCHEDULER)
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<TestCluster.Follower> started : others.stream()
+                    .map(server -> threads.submit(() -> cluster.follow(server)))
+                    .toList()) {
+                running.add(started.get());
+            }
+        }
+        control.setPeerUpload(false);
+
+        DirectorySync back = running.add(cluster.follow(away)).sync();
+        eventually("it follows control", () -> !back.topology().peerUpload());
+        assertThat(control.listing().settings().keys().epoch()).isOne();
+    }
+
+    private void rotate(int epoch) throws IOException {
+        control.prepareEpoch();
+        inForce(control.useEpoch(epoch, 0));
+    }
+
+    private void inForce(long version) throws IOException {
+        assertThat(control.awaitServers(version, Duration.ofSeconds(60))).isEmpty();
+    }
+
+    /** The backup, as if the leader's calendar had been so far ahead at the last change. */
+    private Path ahead(Duration skew) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(backup))) {
+            ControlState.Image image =
+                    Json.MAPPER.treeToValue(Json.MAPPER.readTree(in).get("state"), ControlState.Image.class);
+            ControlState.View view = new ControlState.View(
+                    image.view().version() + skew.toMillis(),
+                    image.view().settings(),
+                    image.view().pages());
+            return Files.write(
+                    temp.resolve("ahead"),
+                    ControlBackup.encode(cluster.dir().clusterId(), image.with(view, image.nextTitle())));
+        }
+    }
+}
