@@ -13,7 +13,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.net.Loop;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,14 +28,12 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
     /** Bounds the series that a catalogue of many ladders can make. */
     private static final int MAX_SERIES = 128;
 
-    private static final int RECENT_DECISIONS = 1_000;
     private static final long SILENCE_US = 3L * Tuning.DEFAULT.termUs();
 
     private final Metrics metrics;
     private final HomeHost host;
     private final Map<String, LongAdder> series = new ConcurrentHashMap<>();
-    private final long[] decisionsUs = new long[RECENT_DECISIONS];
-    private long decisions;
+    private final RecentDecisions decisions = new RecentDecisions();
     private volatile boolean lastRequestUnanswered;
 
     BoxMetrics(@Nullable AdminServer admin, HomeHost host, @Nullable Lender lender, Loop loop) {
@@ -73,8 +70,8 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
         metrics.gauge("home_info", "Always 1; the label says where this home enrolled.", () -> 1, "region", region);
     }
 
-    synchronized void onDecision(long tookUs) {
-        decisionsUs[(int) (decisions++ % RECENT_DECISIONS)] = tookUs;
+    void onDecision(long tookUs) {
+        decisions.add(Loop.nowUs(), tookUs);
     }
 
     @Override
@@ -154,15 +151,10 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
     private void decisionGauge(String label, double share) {
         metrics.gauge(
                 "viewer_decision_seconds",
-                "From a request to a scheduler's first answer, over the last " + RECENT_DECISIONS + " requests.",
-                () -> decisionS(share),
+                "From a request to a scheduler's first answer, over the last " + RecentDecisions.WINDOW_S
+                        + " s; 0 if there was none.",
+                () -> decisions.quantileS(Loop.nowUs(), share),
                 "percentile",
                 label);
-    }
-
-    private synchronized double decisionS(double share) {
-        long[] sorted = Arrays.copyOf(decisionsUs, (int) Math.min(decisions, RECENT_DECISIONS));
-        Arrays.sort(sorted);
-        return sorted.length == 0 ? 0 : (double) sorted[(int) (share * sorted.length)] / 1e6;
     }
 }

@@ -6,8 +6,11 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.NewCluster;
+import hearthcast.cluster.Role;
+import hearthcast.control.ControlClient;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Title;
+import hearthcast.directory.Settings;
 import hearthcast.hls.publish.Preheat;
 import hearthcast.process.Child;
 import java.io.IOException;
@@ -44,15 +47,17 @@ public final class Demo implements AutoCloseable {
         processes = new LocalCluster(cluster);
     }
 
-    /** Returns once the sample plays from boxes. */
+    /** Returns once the sample plays from boxes, unless the operator has stopped that. */
     public DemoInfo start() throws IOException, InterruptedException {
         progress.accept("Starting the servers and boxes; their logs are in "
                 + cluster.path().resolve("logs"));
         processes.start();
         progress.accept("Publishing the sample");
         Title sample = Sample.publish(cluster);
-        progress.accept("Waiting for boxes to hold it");
-        if (!sample.live()) {
+        if (!boxesMayLend()) {
+            progress.accept("No box may lend: peer uploads are off, or every scheduler is drained");
+        } else if (!sample.live()) {
+            progress.accept("Waiting for boxes to hold it");
             Preheat.await(cluster, sample.id(), PREHEAT_LIMIT, _ -> {});
         }
 
@@ -93,6 +98,16 @@ public final class Demo implements AutoCloseable {
         }
         processes.close();
         lock.close();
+    }
+
+    private boolean boxesMayLend() throws IOException {
+        try (ControlClient control = new ControlClient(cluster)) {
+            Settings settings = control.listing().settings();
+            return settings.peerUpload()
+                    && settings.spec().servers().stream()
+                            .anyMatch(server -> server.role() == Role.SCHEDULER
+                                    && !settings.drained().contains(server.name()));
+        }
     }
 
     private static ClusterDir create(Path folder) {

@@ -47,6 +47,11 @@ public final class SchedulerProcess implements AutoCloseable {
         }
         directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
         admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);
+        admin.metrics()
+                .gauge(
+                        "scheduler_uploads_off",
+                        "1 while the operator has switched peer uploads off.",
+                        () -> directory.topology().peerUpload() ? 0 : 1);
         admin.health("start", () -> null);
         LOG.info("{} is running {} shard(s) from {}:{}", me.name(), shards.size(), me.host(), me.port());
     }

@@ -7,6 +7,7 @@ import hearthcast.harness.record.Run;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,12 +39,16 @@ final class Page {
         Map<String, String> parts = Map.of(
                 "scenario", escape(run.scenario()),
                 "about", escape(about),
-                "promises", page.promises(),
+                "promises", page.promises(run),
                 "scope", page.scope(),
                 "problems", page.violations() + list("Not applied", "ul", context.notApplied().stream()),
                 "tiles", page.tiles(),
                 "plots", new Plots(run, score, context).html(),
-                "events", list("Events", "ol", context.events().stream().map(Page::describe)),
+                "events",
+                        list(
+                                "Events, as numbered on the plots",
+                                "ol",
+                                context.events().stream().map(Page::describe)),
                 "tables", page.regions() + page.timings() + page.reasons());
         return PLACEHOLDER
                 .matcher(template())
@@ -67,13 +72,15 @@ final class Page {
         return String.format(Locale.ROOT, "%,." + decimals + "f", scaled);
     }
 
-    private String promises() {
+    private String promises(Run run) {
         StringBuilder out = new StringBuilder();
         for (Promise promise : Promise.values()) {
             String name = Kind.word(promise);
-            String verdict = json.path("promises").path(name).asBoolean() ? "kept" : "broken";
+            String verdict = !json.path("promises").path(name).asBoolean()
+                    ? "broken"
+                    : promise.appliesTo(run) ? "kept" : "not applicable";
             out.append("<div class=\"promise %s\"><h3>%s <span>%s</span></h3><p>%s</p></div>"
-                    .formatted(verdict, name, verdict, escape(promise.wording())));
+                    .formatted(verdict.replace(' ', '-'), name, verdict, escape(promise.wording())));
         }
         return out.toString();
     }
@@ -99,27 +106,30 @@ final class Page {
     }
 
     private String tiles() {
-        return tile("refused_per_100k", "refused per 100,000")
-                + tile("downgraded_per_100k", "downgraded per 100,000")
-                + tile("worst_10s_refused_per_100k", "refused per 100,000, worst 10 s")
-                + tile("mean_kbps", "mean kbps")
-                + tile("requests", "requests scored")
-                + tile("asks_per_request", "asks per request")
-                + percentTile("central_share", "central, of bytes played")
-                + percentTile("central_peak_over_cap", "of the cap, busiest second")
-                + percentTile("copy_share", "copies")
-                + percentTile("waste_share", "waste")
-                + percentTile("cross_region_share", "across regions")
-                + tile("dead_grants_per_100k", "dead grants per 100,000");
+        return tile("refused_per_100k", "refused per 100,000", "Requests that ended without a segment.")
+                + tile("downgraded_per_100k", "downgraded per 100,000", "Requests played below the top bit rate.")
+                + tile("worst_10s_refused_per_100k", "refused per 100,000, worst 10 s", "In the worst region.")
+                + tile("mean_kbps", "mean kbps", "The bit rate played. A refusal counts as 0.")
+                + tile("requests", "requests scored", "One for each segment wanted after the warm-up.")
+                + tile("asks_per_request", "asks per request", "An ask is a message to a scheduler for a source.")
+                + percentTile("central_share", "central", "Bytes that the origin sent, over bytes played.")
+                + percentTile("central_peak_over_cap", "of the cap, busiest second", "The cap limits the origin.")
+                + percentTile("copy_share", "copies", "Bytes that filled boxes' caches, over bytes played.")
+                + percentTile("waste_share", "waste", "Bytes that viewers got and did not play, over bytes played.")
+                + percentTile("cross_region_share", "across regions", "Bytes from other regions, over bytes played.")
+                + tile("dead_grants_per_100k", "dead grants per 100,000", "Leases on a box that had already gone.");
     }
 
-    private String tile(String key, String label) {
-        return "<div class=\"tile\"><b>" + figure(json.path(key), 1) + "</b>" + label + "</div>";
+    private String tile(String key, String label, String meaning) {
+        return card(figure(json.path(key), 1), label, meaning);
     }
 
-    private String percentTile(String key, String label) {
-        String unit = json.path(key).isNumber() ? "%" : "";
-        return "<div class=\"tile\"><b>" + figure(json.path(key), 100) + unit + "</b>" + label + "</div>";
+    private String percentTile(String key, String label, String meaning) {
+        return card(figure(json.path(key), 100) + (json.path(key).isNumber() ? "%" : ""), label, meaning);
+    }
+
+    private static String card(String value, String label, String meaning) {
+        return "<div class=\"tile\"><b>%s</b>%s<p>%s</p></div>".formatted(value, label, meaning);
     }
 
     private String regions() {
@@ -146,14 +156,14 @@ final class Page {
                 List.of("Refused because", "Requests"),
                 json.path("refused_by_reason")
                         .propertyStream()
-                        .map(reason -> row(reason.getKey(), Stream.of(reason.getValue()))));
+                        .map(reason -> row(reason.getKey().replace('_', ' '), Stream.of(reason.getValue()))));
     }
 
     private static String table(List<String> headings, Stream<String> rows) {
         String body = rows.collect(Collectors.joining());
         return body.isEmpty()
                 ? ""
-                : "<table><tr><th>" + String.join("</th><th>", headings) + "</th></tr>" + body + "</table>";
+                : "<div><table><tr><th>" + String.join("</th><th>", headings) + "</th></tr>" + body + "</table></div>";
     }
 
     private static String row(String name, Stream<JsonNode> values) {
@@ -167,7 +177,8 @@ final class Page {
     }
 
     private static String describe(Context.Event event) {
-        return "At " + event.fromUs() / 1_000_000 + " s: " + event.label();
+        return "At "
+                + BigDecimal.valueOf(event.fromUs(), 6).stripTrailingZeros().toPlainString() + " s: " + event.label();
     }
 
     private static String template() {

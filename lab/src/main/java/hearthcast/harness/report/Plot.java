@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** One chart of values over time, as inline SVG that needs no script. */
+/**
+ * One chart of values over time, as inline SVG that needs no script. Heights are pixels and widths percentages, so that a
+ * narrow screen squeezes the lines and not the labels.
+ */
 final class Plot {
-    private static final int WIDTH = 560;
     private static final int HEIGHT = 210;
-    private static final int LEFT = 54;
-    private static final int RIGHT = WIDTH - 22;
     private static final int TOP = 18;
     private static final int BOTTOM = HEIGHT - 24;
     private static final int COLOURS = 8;
@@ -59,14 +59,14 @@ final class Plot {
                     "<span class=\"key c%d\">%s</span>",
                     i % COLOURS, escape(lines.get(i).name())));
         }
-        out.append(format(
-                "</figcaption><svg viewBox=\"0 0 %d %d\" role=\"img\" aria-label=\"%s\">",
-                WIDTH, HEIGHT, escape(title)));
+        out.append(format("</figcaption><svg height=\"%d\" role=\"img\" aria-label=\"%s\">", HEIGHT, escape(title)));
         drawSpans(out);
         drawGrid(out, step, steps);
+        out.append(format("<svg viewBox=\"0 0 100 %d\" preserveAspectRatio=\"none\">", HEIGHT));
         for (int i = 0; i < lines.size(); i++) {
             out.append(format("<path class=\"c%d\" d=\"%s\"/>", i % COLOURS, path(lines.get(i), step * steps)));
         }
+        out.append("</svg>");
         if (limit > 0) {
             out.append(rule("limit", y(limit, step * steps)));
         }
@@ -79,32 +79,31 @@ final class Plot {
             Context.Event event = time.events().get(i);
             out.append(span("event", event.fromUs() / 1e6, event.untilUs() / 1e6, event.label()));
             out.append(format(
-                    "<text class=\"mark\" x=\"%.1f\" y=\"%d\">%d</text>", x(event.fromUs() / 1e6), TOP - 5, i + 1));
+                    "<text class=\"mark\" x=\"%.2f%%\" y=\"%d\">%d</text>", x(event.fromUs() / 1e6), TOP - 5, i + 1));
         }
     }
 
     private String span(String style, double fromS, double untilS, String label) {
         return format(
-                "<rect class=\"%s\" x=\"%.1f\" y=\"%d\" width=\"%.1f\" height=\"%d\"><title>%s</title></rect>",
-                style, x(fromS), TOP, Math.max(1, x(untilS) - x(fromS)), BOTTOM - TOP, escape(label));
+                "<rect class=\"%s\" x=\"%.2f%%\" y=\"%d\" width=\"%.2f%%\" height=\"%d\"><title>%s</title></rect>",
+                style, x(fromS), TOP, Math.max(0.3, x(untilS) - x(fromS)), BOTTOM - TOP, escape(label));
     }
 
     private void drawGrid(StringBuilder out, double step, int steps) {
         for (int i = 0; i <= steps; i++) {
             double y = y(i, steps);
             out.append(rule("grid", y));
-            out.append(
-                    format("<text x=\"%d\" y=\"%.1f\" text-anchor=\"end\">%s</text>", LEFT - 6, y + 4, tick(i * step)));
+            out.append(format("<text x=\"-6\" y=\"%.1f\" text-anchor=\"end\">%s</text>", y + 4, tick(i * step)));
         }
-        int stepS = (int) Math.max(1, roundStep(time.seconds() / 7.0));
+        int stepS = (int) Math.max(1, roundStep(time.seconds() / 4.5));
         for (int second = 0; second <= time.seconds(); second += stepS) {
             out.append(format(
-                    "<text x=\"%.1f\" y=\"%d\" text-anchor=\"middle\">%d s</text>", x(second), HEIGHT - 6, second));
+                    "<text x=\"%.2f%%\" y=\"%d\" text-anchor=\"middle\">%d s</text>", x(second), HEIGHT - 6, second));
         }
     }
 
     private static String rule(String style, double y) {
-        return format("<line class=\"%s\" x1=\"%d\" x2=\"%d\" y1=\"%.1f\" y2=\"%.1f\"/>", style, LEFT, RIGHT, y, y);
+        return format("<line class=\"%s\" x2=\"100%%\" y1=\"%.1f\" y2=\"%.1f\"/>", style, y, y);
     }
 
     private String path(Line line, double top) {
@@ -113,7 +112,7 @@ final class Plot {
         for (int i = 0; i < line.points().length; i++) {
             double value = line.points()[i];
             if (Double.isFinite(value)) {
-                path.append(format("%s%.1f %.1f", drawing ? "L" : "M", x((i + 0.5) * time.stepS()), y(value, top)));
+                path.append(format("%s%.2f %.1f", drawing ? "L" : "M", x((i + 0.5) * time.stepS()), y(value, top)));
             }
             drawing = Double.isFinite(value);
         }
@@ -121,7 +120,7 @@ final class Plot {
     }
 
     private double x(double second) {
-        return LEFT + (RIGHT - LEFT) * Math.clamp(second / Math.max(1, time.seconds()), 0, 1);
+        return 100 * Math.clamp(second / Math.max(1, time.seconds()), 0, 1);
     }
 
     private static double y(double value, double top) {

@@ -1,5 +1,7 @@
 package hearthcast.harness.report;
 
+import hearthcast.harness.record.Run;
+
 /** The five promises. */
 public enum Promise {
     VERIFIED("A client plays a segment only if it matches the manifest hash."),
@@ -12,6 +14,11 @@ public enum Promise {
 
     Promise(String wording) {
         this.wording = wording;
+    }
+
+    /** A policy without leases has no slots to overbook and no receipts to lose. */
+    boolean appliesTo(Run run) {
+        return run.leased() || (this != SLOTS && this != CREDIT);
     }
 
     public String wording() {

@@ -67,7 +67,8 @@ public final class Report {
         List<String> lines = new ArrayList<>(violations());
         context.notApplied().forEach(text -> lines.add("not applied: " + text));
         List<String> verdicts = Arrays.stream(Promise.values())
-                .map(promise -> Kind.word(promise) + (kept(promise) ? " kept" : " BROKEN"))
+                .map(promise -> Kind.word(promise)
+                        + (!kept(promise) ? " BROKEN" : promise.appliesTo(run) ? " kept" : " not applicable"))
                 .toList();
         lines.add("promises: " + String.join(", ", verdicts));
         lines.add("%s requests: %s refused and %s downgraded per 100,000, mean %s kbps"

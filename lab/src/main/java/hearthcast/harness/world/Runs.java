@@ -5,7 +5,6 @@ import hearthcast.harness.record.Run;
 import hearthcast.harness.scenario.Event;
 import hearthcast.harness.scenario.Scenario;
 import java.util.List;
-import java.util.Locale;
 
 /** What the record says about a scenario itself. */
 public final class Runs {
@@ -37,7 +36,7 @@ public final class Runs {
                 recorder.notApplied("event " + number + ": at_s is not before duration_s");
             } else {
                 long untilUs = Math.min(event.atUs() + lengthUs(event), scenario.durationUs());
-                recorder.event(label(event), event.atUs(), untilUs);
+                recorder.event(new EventWords(scenario).of(event), event.atUs(), untilUs);
             }
         }
     }
@@ -51,22 +50,5 @@ public final class Runs {
             case Event.TitleSurge surge -> surge.overUs();
             case Event.OnServers fault -> fault.forUs();
         };
-    }
-
-    private static String label(Event event) {
-        return switch (event) {
-            case Event.BoxesOffline _ -> "boxes offline";
-            case Event.BoxesSlow _ -> "boxes slow";
-            case Event.BoxesPaused _ -> "boxes paused";
-            case Event.Live _ -> "live event";
-            case Event.TitleSurge _ -> "title surge";
-            case Event.Kill kill -> role(kill) + " killed";
-            case Event.Pause pause -> role(pause) + " paused";
-            case Event.Partition partition -> role(partition) + " cut off";
-        };
-    }
-
-    private static String role(Event.OnServers fault) {
-        return fault.target().role().name().toLowerCase(Locale.ROOT);
     }
 }
