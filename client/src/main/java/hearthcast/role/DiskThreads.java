@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Threads that wait for the disk so that loops do not, behind a bounded queue. A bug in a task stops the process. */
-final class DiskThreads implements AutoCloseable {
+public final class DiskThreads implements AutoCloseable {
     private static final int CLOSE_PATIENCE_S = 5;
 
     private final ThreadPoolExecutor pool;
 
-    DiskThreads(String name, int threads, int maxQueued) {
+    public DiskThreads(String name, int threads, int maxQueued) {
         pool = new ThreadPoolExecutor(
                 threads,
                 threads,
@@ -30,7 +30,7 @@ final class DiskThreads implements AutoCloseable {
     }
 
     /** False if the queue is full or closed. */
-    boolean offer(Runnable task) {
+    public boolean offer(Runnable task) {
         try {
             pool.execute(task);
             return true;
@@ -40,7 +40,7 @@ final class DiskThreads implements AutoCloseable {
     }
 
     /** With a full queue, the result is null. */
-    <T> void read(Supplier<@Nullable T> reading, Consumer<@Nullable T> done) {
+    public <T> void read(Supplier<@Nullable T> reading, Consumer<@Nullable T> done) {
         if (!offer(() -> done.accept(reading.get()))) {
             done.accept(null);
         }

@@ -4,7 +4,7 @@ import hearthcast.admin.AdminServer;
 import hearthcast.net.Loop;
 
 /** Measures how late a loop's timers run, which is how long a datagram can wait for its turn. */
-final class LoopWatch {
+public final class LoopWatch {
     private static final long EVERY_US = 100_000;
     private static final long WINDOW_US = 30_000_000;
     private static final long STUCK_US = 2_000_000;
@@ -19,7 +19,7 @@ final class LoopWatch {
     }
 
     /** Adds a health check and a gauge for the loop. */
-    static void report(Loop loop, String name, AdminServer admin) {
+    public static void report(Loop loop, String name, AdminServer admin) {
         LoopWatch watch = new LoopWatch(loop);
         watch.plan(Loop.nowUs());
         admin.health(name, () -> Loop.nowUs() - watch.dueUs > STUCK_US ? "its thread is stuck" : null);

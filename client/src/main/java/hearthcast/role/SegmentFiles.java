@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One file for each segment, at {@code TITLE/TRACK/SEQUENCE}. Every call blocks; any thread may make it. */
-final class SegmentFiles {
+public final class SegmentFiles {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
     private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,9}");
 
@@ -40,39 +40,53 @@ final class SegmentFiles {
     private final Path root;
     private final Verifier verifier;
 
-    SegmentFiles(Path root, Verifier verifier) throws IOException {
+    public SegmentFiles(Path root, Verifier verifier) throws IOException {
         this.root = Files.createDirectories(root);
         this.verifier = verifier;
     }
 
-    void write(long key, Segment segment) throws IOException {
+    public void write(long key, Segment segment) throws IOException {
         DurableFiles.write(path(key), segment.manifest(), segment.content());
     }
 
     /** The segment, or null if its file is missing, unreadable or anything but what the publisher signed. */
-    @Nullable
-    Segment read(long key) {
+    public @Nullable Segment read(long key) {
         Stretch whole = new Cursor(key, 0, Chunks.COUNT, Manifest.MAX_SEGMENT_BYTES).get();
         return whole == null ? null : new Segment(whole.manifest(), whole.bytes());
     }
 
     /** Gives the range a stretch at a time, checked in the same way. */
-    Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
+    public Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
         return new Cursor(key, first, end, READ_BYTES);
     }
 
-    void delete(long key) throws IOException {
+    public boolean has(long key) {
+        return Files.exists(path(key));
+    }
+
+    /** The head of the segment's file, if that is a manifest for this key. Nothing is verified. */
+    public byte @Nullable [] manifest(long key) throws IOException {
+        try (InputStream in = Files.newInputStream(path(key))) {
+            byte[] signed = in.readNBytes(Manifest.BYTES);
+            Manifest claim = Manifest.parse(signed);
+            return claim != null && claim.segment() == key ? signed : null;
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    public void delete(long key) throws IOException {
         Files.deleteIfExists(path(key));
     }
 
     /** Deletes the title's segments and leaves its folder. */
-    void emptyTitle(int title) throws IOException {
+    public void emptyTitle(int title) throws IOException {
         for (int track : tracks(title)) {
             deleteTree(root.resolve(title + "/" + track));
         }
     }
 
-    void deleteTitle(int title) throws IOException {
+    public void deleteTitle(int title) throws IOException {
         deleteTree(root.resolve(Integer.toString(title)));
     }
 
@@ -80,7 +94,7 @@ final class SegmentFiles {
      * Tells {@code sizes} the key and size of each segment, and deletes half-written files and empty folders. Only while
      * nothing else is writing.
      */
-    void takeStock(LongLongConsumer sizes) throws IOException {
+    public void takeStock(LongLongConsumer sizes) throws IOException {
         Files.walkFileTree(root.toRealPath(), new SimpleFileVisitor<>() {
             private final List<Path> folders = new ArrayList<>();
 
@@ -117,7 +131,7 @@ final class SegmentFiles {
     }
 
     /** Deletes the title's half-written files, if they were last written before this time. Others may be writing. */
-    void deleteDrafts(int title, Instant before) throws IOException {
+    public void deleteDrafts(int title, Instant before) throws IOException {
         for (int track : tracks(title)) {
             try (DirectoryStream<Path> drafts =
                     Files.newDirectoryStream(root.resolve(title + "/" + track), DurableFiles::isDraft)) {
@@ -130,15 +144,15 @@ final class SegmentFiles {
         }
     }
 
-    List<Integer> titles() throws IOException {
+    public List<Integer> titles() throws IOException {
         return numbers(root, SegmentKey.MAX_TITLES - 1);
     }
 
-    List<Integer> tracks(int title) throws IOException {
+    public List<Integer> tracks(int title) throws IOException {
         return numbers(root.resolve(Integer.toString(title)), SegmentKey.MAX_TRACKS - 1);
     }
 
-    List<Integer> sequences(int title, int track) throws IOException {
+    public List<Integer> sequences(int title, int track) throws IOException {
         return numbers(root.resolve(title + "/" + track), Integer.MAX_VALUE);
     }
 

@@ -31,7 +31,7 @@ final class Sample {
             }
             Path folder = cluster.path().resolve(TITLE);
             unpack(folder);
-            return new Upload(destination, _ -> {}).publish(new Edition(folder.resolve(PLAYLIST)), TITLE);
+            return new Upload(destination, (_, _) -> {}).publish(new Edition(folder.resolve(PLAYLIST)), TITLE);
         }
     }
 

@@ -3,6 +3,7 @@ package hearthcast.hls;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
+import hearthcast.cluster.Sha256;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -21,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -49,7 +51,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     public Title publish(Path playlist, String name) throws IOException, InterruptedException {
-        return new Upload(this, _ -> {}).publish(new Edition(playlist), name);
+        return new Upload(this, (_, _) -> {}).publish(new Edition(playlist), name);
     }
 
     public int port() {
@@ -77,8 +79,26 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
-    public int newTitleId() {
+    public int begin(String name, String fingerprint) {
         return nextTitle.getAndIncrement();
+    }
+
+    @Override
+    public Title current(String name) {
+        return titles.get(name);
+    }
+
+    @Override
+    public Map<Long, byte[]> hashes(int title) {
+        Map<Long, byte[]> hashes = new HashMap<>();
+        stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0))
+                .forEach((key, content) -> hashes.put(key, Sha256.of(content)));
+        return hashes;
+    }
+
+    @Override
+    public byte[] read(long key) {
+        return stored.get(key);
     }
 
     @Override
@@ -92,7 +112,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
-    public void commit(Title title) {
+    public void list(Title title) {
         titles.put(title.name(), title);
     }
 

@@ -120,12 +120,27 @@ class PlaylistsTest {
     }
 
     @Test
-    void anUploadThatFailsLeavesNothingBehind() throws Exception {
+    void anUploadThatIsRefusedLeavesNothingBehind() throws Exception {
+        cluster.failsToStore = key -> {
+            if (SegmentKey.track(key) == Layout.INDEX_TRACK) {
+                throw new BadInput("the origin refuses it");
+            }
+            return false;
+        };
+
+        assertThatThrownBy(() -> cluster.publish(write("index.m3u8", RICH), "show"))
+                .isInstanceOf(BadInput.class);
+        assertThat(cluster.stored).isEmpty();
+        assertThat(cluster.titles).isEmpty();
+    }
+
+    @Test
+    void anUploadThatLosesItsLinePublishesNothingAndKeepsWhatItSent() throws Exception {
         cluster.failsToStore = key -> SegmentKey.track(key) == Layout.INDEX_TRACK;
 
         assertThatThrownBy(() -> cluster.publish(write("index.m3u8", RICH), "show"))
                 .isInstanceOf(IOException.class);
-        assertThat(cluster.stored).isEmpty();
+        assertThat(cluster.stored).isNotEmpty();
         assertThat(cluster.titles).isEmpty();
     }
 

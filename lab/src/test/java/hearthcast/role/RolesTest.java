@@ -102,8 +102,8 @@ class RolesTest {
         assertThatThrownBy(() -> cluster.publisher().put(List.of(TestSegments.segment(key + 9, 5))))
                 .hasMessageContaining("not signed");
         try (AdminClient tokenless = AdminClient.server(cluster.dir())) {
-            assertThatThrownBy(() -> tokenless.send(
-                            cluster.origin(), "PUT", OriginClient.SEGMENTS, SegmentCodec.encode(genuine)))
+            assertThatThrownBy(() ->
+                            tokenless.send(cluster.origin(), "PUT", "/origin/segments", SegmentCodec.encode(genuine)))
                     .hasMessageContaining("token");
         }
         assertThat(fetch(viewer, key).content()).isEqualTo(Neighbourhood.content(key));

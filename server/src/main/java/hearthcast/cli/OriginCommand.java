@@ -3,7 +3,7 @@ package hearthcast.cli;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
-import hearthcast.role.OriginProcess;
+import hearthcast.origin.OriginProcess;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -88,7 +88,11 @@ final class PublishCommand extends OperatorCommand {
         Title title;
         try (var _ = Signals.interruptThisThread()) {
             try {
-                title = new Upload(destination, progress).publish(edition, name);
+                title = new Upload(
+                                destination,
+                                (sent, total) -> progress.accept("Uploaded %,.1f of %,.1f MB (%d%%)"
+                                        .formatted(sent / 1e6, total / 1e6, 100 * sent / total)))
+                        .publish(edition, name);
             } catch (InterruptedException _) {
                 warn("interrupted; nothing was published");
                 return;

@@ -5,14 +5,14 @@ import hearthcast.admin.Request;
 import hearthcast.core.catalog.SegmentKey;
 
 /** Range checks for the admin routes' numbers. */
-final class Arguments {
+public final class Arguments {
     private Arguments() {}
 
-    static int title(Request request) {
+    public static int title(Request request) {
         return upTo(request, "title", SegmentKey.MAX_TITLES - 1);
     }
 
-    static int upTo(Request request, String name, int most) {
+    public static int upTo(Request request, String name, int most) {
         long number = request.number(name);
         if (number < 0 || number > most) {
             throw new BadInput("'" + name + "' must be from 0 to " + most);

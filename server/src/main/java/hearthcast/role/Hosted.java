@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Runs a server's core on a socket that is all its own. */
-final class Hosted {
+public final class Hosted {
     private Hosted() {}
 
     /** Call on the loop. */
-    static <N extends Node> N start(Loop loop, DatagramSocket socket, Wiring wiring, Function<Env, N> make) {
+    public static <N extends Node> N start(Loop loop, DatagramSocket socket, Wiring wiring, Function<Env, N> make) {
         LoopEnv env = new LoopEnv(loop, socket::send);
         List<N> made = new ArrayList<>();
         Node wired = wiring.wire(loop, env, given -> {

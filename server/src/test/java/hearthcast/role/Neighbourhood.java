@@ -13,6 +13,8 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Signer;
 import hearthcast.media.TestSegments;
+import hearthcast.origin.OriginClient;
+import hearthcast.origin.OriginProcess;
 import hearthcast.process.Resources;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -53,6 +53,11 @@ public record Manifest(long segment, int size, byte[] sha256, byte[] chunkHashes
         return size < 0 || size > MAX_SEGMENT_BYTES ? null : new Manifest(segment, size, sha256, chunkHashes);
     }
 
+    /** Whether two signed forms differ in nothing but their signatures. */
+    public static boolean stateTheSame(byte[] signed, byte[] other) {
+        return Arrays.equals(signed, 0, STATEMENT_BYTES, other, 0, STATEMENT_BYTES);
+    }
+
     /** Where a chunk starts; {@link Chunks#COUNT} gives the size. */
     public int offset(int chunk) {
         return Chunks.offset(size, chunk);

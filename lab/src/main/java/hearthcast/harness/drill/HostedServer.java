@@ -20,7 +20,7 @@ import hearthcast.harness.world.World;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Signer;
 import hearthcast.net.Loop;
-import hearthcast.role.OriginProcess;
+import hearthcast.origin.OriginProcess;
 import hearthcast.role.SchedulerProcess;
 import hearthcast.role.Wiring;
 import java.io.IOException;

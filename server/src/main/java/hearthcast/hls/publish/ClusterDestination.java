@@ -3,17 +3,32 @@ package hearthcast.hls.publish;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.control.ControlClient;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.transfer.Segment;
+import hearthcast.directory.Listing;
 import hearthcast.media.Signer;
-import hearthcast.role.OriginClient;
+import hearthcast.origin.OriginClient;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster: segments are signed here and go to its origins, and the title goes to its control replicas. */
 public final class ClusterDestination implements Destination, AutoCloseable {
+    /** The titles of a library share one look at the catalogue for this long. */
+    private static final Duration LISTING_HOLDS = Duration.ofSeconds(5);
 
     private final Signer signer;
     private final OriginClient origins;
     private final ControlClient control;
+    private final AtomicLong listedVersion = new AtomicLong();
+    private @Nullable Listing listing;
+    private long listingNs;
 
     public ClusterDestination(ClusterDir cluster, ControlClient control) {
         signer = Signer.of(cluster.manifestSigningKey());
@@ -21,21 +36,71 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         this.control = control;
     }
 
+    /** Nothing is resumed while an origin is down, since it could hold other bytes under the draft's keys. */
     @Override
-    public int newTitleId() throws IOException {
-        return control.allocateTitles(1);
+    public int begin(String name, String fingerprint) throws IOException {
+        return control.begin(name, !fingerprint.isEmpty() && origins.allAnswer() ? fingerprint : "", false);
+    }
+
+    @Override
+    public @Nullable Title current(String name) throws IOException {
+        return listing().titleNamed(name);
     }
 
     @Override
     public void put(SequencedMap<Long, byte[]> segments) throws IOException {
-        origins.put(segments.entrySet().stream()
-                .map(segment -> signer.sign(segment.getKey(), segment.getValue()))
-                .toList());
+        origins.put(sign(segments));
     }
 
     @Override
-    public void commit(Title title) throws IOException {
-        control.awaitPlayers(control.commit(title));
+    public void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
+            throws IOException {
+        List<Segment> signed = sign(segments);
+        origins.persist(
+                () -> {
+                    origins.put(signed, progress);
+                    return true;
+                },
+                trouble);
+    }
+
+    @Override
+    public Map<Long, byte[]> hashes(int title) throws IOException {
+        Map<Long, byte[]> hashes = new HashMap<>();
+        origins.manifests(title).forEach((key, manifest) -> hashes.put(key, manifest.sha256()));
+        return hashes;
+    }
+
+    @Override
+    public Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
+        return origins.persist(() -> hashes(title), trouble);
+    }
+
+    @Override
+    public Map<Integer, Long> newest(int title) throws IOException {
+        return origins.newest(title);
+    }
+
+    @Override
+    public byte @Nullable [] read(long key) throws IOException {
+        Segment segment = origins.read(key);
+        return segment == null ? null : segment.content();
+    }
+
+    @Override
+    public void list(Title title) throws IOException {
+        listedVersion.accumulateAndGet(control.commit(title), Math::max);
+    }
+
+    @Override
+    public void awaitPlayers() throws IOException {
+        synchronized (this) {
+            listing = null;
+        }
+        long version = listedVersion.getAndSet(0);
+        if (version != 0) {
+            control.awaitPlayers(version);
+        }
     }
 
     @Override
@@ -43,13 +108,28 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         origins.trim(title, track, beforeSequence);
     }
 
+    /** Through control, which reaches origins that are down, and never discards an edition that has been committed. */
     @Override
     public void discard(int title) throws IOException {
-        origins.purge(title);
+        control.discard(title);
     }
 
     @Override
     public void close() {
         origins.close();
+    }
+
+    private synchronized Listing listing() throws IOException {
+        if (listing == null || System.nanoTime() - listingNs > LISTING_HOLDS.toNanos()) {
+            listing = control.listing();
+            listingNs = System.nanoTime();
+        }
+        return listing;
+    }
+
+    private List<Segment> sign(SequencedMap<Long, byte[]> segments) {
+        return segments.entrySet().stream()
+                .map(segment -> signer.sign(segment.getKey(), segment.getValue()))
+                .toList();
     }
 }

@@ -1,18 +1,63 @@
 package hearthcast.hls.publish;
 
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Where titles are published. Nobody can see a title until it is committed. Thread-safe. */
 public interface Destination {
-    int newTitleId() throws IOException;
+    /** An id for a new edition of this name, or that of an unfinished one with the same fingerprint, if not empty. */
+    int begin(String name, String fingerprint) throws IOException;
 
-    /** Signs and stores contents by segment key. Durable on return, and safe to repeat. */
+    default int newTitleId(String name) throws IOException {
+        return begin(name, "");
+    }
+
+    /** The edition that this name leads to. */
+    @Nullable
+    Title current(String name) throws IOException;
+
+    /** Signs and stores contents by segment key. Durable on return, and safe to repeat. It waits out no failure. */
     void put(SequencedMap<Long, byte[]> segments) throws IOException;
 
+    /** The same, but it waits out a broken line, and tells how many bytes have arrived and why it is waiting. */
+    default void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
+            throws IOException {
+        put(segments);
+    }
+
+    /** The SHA-256 of each segment that is stored of a title, by key. */
+    Map<Long, byte[]> hashes(int title) throws IOException;
+
+    /** The same, but it waits out a broken line. */
+    default Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
+        return hashes(title);
+    }
+
+    /** The key of the newest stored segment on each of a title's tracks, by track. */
+    default Map<Integer, Long> newest(int title) throws IOException {
+        return hashes(title).keySet().stream().collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
+    }
+
+    /** A stored segment's content. */
+    byte @Nullable [] read(long key) throws IOException;
+
     /** Lists the title, in place of any other of its name. */
-    void commit(Title title) throws IOException;
+    void list(Title title) throws IOException;
+
+    /** Returns once players can find what has been listed. */
+    default void awaitPlayers() throws IOException {}
+
+    default void commit(Title title) throws IOException {
+        list(title);
+        awaitPlayers();
+    }
 
     /** Deletes a live track's segments below a sequence number. */
     void trim(int title, int track, int beforeSequence) throws IOException;

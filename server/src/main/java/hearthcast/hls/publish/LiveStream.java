@@ -103,7 +103,7 @@ public final class LiveStream {
 
     /** Sends the first window and lists the title. */
     public Title start(Destination destination, String name, long nowMs) throws IOException {
-        title = destination.newTitleId();
+        title = destination.newTitleId(name);
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         snapshot(nowMs);

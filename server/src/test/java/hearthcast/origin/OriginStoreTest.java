@@ -1,4 +1,4 @@
-package hearthcast.role;
+package hearthcast.origin;
 
 import static hearthcast.media.TestSegments.VERIFIER;
 import static hearthcast.media.TestSegments.segment;
@@ -23,7 +23,7 @@ class OriginStoreTest {
 
     @Test
     void aPurgeFreesTheSegmentsEvenIfItsTombstoneCannotBeWrittenAndIsFinishedLater() throws Exception {
-        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
             store.put(List.of(segment(SegmentKey.of(1, 0, 0), 100)));
             Path obstacle = Files.createFile(folder.resolve("purged"));
             assertThatThrownBy(() -> store.purge(_ -> true)).isInstanceOf(IOException.class);
@@ -37,11 +37,11 @@ class OriginStoreTest {
     @Test
     void aPurgedTitlesIdIsNeverStoredAgainEvenAfterARestart() throws Exception {
         long key = SegmentKey.of(1, 0, 0);
-        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
             store.put(List.of(segment(key, 100)));
             store.purge(title -> title == 1);
         }
-        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
             assertThatThrownBy(() -> store.put(List.of(segment(key, 200)))).hasMessageContaining("has been purged");
             assertThat(store.newest(1)).isEmpty();
             store.put(List.of(segment(SegmentKey.of(2, 0, 0), 200)));
@@ -53,7 +53,7 @@ class OriginStoreTest {
     void aStartDeletesAbandonedDraftsAndNoneThatMayBeInUse() throws Exception {
         long first = SegmentKey.of(1, 0, 0);
         long last = SegmentKey.of(2, 0, 0);
-        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
             store.put(List.of(segment(first, 100), segment(last, 100)));
         }
         Path inUse = Files.writeString(folder.resolve("1/0/.draft-1"), "half");
@@ -62,7 +62,7 @@ class OriginStoreTest {
         Files.setLastModifiedTime(abandoned, longAgo);
         Files.setLastModifiedTime(folder.resolve(SegmentKey.format(first)), longAgo);
 
-        try (OriginStore store = new OriginStore(folder, VERIFIER)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
             TestCluster.eventually("the abandoned draft is deleted", () -> !Files.exists(abandoned));
             assertThat(inUse).exists();
             assertThat(store.newest(1)).containsExactly(first);

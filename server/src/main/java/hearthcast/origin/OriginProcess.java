@@ -1,0 +1,224 @@
+package hearthcast.origin;
+
+import hearthcast.admin.AdminClient;
+import hearthcast.admin.AdminServer;
+import hearthcast.admin.Metrics;
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.Server;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.origin.Origin;
+import hearthcast.directory.DirectorySync;
+import hearthcast.media.SegmentStore;
+import hearthcast.media.Verifier;
+import hearthcast.net.Budget;
+import hearthcast.net.CapBudget;
+import hearthcast.net.Endpoint;
+import hearthcast.net.Exchange;
+import hearthcast.net.Loop;
+import hearthcast.net.Pacer;
+import hearthcast.net.Uploader;
+import hearthcast.process.FolderLock;
+import hearthcast.process.Resources;
+import hearthcast.role.Hosted;
+import hearthcast.role.LoopWatch;
+import hearthcast.role.Wiring;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An origin: takes segments from the publisher, and serves them under leases through its share of the cap. */
+public final class OriginProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginProcess.class);
+
+    /** The limiter saves up about 10 ms of its rate, so the pacer must come by well within that. */
+    private static final int TICK_US = 2_000;
+
+    private static final int MAX_CONNECTIONS = 16_384;
+    private static final Duration SWEEP_EVERY = Duration.ofMinutes(1);
+    private static final Duration DECIDE_EVERY = Duration.ofMillis(200);
+
+    /** A large store takes minutes to list, and serving waits only for the start of that. */
+    private static final Duration FIRST_CHECK = Duration.ofSeconds(2);
+
+    /**
+     * Where a drill takes part.
+     *
+     * @param store given the store on disk, returns the one to serve from; with another, the disk is not repaired
+     * @param beforeEgress told on the loop of all bytes, before they go out
+     * @param headDivisor see {@link Uploader}
+     */
+    public record Hooks(Wiring wiring, UnaryOperator<SegmentStore> store, LongConsumer beforeEgress, int headDivisor) {
+        public static final Hooks NONE = new Hooks(Wiring.DIRECT, UnaryOperator.identity(), _ -> {}, 1);
+    }
+
+    private final Resources resources;
+    private final DirectorySync directory;
+    private final OriginStore store;
+    private final Loop loop;
+    private final EgressLimiter limiter;
+    private final Origin origin;
+    private final Repair repair;
+    private final ReadThrough reads;
+    private final Janitor janitor;
+    private final PartialUploads partials =
+            new PartialUploads(Runtime.getRuntime().maxMemory() / 4);
+    private final LongAdder egressBytes = new LongAdder();
+
+    private volatile @Nullable OriginRoutes routes;
+    private volatile boolean lending;
+    private Set<Integer> liveTitles = Set.of();
+    private Consumer<Exchange> uploads = Exchange::reset;
+
+    private OriginProcess(Resources resources, ClusterDir cluster, Server me, Path dataDir, Hooks hooks)
+            throws IOException {
+        this.resources = resources;
+        AdminServer admin = resources.add(AdminServer.start(cluster, me));
+        admin.health("start", () -> routes != null ? null : "waiting for the directory");
+        OriginRoutes.serve(admin, () -> routes);
+        resources.add(FolderLock.take(dataDir));
+        loop = resources.add(new Loop("origin"));
+        directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
+        Verifier verifier = Verifier.of(cluster.join().manifestPublicKey());
+        store = resources.add(new OriginStore(dataDir.resolve("segments"), verifier, directory::isPurged));
+        OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
+        Peers peers = new Peers(watch);
+        repair = new Repair(store, directory::catalog, peers, this::announceIfLive);
+        reads = resources.add(new ReadThrough(store, verifier, peers, repair));
+        janitor = new Janitor(store);
+
+        Endpoint endpoint = Endpoint.bind(loop, me.address(), MAX_CONNECTIONS, exchange -> uploads.accept(exchange));
+        limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
+        origin = loop.call(() -> {
+            Origin core = Hosted.start(
+                    loop, endpoint.socket(), hooks.wiring(), env -> new Origin(env, directory, directory, limiter));
+            core.lend(false);
+            return core;
+        });
+        SegmentStore served = hooks.store().apply(reads);
+        loop.run(() -> uploads = hooks.wiring().uploads(loop, uploader(served, hooks)));
+        directory.onChange(this::followCap);
+        Chores chores = resources.add(new Chores());
+        directory.onChange(chores.repeat("bring the store up to date with the directory", this::sweep));
+        if (served.equals(reads)) {
+            startRepairs(chores, watch);
+        }
+        decideLending();
+        chores.repeat("decide whether to lend", this::decideLending);
+        report(admin);
+        routes = new OriginRoutes(store, directory, peers, repair, partials, this::announceIfLive);
+        LOG.info("{} is serving on {}:{}", me.name(), me.host(), me.port());
+    }
+
+    /** Blocks until it has a directory. */
+    public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, Hooks hooks) throws IOException {
+        return Resources.opening(resources -> new OriginProcess(resources, cluster, me, dataDir, hooks));
+    }
+
+    /** Tells the schedulers of a live title's new segment. From any thread. */
+    public void published(long segment) {
+        loop.execute(() -> origin.onPublished(segment));
+    }
+
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private List<Server> othersThan(Server me) {
+        return directory.spec().origins().stream()
+                .filter(other -> other.address() != me.address())
+                .toList();
+    }
+
+    private Uploader uploader(SegmentStore served, Hooks hooks) {
+        Budget cap = new CapBudget(limiter).metered(hooks.beforeEgress().andThen(egressBytes::add));
+        return new Uploader(loop, origin, served, Pacer.oldestFirst(loop, cap, TICK_US), hooks.headDivisor());
+    }
+
+    /** Returns once the origin knows roughly how its disk compares with the others'. */
+    private void startRepairs(Chores chores, OriginWatch watch) throws IOException {
+        CompletableFuture<Boolean> checked = new CompletableFuture<>();
+        Runnable mendNow = chores.repeat("repair the store", repair::mendDue);
+        directory.onChange(chores.repeat("check the store", () -> {
+            repair.follow();
+            checked.complete(true);
+            mendNow.run();
+            return SWEEP_EVERY;
+        }));
+        chores.repeat("catch up with live titles", repair::catchUpLive);
+        chores.repeat("scrub the store", new Scrub(store, directory::catalog, repair));
+        checked.completeOnTimeout(false, FIRST_CHECK.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (repair.lacking() > 0) {
+            watch.awaitFirstProbes();
+        }
+    }
+
+    private Duration decideLending() {
+        boolean on = !repair.isFarBehind();
+        lending = on;
+        loop.execute(() -> origin.lend(on));
+        return DECIDE_EVERY;
+    }
+
+    /** Waits for the new cap to take effect, since control may raise another origin's share once this returns. */
+    private void followCap() {
+        long cap = directory.originCapBytesPerS();
+        loop.run(() -> limiter.setCap(cap, Loop.nowUs()));
+    }
+
+    /** Announces what live titles already have on disk, which covers a restart, and deletes what nobody needs. */
+    private Duration sweep() throws IOException {
+        Set<Integer> live = new HashSet<>();
+        for (Title title : directory.catalog().titles()) {
+            if (title.live() && live.add(title.id()) && !liveTitles.contains(title.id())) {
+                store.newest(title.id()).forEach(this::announceIfLive);
+            }
+        }
+        liveTitles = live;
+        partials.forgetAbandoned();
+        janitor.sweep(directory.listing(), System.nanoTime());
+        return SWEEP_EVERY;
+    }
+
+    private void announceIfLive(long segment) {
+        Title title = directory.catalog().title(SegmentKey.title(segment));
+        if (title != null
+                && title.live()
+                && SegmentKey.track(segment) < title.tracks().size()) {
+            published(segment);
+        }
+    }
+
+    private void report(AdminServer admin) {
+        Metrics metrics = admin.metrics();
+        metrics.counters("origin", origin.counters(), Set.of());
+        metrics.gauge("origin_cap_bytes_per_second", "This origin's share of the cap.", directory::originCapBytesPerS);
+        metrics.counter("origin_egress_bytes", "Bytes sent, with headers and manifests.", egressBytes::sum);
+        metrics.counter("origin_segments_missing", "Leased segments that could be had nowhere.", reads::failedReads);
+        metrics.gauge(
+                "origin_segments_lacking",
+                "Segments of the catalogue that are missing or damaged here.",
+                repair::lacking);
+        metrics.counter("origin_segments_repaired", "Segments fetched from other origins.", repair::repaired);
+        metrics.gauge(
+                "origin_lending", "0 while it is too far behind the others to take requests.", () -> lending ? 1 : 0);
+        metrics.gauge("origin_swept_version", "The directory whose purges are all done.", janitor::sweptVersion);
+        admin.health("segments", repair::problem);
+        LoopWatch.report(loop, "origin", admin);
+    }
+}

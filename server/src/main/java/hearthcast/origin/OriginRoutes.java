@@ -1,0 +1,199 @@
+package hearthcast.origin;
+
+import hearthcast.BadInput;
+import hearthcast.admin.Access;
+import hearthcast.admin.AdminServer;
+import hearthcast.admin.Handler;
+import hearthcast.admin.Listener;
+import hearthcast.admin.Reply;
+import hearthcast.admin.Request;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.transfer.Segment;
+import hearthcast.directory.BusyTitles;
+import hearthcast.directory.DirectorySync;
+import hearthcast.media.Manifest;
+import hearthcast.media.SegmentCodec;
+import hearthcast.role.Arguments;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What publishers and other origins may ask of an origin. */
+final class OriginRoutes {
+    static final String SEGMENTS = "/origin/segments";
+    static final String SLICE = "/origin/slice";
+    static final String TITLE = "/origin/title";
+    static final String MANIFESTS = "/origin/manifests";
+    static final String STANDING = "/origin/standing";
+    static final String NEWEST = "/origin/newest";
+    static final String STOCK = "/origin/stock";
+    static final String COPIES = "/origin/copies";
+    static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
+
+    /** An answer with copies ends with the segment that passes this size. */
+    private static final int COPIES_BYTES = 8 << 20;
+
+    /** How long an upload waits for the other origins: a live one must not fall behind its encoder. */
+    private static final Duration LIVE_PATIENCE = Duration.ofSeconds(1);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(12);
+
+    private interface Route {
+        Reply handle(OriginRoutes routes, Request request) throws IOException;
+    }
+
+    private final OriginStore store;
+    private final DirectorySync directory;
+    private final Peers peers;
+    private final Repair repair;
+    private final PartialUploads partials;
+    private final LongConsumer onStored;
+    private final BusyTitles uploading = new BusyTitles();
+
+    OriginRoutes(
+            OriginStore store,
+            DirectorySync directory,
+            Peers peers,
+            Repair repair,
+            PartialUploads partials,
+            LongConsumer onStored) {
+        this.store = store;
+        this.directory = directory;
+        this.peers = peers;
+        this.repair = repair;
+        this.partials = partials;
+        this.onStored = onStored;
+    }
+
+    /** Done before there is anything to serve, so that a caller is told to try again and not that it is wrong. */
+    static void serve(AdminServer admin, Supplier<@Nullable OriginRoutes> routes) {
+        int small = Listener.DEFAULT_MAX_BODY_BYTES;
+        admin.route("PUT", SEGMENTS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putWhole));
+        admin.route("PUT", SLICE, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putSlice));
+        admin.route("DELETE", SEGMENTS, Access.ADMIN, small, on(routes, OriginRoutes::trim));
+        admin.route("DELETE", TITLE, Access.ADMIN, small, on(routes, OriginRoutes::purge));
+        admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
+        admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
+        admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
+        admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
+        admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
+        admin.route("GET", STANDING, Access.SERVER, small, on(routes, (self, _) -> self.standing()));
+        admin.route(
+                "GET",
+                BusyTitles.PATH,
+                Access.SERVER,
+                small,
+                on(routes, (self, _) -> Reply.json(self.uploading.recent())));
+    }
+
+    private static Handler on(Supplier<@Nullable OriginRoutes> routes, Route route) {
+        return request -> {
+            OriginRoutes started = routes.get();
+            return started == null ? Reply.error(503, "the origin is starting") : route.handle(started, request);
+        };
+    }
+
+    private Reply putWhole(Request request) throws IOException {
+        storeAndShare(request.body());
+        return Reply.empty();
+    }
+
+    private Reply putSlice(Request request) throws IOException {
+        int totalBytes = Arguments.upTo(request, "of", MAX_UPLOAD_BYTES);
+        PartialUploads.Progress progress = partials.add(
+                request.query("upload"), Arguments.upTo(request, "at", totalBytes), totalBytes, request.body());
+        byte[] whole = progress.whole();
+        if (whole != null) {
+            storeAndShare(whole);
+        }
+        return Reply.json(progress.heldBytes());
+    }
+
+    private Reply putCopies(Request request) throws IOException {
+        store(request.body()).forEach(onStored::accept);
+        return Reply.empty();
+    }
+
+    /** Stores first, so that what this origin refuses goes no further. */
+    private void storeAndShare(byte[] body) throws IOException {
+        List<Long> keys = store(body);
+        peers.share(COPIES, body, keys.stream().anyMatch(this::isLive) ? LIVE_PATIENCE : PATIENCE);
+        keys.forEach(onStored::accept);
+    }
+
+    private List<Long> store(byte[] body) throws IOException {
+        List<Segment> segments = SegmentCodec.decode(body);
+        if (segments == null) {
+            throw new BadInput("the body is not a series of signed segments");
+        }
+        store.put(segments);
+        List<Long> keys = segments.stream().map(SegmentCodec::key).toList();
+        keys.forEach(key -> uploading.touch(SegmentKey.title(key)));
+        return keys;
+    }
+
+    private boolean isLive(long key) {
+        Title title = directory.catalog().title(SegmentKey.title(key));
+        return title != null && title.live();
+    }
+
+    private Reply trim(Request request) throws IOException {
+        store.trim(Arguments.title(request), track(request), Arguments.upTo(request, "before", Integer.MAX_VALUE));
+        return Reply.empty();
+    }
+
+    private Reply purge(Request request) throws IOException {
+        int purged = Arguments.title(request);
+        store.purge(title -> title == purged);
+        return Reply.empty();
+    }
+
+    private Reply manifests(Request request) throws IOException {
+        List<byte[]> manifests = store.manifests(Arguments.title(request));
+        return Reply.stream("application/octet-stream", out -> {
+            for (byte[] signed : manifests) {
+                out.write(signed);
+            }
+        });
+    }
+
+    private Reply newest(Request request) throws IOException {
+        return Reply.json(store.newest(Arguments.title(request)));
+    }
+
+    private Reply stock(Request request) throws IOException {
+        int title = Arguments.title(request);
+        return Reply.json(request.optional("track") == null ? store.stock(title) : store.stock(title, track(request)));
+    }
+
+    private Reply copies(Request request) {
+        List<Segment> found = new ArrayList<>();
+        long bytes = 0;
+        for (long key : request.json(long[].class)) {
+            Segment segment = store.read(key);
+            if (segment != null) {
+                found.add(segment);
+                bytes += SegmentCodec.bytes(segment);
+            } else if (!store.damaged(SegmentKey.title(key)).isEmpty()) {
+                repair.suspect(SegmentKey.title(key));
+            }
+            if (bytes >= COPIES_BYTES) {
+                break;
+            }
+        }
+        return Reply.bytes(SegmentCodec.encode(found));
+    }
+
+    private Reply standing() {
+        return Reply.json(new OriginWatch.Standing(repair.lacking(), peers.unshared()));
+    }
+
+    private static int track(Request request) {
+        return Arguments.upTo(request, "track", SegmentKey.MAX_TRACKS - 1);
+    }
+}

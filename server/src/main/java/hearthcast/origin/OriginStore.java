@@ -1,0 +1,257 @@
+package hearthcast.origin;
+
+import hearthcast.BadInput;
+import hearthcast.cluster.DurableFiles;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.transfer.Segment;
+import hearthcast.media.Manifest;
+import hearthcast.media.SegmentCodec;
+import hearthcast.media.Stretch;
+import hearthcast.media.Verifier;
+import hearthcast.role.SegmentFiles;
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The published segments, on the origin's disk. Thread-safe; every call blocks.
+ *
+ * <p>A key is written once. Boxes may already hold its bytes, and two editions under one key would make honest boxes
+ * look corrupt to a viewer that mixes them. That outlasts a purge, since a box that missed it still has the old bytes.
+ */
+final class OriginStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginStore.class);
+    private static final int LOCKS = 509;
+
+    /** A draft that is younger than this is left for the next start, since file times are coarse. */
+    private static final Duration RECENT = Duration.ofMinutes(1);
+
+    private final SegmentFiles files;
+
+    /** An empty file for each title that was purged. */
+    private final Path tombstones;
+
+    private final Verifier verifier;
+    private final IntPredicate purgedByControl;
+    private final Thread sweeper;
+    private final List<Object> locks = Stream.generate(Object::new).limit(LOCKS).toList();
+
+    /** Files that failed their check. They stay until they are replaced, since their other chunks may be the only ones. */
+    private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+
+    /** By rendition, the sequence number below which a live track was trimmed, so that no repair undoes that. */
+    private final Map<Integer, Integer> floors = new ConcurrentHashMap<>();
+
+    OriginStore(Path folder, Verifier verifier, IntPredicate purgedByControl) throws IOException {
+        this.files = new SegmentFiles(folder, verifier);
+        this.tombstones = folder.resolve("purged");
+        this.verifier = verifier;
+        this.purgedByControl = purgedByControl;
+        Instant abandonedBefore = Instant.now().minus(RECENT);
+        sweeper = Thread.ofPlatform().daemon().name("origin-sweep").start(() -> sweep(abandonedBefore));
+    }
+
+    /** Stores all of them durably, or none if one is not the publisher's. Putting again mends a damaged file. */
+    void put(List<Segment> segments) throws IOException {
+        for (Segment segment : segments) {
+            long key = SegmentCodec.key(segment);
+            if (!verifier.isGenuine(key, segment)) {
+                throw new BadInput("segment " + SegmentKey.format(key) + " is not signed with this cluster's key");
+            }
+            refuseIfPurged(SegmentKey.title(key));
+        }
+        for (Segment segment : segments) {
+            long key = SegmentCodec.key(segment);
+            synchronized (lock(key)) {
+                Segment stored = files.read(key);
+                if (stored == null) {
+                    files.write(key, segment);
+                } else if (!Manifest.stateTheSame(stored.manifest(), segment.manifest())) {
+                    throw new BadInput("segment " + SegmentKey.format(key) + " is already published with other bytes");
+                }
+                damaged.remove(key);
+            }
+            refuseIfPurged(SegmentKey.title(key));
+        }
+    }
+
+    /** Null if it is missing or damaged. */
+    @Nullable
+    Segment read(long key) {
+        synchronized (lock(key)) {
+            Segment segment = files.read(key);
+            if (segment == null && files.has(key)) {
+                damaged.add(key);
+            } else {
+                damaged.remove(key);
+            }
+            return segment;
+        }
+    }
+
+    /** See {@link SegmentFiles#cursor}. */
+    Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
+        return files.cursor(key, first, end);
+    }
+
+    List<Integer> titles() throws IOException {
+        return files.titles();
+    }
+
+    /** The keys of the title's files, sound or not. */
+    NavigableSet<Long> files(int title) throws IOException {
+        NavigableSet<Long> keys = new TreeSet<>();
+        for (int track : files.tracks(title)) {
+            forEachFile(title, track, keys::add);
+        }
+        return keys;
+    }
+
+    /** The keys that this origin holds of a title, less those known to be damaged. */
+    NavigableSet<Long> stock(int title) throws IOException {
+        NavigableSet<Long> keys = files(title);
+        damaged(title).forEach(keys::remove);
+        return keys;
+    }
+
+    NavigableSet<Long> stock(int title, int track) throws IOException {
+        NavigableSet<Long> keys = new TreeSet<>();
+        forEachFile(title, track, keys::add);
+        damaged(title).forEach(keys::remove);
+        return keys;
+    }
+
+    NavigableSet<Long> damaged(int title) {
+        long last = SegmentKey.of(title, SegmentKey.MAX_TRACKS - 1, Integer.MAX_VALUE);
+        return damaged.subSet(SegmentKey.of(title, 0, 0), true, last, true);
+    }
+
+    /** The signed manifests of the title's stock. Their signatures are not checked. */
+    List<byte[]> manifests(int title) throws IOException {
+        List<byte[]> manifests = new ArrayList<>();
+        for (long key : stock(title)) {
+            byte[] signed = files.manifest(key);
+            if (signed != null) {
+                manifests.add(signed);
+            }
+        }
+        return manifests;
+    }
+
+    /** Puts a manifest in place of a stored one that states the same under another signature. */
+    void resign(byte[] signed) throws IOException {
+        Manifest claim = Manifest.parse(signed);
+        if (claim == null || verifier.verify(signed, claim.segment()) == null) {
+            throw new BadInput("the manifest is not signed with this cluster's key");
+        }
+        synchronized (lock(claim.segment())) {
+            Segment stored = files.read(claim.segment());
+            if (stored != null
+                    && Manifest.stateTheSame(stored.manifest(), signed)
+                    && !Arrays.equals(stored.manifest(), signed)) {
+                files.write(claim.segment(), new Segment(signed, stored.content()));
+            }
+        }
+    }
+
+    /** The newest segment of each of the title's tracks. */
+    List<Long> newest(int title) throws IOException {
+        List<Long> newest = new ArrayList<>();
+        for (int track : files.tracks(title)) {
+            List<Integer> sequences = files.sequences(title, track);
+            if (!sequences.isEmpty()) {
+                newest.add(SegmentKey.of(title, track, sequences.getLast()));
+            }
+        }
+        return newest;
+    }
+
+    void trim(int title, int track, int beforeSequence) throws IOException {
+        long floor = SegmentKey.of(title, track, beforeSequence);
+        floors.merge(SegmentKey.rendition(floor), beforeSequence, Math::max);
+        for (int sequence : files.sequences(title, track)) {
+            if (sequence < beforeSequence) {
+                files.delete(SegmentKey.of(title, track, sequence));
+            }
+        }
+        damaged.subSet(SegmentKey.of(title, track, 0), floor).clear();
+    }
+
+    boolean isTrimmed(long key) {
+        return SegmentKey.sequence(key) < floors.getOrDefault(SegmentKey.rendition(key), 0);
+    }
+
+    void purge(IntPredicate titles) throws IOException {
+        for (int title : files.titles()) {
+            if (titles.test(title)) {
+                erase(title);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        sweeper.interrupt();
+    }
+
+    private synchronized void erase(int title) throws IOException {
+        // A full disk has no room for the tombstone until the segments have gone.
+        files.emptyTitle(title);
+        DurableFiles.write(tombstone(title));
+        files.deleteTitle(title);
+        damaged(title).clear();
+        floors.keySet().removeIf(rendition -> SegmentKey.title(SegmentKey.inRendition(rendition, 0)) == title);
+    }
+
+    /** Also deletes what a write has added while the purge ran. */
+    private void refuseIfPurged(int title) throws IOException {
+        if (purgedByControl.test(title) || Files.exists(tombstone(title))) {
+            erase(title);
+            throw new BadInput("title id " + title + " has been purged; publish again for a new id");
+        }
+    }
+
+    private void forEachFile(int title, int track, LongConsumer action) throws IOException {
+        files.sequences(title, track).forEach(sequence -> action.accept(SegmentKey.of(title, track, sequence)));
+    }
+
+    private Object lock(long key) {
+        return locks.get(Math.floorMod(key, LOCKS));
+    }
+
+    private Path tombstone(int title) {
+        return tombstones.resolve(Integer.toString(title));
+    }
+
+    /** Deletes what crashes left half written. A large store takes minutes to list, so serving does not wait for it. */
+    private void sweep(Instant before) {
+        try {
+            for (int title : files.titles()) {
+                if (Thread.currentThread().isInterrupted()) {
+                    return;
+                }
+                files.deleteDrafts(title, before);
+            }
+        } catch (IOException | DirectoryIteratorException e) {
+            LOG.warn("cannot delete half-written segments: {}", e.toString());
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package hearthcast.origin;
+
+import hearthcast.BadInput;
+import hearthcast.cluster.Json;
+import hearthcast.cluster.Server;
+import hearthcast.core.transfer.Segment;
+import hearthcast.media.SegmentCodec;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What an origin asks of the other origins. Thread-safe; every call blocks. */
+final class Peers {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+    /** A peer that held an upload up gets none for this long, and fetches what it missed by itself. */
+    private static final Duration REST = Duration.ofSeconds(5);
+
+    private final OriginWatch watch;
+    private final Map<Server, Long> restingUntilNs = new ConcurrentHashMap<>();
+
+    /** Starts anywhere, so that a restart is a change too. */
+    private final AtomicLong unshared = new AtomicLong(new SecureRandom().nextInt());
+
+    Peers(OriginWatch watch) {
+        this.watch = watch;
+    }
+
+    boolean exist() {
+        return !watch.all().isEmpty();
+    }
+
+    List<Server> reachable() {
+        return watch.reachable();
+    }
+
+    Map<Server, OriginWatch.Standing> standings() {
+        return watch.standings();
+    }
+
+    long unshared() {
+        return unshared.get();
+    }
+
+    /** Passes an upload on to all of them at once. One that fails or takes too long is left to catch up. */
+    void share(String path, byte[] body, Duration patience) {
+        long untilNs = System.nanoTime() + patience.toNanos();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Server peer : watch.all()) {
+                threads.execute(() -> {
+                    if (!send(peer, path, body, untilNs)) {
+                        unshared.incrementAndGet();
+                    }
+                });
+            }
+        }
+    }
+
+    /** The keys that the peer holds, of one title or, with {@code &track=K} as the filter, of one track. */
+    List<Long> stock(Server peer, int title, String filter) throws IOException {
+        byte[] json = watch.call(peer, "GET", OriginRoutes.STOCK + "?title=" + title + filter, new byte[0]);
+        return Arrays.stream(Json.MAPPER.readValue(json, long[].class)).boxed().toList();
+    }
+
+    /** Those of the first few keys that the peer has, in order and unverified. Empty if it has none of them all. */
+    List<Segment> copies(Server peer, List<Long> keys) throws IOException {
+        return copies(watch, peer, keys);
+    }
+
+    static List<Segment> copies(OriginWatch watch, Server origin, List<Long> keys) throws IOException {
+        List<Segment> segments = SegmentCodec.decode(
+                watch.call(origin, "POST", OriginRoutes.COPIES, Json.MAPPER.writeValueAsBytes(keys)));
+        if (segments == null) {
+            throw new IOException(origin.name() + " did not answer with segments");
+        }
+        return segments;
+    }
+
+    private boolean send(Server peer, String path, byte[] body, long untilNs) {
+        Long restingUntil = restingUntilNs.get(peer);
+        if (watch.isSilent(peer) || (restingUntil != null && System.nanoTime() - restingUntil < 0)) {
+            return false;
+        }
+        try {
+            watch.call(peer, "PUT", path, body, () -> watch.isSilent(peer) || System.nanoTime() - untilNs > 0);
+            return true;
+        } catch (IOException | BadInput e) {
+            restingUntilNs.put(peer, System.nanoTime() + REST.toNanos());
+            LOG.warn("cannot pass an upload on: {}", e.getMessage());
+            return false;
+        }
+    }
+}

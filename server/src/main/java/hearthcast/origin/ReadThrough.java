@@ -1,0 +1,171 @@
+package hearthcast.origin;
+
+import hearthcast.BadInput;
+import hearthcast.cluster.Server;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.transfer.Segment;
+import hearthcast.media.SegmentStore;
+import hearthcast.media.Stretch;
+import hearthcast.media.Verifier;
+import hearthcast.role.DiskThreads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What viewers are served from: the disk, and for what that lacks, another origin. Requests for one segment share one
+ * search, and one that found nothing answers for the next requests too. Thread-safe.
+ */
+final class ReadThrough implements SegmentStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
+    private static final int READERS = 8;
+    private static final int MAX_QUEUED_READS = 8_192;
+    private static final int MAX_SEARCHES = 64;
+
+    /** A viewer is turned away after this, while it still has time to ask elsewhere. The search goes on. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration FAILURE_HOLDS = Duration.ofSeconds(1);
+
+    private final OriginStore store;
+    private final Verifier verifier;
+    private final Peers peers;
+    private final Repair repair;
+    private final DiskThreads readers = new DiskThreads("origin-disk", READERS, MAX_QUEUED_READS);
+    private final Map<Long, CompletableFuture<Optional<Segment>>> searches = new ConcurrentHashMap<>();
+    private final Semaphore room = new Semaphore(MAX_SEARCHES);
+    private final LongAdder failedReads = new LongAdder();
+
+    ReadThrough(OriginStore store, Verifier verifier, Peers peers, Repair repair) {
+        this.store = store;
+        this.verifier = verifier;
+        this.peers = peers;
+        this.repair = repair;
+    }
+
+    @Override
+    public void read(long key, Consumer<@Nullable Segment> done) {
+        readers.<Segment>read(() -> store.read(key), segment -> {
+            if (segment == null) {
+                lookElsewhere(key, done);
+            } else {
+                done.accept(segment);
+            }
+        });
+    }
+
+    @Override
+    public Reader reader(long key, int first, int end) {
+        Supplier<@Nullable Stretch> cursor = store.cursor(key, first, end);
+        return new Reader() {
+            private volatile int next = first;
+
+            @Override
+            public void next(Consumer<@Nullable Stretch> done) {
+                readers.<Stretch>read(cursor, stretch -> {
+                    if (stretch == null) {
+                        lookElsewhere(key, whole -> done.accept(whole == null ? null : Stretch.of(whole, next, end)));
+                    } else {
+                        next = stretch.end();
+                        done.accept(stretch);
+                    }
+                });
+            }
+        };
+    }
+
+    /** How often a leased segment could be had nowhere. */
+    long failedReads() {
+        return failedReads.sum();
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+    }
+
+    private void lookElsewhere(long key, Consumer<@Nullable Segment> done) {
+        var _ = search(key)
+                .copy()
+                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenAccept(found -> {
+                    failedReads.add(found.isEmpty() ? 1 : 0);
+                    done.accept(found.orElse(null));
+                });
+    }
+
+    private CompletableFuture<Optional<Segment>> search(long key) {
+        CompletableFuture<Optional<Segment>> result = new CompletableFuture<>();
+        CompletableFuture<Optional<Segment>> running = searches.putIfAbsent(key, result);
+        if (running != null) {
+            return running;
+        }
+        if (room.tryAcquire()) {
+            Thread.startVirtualThread(() -> runSearch(key, result));
+        } else {
+            searches.remove(key);
+            result.complete(Optional.empty());
+        }
+        return result;
+    }
+
+    private void runSearch(long key, CompletableFuture<Optional<Segment>> result) {
+        try {
+            find(key, segment -> result.complete(Optional.of(segment)));
+        } catch (IOException | BadInput e) {
+            LOG.warn("cannot keep segment {}: {}", SegmentKey.format(key), e.getMessage());
+        } finally {
+            room.release();
+            long holdMs = result.complete(Optional.empty()) ? FAILURE_HOLDS.toMillis() : 0;
+            CompletableFuture.delayedExecutor(holdMs, TimeUnit.MILLISECONDS).execute(() -> searches.remove(key));
+        }
+    }
+
+    /** Tells of the segment before it stores it, so that neither a slow disk nor a full one holds the viewer up. */
+    private void find(long key, Consumer<Segment> found) throws IOException {
+        Segment segment = store.read(key);
+        if (segment != null) {
+            found.accept(segment);
+            return;
+        }
+        if (store.isTrimmed(key)) {
+            return;
+        }
+        try {
+            segment = fromPeers(key);
+            if (segment != null) {
+                found.accept(segment);
+                repair.accept(List.of(segment));
+            }
+        } finally {
+            repair.suspect(SegmentKey.title(key));
+        }
+    }
+
+    private @Nullable Segment fromPeers(long key) {
+        for (Server peer : peers.reachable()) {
+            try {
+                for (Segment copy : peers.copies(peer, List.of(key))) {
+                    if (verifier.isGenuine(key, copy)) {
+                        return copy;
+                    }
+                }
+            } catch (IOException | BadInput e) {
+                LOG.debug("no copy of {}: {}", SegmentKey.format(key), e.getMessage());
+            }
+        }
+        return null;
+    }
+}
