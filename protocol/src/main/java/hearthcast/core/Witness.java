@@ -23,6 +23,12 @@ public interface Witness {
     /** A datagram asked a scheduler for a source, for a player or else for a copy. */
     default void askSent(boolean forCopy) {}
 
+    /** A scheduler first granted or refused a player's segment or run, this long after the first ask for it. */
+    default void decided(long tookUs) {}
+
+    /** The viewer stopped asking for a player's segment or run, and no scheduler had granted or refused it. */
+    default void undecided() {}
+
     default void copyStored(long segment, int bytes) {}
 
     default void receiptHeld(Receipt receipt) {}

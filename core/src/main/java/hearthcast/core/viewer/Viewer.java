@@ -1,5 +1,7 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.SegmentKey;
+
 /** The fetching side of a home. */
 public interface Viewer {
     /**
@@ -10,4 +12,21 @@ public interface Viewer {
      * @param mayDowngrade whether a lower track will do
      */
     void request(long segment, int timeUs, boolean startup, boolean mayDowngrade, Requester requester);
+
+    /** Lets it fetch and hold this much of what follows the last request in the same title. It starts with none. */
+    default void readAhead(int durationUs) {}
+
+    /**
+     * Chooses the track to ask for a coming segment on, and prepares that one.
+     *
+     * @param segment on the highest track that the player could take
+     */
+    default int advise(long segment) {
+        return SegmentKey.track(segment);
+    }
+
+    /** The bytes received by reading ahead that are still held. */
+    default long unplayedBytes() {
+        return 0;
+    }
 }
