@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Mbps;
 import hearthcast.core.box.Offer;
+import hearthcast.hls.gateway.GatewaySettings;
 import hearthcast.net.Addresses;
 import hearthcast.role.BoxProcess;
 import hearthcast.role.BoxSettings;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +50,18 @@ final class BoxCommand implements Callable<Integer> {
     @Option(names = "--gateway", paramLabel = "HOST:PORT", description = "Serves HLS to players here. Default: off.")
     @Nullable
     String gateway;
+
+    @Option(
+            names = "--gateway-origin",
+            paramLabel = "URL",
+            description = "Lets web pages of this origin play, as https://tv.example.com. Repeatable.")
+    List<String> gatewayOrigins = new ArrayList<>();
+
+    @Option(
+            names = "--gateway-host",
+            paramLabel = "NAME",
+            description = "A name that players use for the gateway, besides localhost and addresses. Repeatable.")
+    List<String> gatewayHosts = new ArrayList<>();
 
     @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serves /health and /metrics. Default: off.")
     @Nullable
@@ -91,11 +106,21 @@ final class BoxCommand implements Callable<Integer> {
                 data,
                 region,
                 Addresses.of(Options.address("--listen", listen)),
-                socket("--gateway", gateway),
+                gatewaySettings(),
                 socket("--metrics", metrics),
                 household));
         System.out.println(Json.MAPPER.writeValueAsString(box.info()));
         return Signals.runUntilSignalled(box::close);
+    }
+
+    private @Nullable GatewaySettings gatewaySettings() {
+        if (gateway == null) {
+            return null;
+        }
+        List<String> hosts = new ArrayList<>(gatewayHosts);
+        InetSocketAddress address = Options.address("--gateway", gateway);
+        hosts.add(gateway);
+        return new GatewaySettings(address, gatewayOrigins, hosts);
     }
 
     private static @Nullable InetSocketAddress socket(String option, @Nullable String address) {

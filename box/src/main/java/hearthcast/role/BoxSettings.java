@@ -1,5 +1,6 @@
 package hearthcast.role;
 
+import hearthcast.hls.gateway.GatewaySettings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,6 @@ public record BoxSettings(
         Path dataDir,
         @Nullable String region,
         long listen,
-        @Nullable InetSocketAddress gateway,
+        @Nullable GatewaySettings gateway,
         @Nullable InetSocketAddress metrics,
         Household household) {}

@@ -22,6 +22,9 @@ public final class Layout {
     /** The query parameter that tells apart the different contents that one name has had during a live stream. */
     public static final String VERSION_PARAMETER = "hearthcast-version";
 
+    /** The query parameter, a title's id, that keeps a player on the edition whose playlist it has. */
+    public static final String EDITION_PARAMETER = "hearthcast-edition";
+
     private Layout() {}
 
     /** The index's name for a later content of {@code path}. No real path has an empty step. */

@@ -61,13 +61,23 @@ public record Line(int number, String text) {
         return isUri() ? text.strip() : TAGS_WITH_URI.contains(tag()) ? attribute(uriAttribute()) : null;
     }
 
+    /** Where in the text its {@link #uri} starts. */
+    int uriStart() {
+        return isUri() ? text.length() - text.stripLeading().length() : uriSpan().start;
+    }
+
     /** The same line with its {@link #uri} replaced. */
     public Line withUri(String uri) {
+        Span span = uriSpan();
+        return new Line(number, text.substring(0, span.start) + uri + text.substring(span.end));
+    }
+
+    private Span uriSpan() {
         Span span = isUri() ? new Span(0, text.length()) : findAttribute(uriAttribute());
         if (span == null) {
             throw new IllegalStateException("no URI in line " + number);
         }
-        return new Line(number, text.substring(0, span.start) + uri + text.substring(span.end));
+        return span;
     }
 
     private String uriAttribute() {

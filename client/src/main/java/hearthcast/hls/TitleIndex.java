@@ -30,6 +30,9 @@ public record TitleIndex(
         String entry, Map<String, String> playlists, Map<String, List<Piece>> files, List<Rung> rungs) {
     private static final int FORMAT = 1;
 
+    /** A segment with a short name takes about 60 bytes in an index, and 240 as objects and links. */
+    private static final int HEAP_PER_BYTE = 4;
+
     /** A variant's track, its declared bandwidth, and whether its ladder has a rung below it. */
     public record Rung(int track, int kbps, boolean hasLower) {}
 
@@ -86,6 +89,13 @@ public record TitleIndex(
                 rungs.add(new Rung(in.readUnsignedByte(), in.readInt(), in.readBoolean()));
             }
             return new TitleIndex(entry, playlists, files, rungs);
+        }
+    }
+
+    /** About how much memory {@link #fromBytes} would keep for these bytes. Stops counting soon after {@code most}. */
+    public static long heapBytes(byte[] bytes, long most) throws IOException {
+        try (var in = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length))) {
+            return HEAP_PER_BYTE * in.skip(most / HEAP_PER_BYTE + 1);
         }
     }
 

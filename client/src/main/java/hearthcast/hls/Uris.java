@@ -20,6 +20,17 @@ public final class Uris {
         return ELSEWHERE.matcher(uri).matches();
     }
 
+    /**
+     * Whether the URI is a relative path as {@link #encodePath} writes them, which no player can take for another
+     * host's. One with a variable, a colon, a backslash or white space in its path might be.
+     */
+    public static boolean isPlainRelative(String uri) {
+        String path = path(uri);
+        return !path.isEmpty()
+                && !path.startsWith("/")
+                && path.chars().allMatch(c -> c == '%' || isSafe(c, PATH_MARKS));
+    }
+
     /** The URI up to its query or fragment. */
     public static String path(String uri) {
         int end = 0;
@@ -63,10 +74,14 @@ public final class Uris {
         return out.toString(UTF_8);
     }
 
+    private static boolean isSafe(int c, String marks) {
+        return c > 0 && c < 0x80 && (Character.isLetterOrDigit(c) || marks.indexOf(c) >= 0);
+    }
+
     private static String encode(String text, String marks) {
         StringBuilder out = new StringBuilder(text.length());
         for (byte b : text.getBytes(UTF_8)) {
-            if (b > 0 && (Character.isLetterOrDigit(b) || marks.indexOf(b) >= 0)) {
+            if (isSafe(b, marks)) {
                 out.append((char) b);
             } else {
                 out.append('%').append(HEX.toHexDigits(b));

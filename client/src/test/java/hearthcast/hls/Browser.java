@@ -20,6 +20,9 @@ import java.util.function.Predicate;
 
 /** hls.js in headless Chromium, on a page of another origin than the gateway's. The page reports ten times a second. */
 public final class Browser implements AutoCloseable {
+    /** The page's origin, whatever port serves it. */
+    public static final String ORIGIN = "http://player.test";
+
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final String HLS_JS = "/META-INF/resources/webjars/hls.js/1.4.12/dist/hls.min.js";
 
@@ -60,11 +63,10 @@ public final class Browser implements AutoCloseable {
         server.start();
         chromium = new Chromium(
                 scratch,
-                "http://127.0.0.1:%d/?url=%s&config=%s"
-                        .formatted(
-                                server.getAddress().getPort(),
-                                URLEncoder.encode(playlistUrl, UTF_8),
-                                URLEncoder.encode(config, UTF_8)));
+                "--host-resolver-rules=MAP player.test 127.0.0.1:"
+                        + server.getAddress().getPort(),
+                "%s/?url=%s&config=%s"
+                        .formatted(ORIGIN, URLEncoder.encode(playlistUrl, UTF_8), URLEncoder.encode(config, UTF_8)));
     }
 
     public State await(String what, Predicate<State> condition) throws InterruptedException {

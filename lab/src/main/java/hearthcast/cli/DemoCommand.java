@@ -5,6 +5,8 @@ import hearthcast.demo.DemoInfo;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -27,12 +29,18 @@ final class DemoCommand implements Callable<Integer> {
             description = "Keeps its titles and ledger. Default: ${DEFAULT-VALUE}.")
     Path dir = Path.of("demo-data");
 
+    @Option(
+            names = "--gateway-origin",
+            paramLabel = "URL",
+            description = "Lets web pages of this origin play, besides the demo's own. Repeatable.")
+    List<String> gatewayOrigins = new ArrayList<>();
+
     @Override
     public Integer call() {
         PrintWriter err = command.commandLine().getErr();
         try (var _ = Signals.endThisCommand();
                 Demo demo = new Demo(dir, err::println)) {
-            DemoInfo info = demo.start();
+            DemoInfo info = demo.start(gatewayOrigins);
             command.commandLine()
                     .getOut()
                     .printf("""

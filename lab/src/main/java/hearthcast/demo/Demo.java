@@ -1,6 +1,7 @@
 package hearthcast.demo;
 
 import hearthcast.BadInput;
+import hearthcast.admin.Listener;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.DurableFiles;
@@ -20,8 +21,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the demo in its folder, which is also the cluster's. Its processes end with this one, however that ends. */
@@ -34,6 +37,7 @@ public final class Demo implements AutoCloseable {
     private final ClusterDir cluster;
     private final LocalCluster processes;
     private final Path infoFile;
+    private @Nullable Listener listener;
     private @Nullable DemoSite site;
 
     /** Takes the folder, and makes a cluster in it unless there is one. */
@@ -48,10 +52,13 @@ public final class Demo implements AutoCloseable {
     }
 
     /** Returns once the sample plays from boxes, unless the operator has stopped that. */
-    public DemoInfo start() throws IOException, InterruptedException {
+    public DemoInfo start(List<String> gatewayOrigins) throws IOException, InterruptedException {
         progress.accept("Starting the servers and boxes; their logs are in "
                 + cluster.path().resolve("logs"));
-        processes.start();
+        Listener listening = DemoSite.listen();
+        listener = listening;
+        processes.start(Stream.concat(DemoSite.origins(listening).stream(), gatewayOrigins.stream())
+                .toList());
         progress.accept("Publishing the sample");
         Title sample = Sample.publish(cluster);
         if (!boxesMayLend()) {
@@ -62,7 +69,7 @@ public final class Demo implements AutoCloseable {
         }
 
         String sampleUrl = processes.gateway() + "/" + Sample.TITLE + "/" + Sample.PLAYLIST;
-        DemoSite pages = new DemoSite(cluster, sampleUrl, processes.homeMetrics());
+        DemoSite pages = new DemoSite(listening, cluster, sampleUrl, processes.homeMetrics());
         site = pages;
         DemoInfo info = new DemoInfo(
                 processes.gateway(),
@@ -93,6 +100,9 @@ public final class Demo implements AutoCloseable {
     @Override
     public void close() throws IOException {
         Files.deleteIfExists(infoFile);
+        if (listener != null) {
+            listener.close();
+        }
         if (site != null) {
             site.close();
         }

@@ -17,12 +17,13 @@ import java.util.Map;
 final class DemoSite implements AutoCloseable {
     private static final String DASHBOARD = "/dashboard";
 
-    private final Listener listener = Listener.plain(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    private final Listener listener;
     private final Dashboard dashboard;
     private final Storms storms;
 
     /** {@code homes} are metrics URLs. */
-    DemoSite(ClusterDir cluster, String sampleUrl, List<URI> homes) throws IOException {
+    DemoSite(Listener listener, ClusterDir cluster, String sampleUrl, List<URI> homes) throws IOException {
+        this.listener = listener;
         dashboard = new Dashboard(cluster, homes, listener, DASHBOARD);
         storms = new Storms(cluster.path().resolve("storms"));
         Assets.serve(listener, "/", "/hearthcast/demo/index.html");
@@ -39,6 +40,15 @@ final class DemoSite implements AutoCloseable {
                         200, "text/html; charset=utf-8", storms.page(request.query("name"), request.query("policy"))));
     }
 
+    /** The gateway has to know the page's origin before there is anything to show. */
+    static Listener listen() throws IOException {
+        return Listener.plain(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+
+    static List<String> origins(Listener listener) {
+        return List.of("http://127.0.0.1:" + listener.port(), "http://localhost:" + listener.port());
+    }
+
     String watchUrl() {
         return url("/");
     }
@@ -49,7 +59,6 @@ final class DemoSite implements AutoCloseable {
 
     @Override
     public void close() {
-        listener.close();
         dashboard.close();
         storms.close();
     }

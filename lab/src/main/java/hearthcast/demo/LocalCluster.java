@@ -41,14 +41,16 @@ final class LocalCluster implements AutoCloseable {
         this.cluster = cluster;
     }
 
-    /** Returns once every process is healthy. */
-    void start() throws IOException, InterruptedException {
+    /** Returns once every process is healthy. Web pages of these origins may play through the viewer. */
+    void start(List<String> origins) throws IOException, InterruptedException {
         List<Server> servers = cluster.spec().servers();
         servers.forEach(this::startServer);
         for (int index = 0; index < BOXES; index++) {
             startHome("box", index, List.of("--slots", "8", "--upload-mbps", "200"));
         }
-        startHome("viewer", 0, List.of("--slots", "0", "--cache-gb", "0", "--gateway", ANY_PORT));
+        List<String> viewer = new ArrayList<>(List.of("--slots", "0", "--cache-gb", "0", "--gateway", ANY_PORT));
+        origins.forEach(origin -> viewer.addAll(List.of("--gateway-origin", origin)));
+        startHome("viewer", 0, viewer);
         for (Path home : homes) {
             await(home.getFileName().toString(), () -> Files.exists(home.resolve(BoxInfo.FILE)));
         }

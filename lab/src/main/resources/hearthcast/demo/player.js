@@ -89,8 +89,20 @@ function play(playlist) {
   hls.attachMedia(video);
 }
 
+/** The URL for what a person typed: a title's name, as it is spelt, with or without a path; or a URL that they pasted. */
+function locate(typed, gateway) {
+  const text = typed.trim();
+  if (/^https?:\/\//i.test(text) && URL.canParse(text)) {
+    const { pathname, search, hash } = new URL(text);
+    return new URL(`${gateway}${pathname}${hash.replaceAll("#", "%23")}${search}`);
+  }
+  if (text.startsWith("/")) return new URL(`${gateway}${text.replaceAll("#", "%23")}`);
+  const [title, ...path] = text.split("/");
+  return new URL(`${gateway}/${encodeURIComponent(title)}/${path.join("/").replaceAll("#", "%23")}`);
+}
+
 drawTotals();
 const sample = new URL((await (await fetch("sample.json")).json()).url);
 const chosen = new URLSearchParams(location.search).get("play");
 $("form input").value = chosen ?? "";
-play(chosen ? new URL(`${sample.origin}/${chosen.replace(/^\//, "")}`) : sample);
+play(chosen ? locate(chosen, sample.origin) : sample);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.cli.Main;
 import hearthcast.cluster.Json;
+import hearthcast.hls.Browser;
 import hearthcast.process.Child;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,7 +35,11 @@ final class RunningDemo implements AutoCloseable {
 
     RunningDemo(Path dir) throws Exception {
         this.dir = dir;
-        process = Child.start("demo", List.of("demo", "--dir", dir.toString()), List.of(), dir.resolve("demo.log"));
+        process = Child.start(
+                "demo",
+                List.of("demo", "--dir", dir.toString(), "--gateway-origin", Browser.ORIGIN),
+                List.of(),
+                dir.resolve("demo.log"));
         awaitReady();
     }
 

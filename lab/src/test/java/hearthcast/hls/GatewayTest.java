@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayTest {
     private static final String PLAYLIST = """
@@ -84,16 +86,106 @@ class GatewayTest {
     }
 
     @Test
-    void pagesOnOtherOriginsMayPlayAndReadTheSource() throws Exception {
-        HttpResponse<byte[]> preflight =
-                cluster.send("OPTIONS", "show/one.ts", "Access-Control-Request-Headers", "range, authorization");
+    void listedPagesMayPlayWithCredentialsAndReadTheSource() throws Exception {
+        HttpResponse<byte[]> preflight = cluster.send(
+                "OPTIONS",
+                "show/one.ts",
+                "Origin",
+                Browser.ORIGIN,
+                "Access-Control-Request-Headers",
+                "range, authorization");
 
         assertThat(preflight.statusCode()).isEqualTo(204);
+        assertThat(header(preflight, "Content-Length")).isNull();
         assertThat(header(preflight, "Access-Control-Allow-Headers")).isEqualTo("range, authorization");
-        assertThat(header(cluster.get("show/one.ts"), "Access-Control-Expose-Headers"))
-                .contains("Hearthcast-Source");
-        assertThat(header(cluster.get("show/none.ts"), "Access-Control-Allow-Origin"))
-                .isEqualTo("*");
+        for (String path : List.of("show/one.ts", "show/none.ts")) {
+            HttpResponse<byte[]> response = cluster.get(path, "Origin", Browser.ORIGIN);
+            assertThat(header(response, "Access-Control-Allow-Origin")).isEqualTo(Browser.ORIGIN);
+            assertThat(header(response, "Access-Control-Allow-Credentials")).isEqualTo("true");
+            assertThat(header(response, "Access-Control-Expose-Headers")).contains("Hearthcast-Source");
+        }
+        assertThat(header(cluster.get("show/one.ts", "Referer", Browser.ORIGIN + "/"), "Cross-Origin-Resource-Policy"))
+                .isEqualTo("cross-origin");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"http://other.test", "null", "http://player.test.other.test", "http://player.test:81"})
+    void otherPagesMayNeitherReadNorEmbed(String origin) throws Exception {
+        for (String method : List.of("GET", "OPTIONS")) {
+            HttpResponse<byte[]> response = cluster.send(method, "show/one.ts", "Origin", origin);
+            assertThat(response.statusCode()).isEqualTo(403);
+            assertThat(header(response, "Access-Control-Allow-Origin")).isNull();
+        }
+        assertThat(cluster.asked).isEmpty();
+        assertThat(header(cluster.get("show/one.ts", "Referer", origin + "/"), "Cross-Origin-Resource-Policy"))
+                .isEqualTo("same-origin");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "localhost:8080, 200",
+        "192.168.1.9, 200",
+        "[::1]:80, 200",
+        "TV.home.:8080, 200",
+        "other.test, 403",
+        "127.0.0.1.other.test, 403",
+        "tv.home@other.test, 403"
+    })
+    void answersOnlyToItsOwnNames(String host, int status) throws Exception {
+        assertThat(raw("GET /show/one.ts HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 " + status);
+    }
+
+    @Test
+    void aTokenGoesToNoHostThatAVariableNames() throws Exception {
+        Files.writeString(folder.resolve("keyed.m3u8"), """
+                #EXTM3U
+                #EXT-X-DEFINE:NAME="ks",VALUE="https://keys.invalid"
+                #EXT-X-DEFINE:NAME="here",VALUE="one"
+                #EXT-X-KEY:METHOD=AES-128,URI="{$ks}/k1"
+                #EXTINF:4,
+                {$here}.ts
+                #EXT-X-ENDLIST
+                """);
+        cluster.publish(folder.resolve("keyed.m3u8"), "keyed");
+
+        assertThat(cluster.text("keyed/keyed.m3u8?session=SECRET").lines().filter(line -> line.contains("SECRET")))
+                .containsExactly("one.ts?session=SECRET");
+    }
+
+    @Test
+    void aPlayerFinishesOnTheEditionWhosePlaylistItHas() throws Exception {
+        String uri = new String(cluster.get("show/index.m3u8").body(), UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("one.ts"))
+                .findFirst()
+                .orElseThrow();
+        int old = cluster.titles.get("show").id();
+        Files.writeString(folder.resolve("one.ts"), "later");
+        cluster.publish(folder.resolve("index.m3u8"), "show");
+        cluster.publish(folder.resolve("index.m3u8"), "other");
+
+        assertThat(cluster.text("show/" + uri)).isEqualTo("first");
+        assertThat(cluster.text("show/one.ts")).isEqualTo("later");
+        assertThat(cluster.get("other/" + uri).statusCode()).isEqualTo(404);
+        cluster.editions.remove(old);
+        assertThat(cluster.get("show/" + uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void aTitleNamedLikeAFragmentPlays() throws Exception {
+        cluster.publish(folder.resolve("index.m3u8"), "ep#1");
+
+        assertThat(header(cluster.get("ep%231/"), "Location")).isEqualTo("/ep%231/index.m3u8");
+        assertThat(cluster.text("ep%231/one.ts")).isEqualTo("first");
+    }
+
+    @Test
+    void aRangeOfAPlaylistIsCutFromItWithItsToken() throws Exception {
+        byte[] whole = cluster.get("show/index.m3u8?t=1").body();
+
+        assertThat(cluster.get("show/index.m3u8?t=1", "Range", "bytes=90-189").body())
+                .isEqualTo(Arrays.copyOfRange(whole, 90, 190));
     }
 
     @Test
@@ -122,7 +214,7 @@ class GatewayTest {
     void aTokenThatBrowsersLeaveUnescapedStaysInsideItsQuotes() throws Exception {
         assertThat(raw("GET /show/index.m3u8?t=a|b\"{$x} HTTP/1.1\r\nConnection: close\r\n\r\n"))
                 .startsWith("HTTP/1.1 200")
-                .contains("URI=\"all.mp4?t=a|b%22%7B$x%7D\",");
+                .contains("URI=\"all.mp4?t=a|b%22%7B$x%7D&hearthcast-edition=0\",");
     }
 
     @Test
@@ -203,7 +295,7 @@ class GatewayTest {
         cluster.publish(folder.resolve("master.m3u8"), "ladder");
         cluster.retryAfterMs = 20_000;
         cluster.refuses = key -> SegmentKey.track(key) >= Layout.FIRST_MEDIA_TRACK;
-        String[] browser = {"Origin", "http://page.invalid"};
+        String[] browser = {"Origin", Browser.ORIGIN};
 
         assertThat(cluster.get("ladder/high.ts").statusCode()).isEqualTo(503);
         assertThat(cluster.get("ladder/low.ts", browser).statusCode())
@@ -221,8 +313,9 @@ class GatewayTest {
     @Test
     void aNewEditionUnderTheSameNamesReplacesCachedBytes() throws Exception {
         String tag = header(cluster.get("show/one.ts"), "ETag");
-        assertThat(cluster.get("show/one.ts", "If-None-Match", tag).statusCode())
-                .isEqualTo(304);
+        HttpResponse<byte[]> unchanged = cluster.get("show/one.ts", "If-None-Match", "\"x\", W/" + tag);
+        assertThat(unchanged.statusCode()).isEqualTo(304);
+        assertThat(header(unchanged, "Content-Length")).isEqualTo("5");
 
         Files.writeString(folder.resolve("one.ts"), "later");
         cluster.publish(folder.resolve("index.m3u8"), "show");

@@ -9,6 +9,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.hls.gateway.Gateway;
+import hearthcast.hls.gateway.GatewaySettings;
 import hearthcast.hls.publish.Destination;
 import hearthcast.hls.publish.Edition;
 import hearthcast.hls.publish.Upload;
@@ -35,8 +36,12 @@ import java.util.function.LongPredicate;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */
 public final class MemoryCluster implements Destination, SegmentFetcher, AutoCloseable {
+    /** That of a box with 1 GB of memory. */
+    private static final long HEAP_BYTES = 256 << 20;
+
     public final ConcurrentSkipListMap<Long, byte[]> stored = new ConcurrentSkipListMap<>();
     public final Map<String, Title> titles = new ConcurrentHashMap<>();
+    public final Map<Integer, Title> editions = new ConcurrentHashMap<>();
     public final List<Long> asked = new CopyOnWriteArrayList<>();
 
     public volatile LongPredicate refuses = _ -> false;
@@ -46,7 +51,13 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile LongPredicate isCentral = _ -> false;
 
     private final AtomicInteger nextTitle = new AtomicInteger();
-    private final Gateway gateway = Gateway.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this);
+    private final Gateway gateway = Gateway.start(
+            new GatewaySettings(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    List.of(Browser.ORIGIN),
+                    List.of("tv.home"),
+                    HEAP_BYTES),
+            this);
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -74,8 +85,10 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         return send("GET", path, headers);
     }
 
+    /** What was published, without the edition that the gateway puts on each URI of a playlist. */
     public String text(String path) throws IOException, InterruptedException {
-        return new String(get(path).body(), StandardCharsets.UTF_8);
+        return new String(get(path).body(), StandardCharsets.UTF_8)
+                .replaceAll("(\\?|&|&amp;)hearthcast-edition=[0-9]+", "");
     }
 
     @Override
@@ -114,6 +127,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public void list(Title title) {
         titles.put(title.name(), title);
+        editions.put(title.id(), title);
     }
 
     @Override
@@ -153,7 +167,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     @Override
     public Catalog catalog() {
-        return Catalog.of(titles.values());
+        return Catalog.of(editions.values());
     }
 
     @Override

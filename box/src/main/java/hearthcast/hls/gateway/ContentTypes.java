@@ -3,8 +3,6 @@ package hearthcast.hls.gateway;
 import java.util.Locale;
 
 final class ContentTypes {
-    static final String PLAYLIST = "application/vnd.apple.mpegurl";
-
     private ContentTypes() {}
 
     /** Never a type that a browser would run, whatever a publisher calls a file. */
@@ -13,6 +11,9 @@ final class ContentTypes {
             case "ts" -> "video/mp2t";
             case "mp4", "m4s", "m4v", "cmfv", "fmp4" -> "video/mp4";
             case "m4a", "cmfa" -> "audio/mp4";
+            case "webm" -> "video/webm";
+            case "weba" -> "audio/webm";
+            case "cmft", "m4t" -> "application/mp4";
             case "aac" -> "audio/aac";
             case "mp3" -> "audio/mpeg";
             case "ac3" -> "audio/ac3";

@@ -11,6 +11,8 @@ public enum GatewayCounter {
     UNAVAILABLE,
     /** Answers of 429, which send a player in a browser to a lower rung. */
     STEERED_DOWN,
+    /** Requests from a web page, or for a host name, that is not listed. */
+    FORBIDDEN,
     NOT_FOUND,
     BYTES_SENT
 }

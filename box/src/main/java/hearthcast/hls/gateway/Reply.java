@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -13,29 +14,30 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** The answer to one request, written from a thread that may block. The codec drops the body of an answer to HEAD. */
+/**
+ * The answer to one request, written from a thread that may block. It has one slice of its body under way at a time,
+ * in a buffer of its own, so a player that stops reading pins no more than that. The codec drops the body of an answer
+ * to HEAD.
+ */
 final class Reply {
-    /** Players stop reading while their buffer is full or they are paused; after this they have to reconnect. */
-    private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(10);
+    static final int SLICE_BYTES = 64 << 10;
 
-    /** Netty copies each write to direct memory, which a box has little of. */
-    private static final int WRITE_BYTES = 256 << 10;
+    /** Players stop reading while their buffer is full or they are paused; after this they have to reconnect. */
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
 
     private final Channel channel;
     private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    private byte[] slice = {};
     private boolean started;
+    private volatile ChannelFuture sending;
+    private volatile long sendingSinceNs;
 
     Reply(Channel channel) {
         this.channel = channel;
-        headers()
-                .set("Access-Control-Allow-Origin", "*")
-                .set(
-                        "Access-Control-Expose-Headers",
-                        Gateway.SOURCE_HEADER + ", Content-Length, Content-Range, Accept-Ranges, Retry-After, ETag")
-                .set("Timing-Allow-Origin", "*")
-                .set("X-Content-Type-Options", "nosniff")
-                .set("Cache-Control", "no-store");
+        sending = channel.newSucceededFuture();
+        headers().set("X-Content-Type-Options", "nosniff").set("Cache-Control", "no-store");
     }
 
     HttpHeaders headers() {
@@ -46,25 +48,62 @@ final class Reply {
         return started;
     }
 
-    void start(HttpResponseStatus status, long length) throws IOException, InterruptedException {
-        started = true;
-        head.setStatus(status).headers().set("Content-Length", length);
-        send(head);
+    /** How long the player has left the last slice unread, or less than 0 if it has taken it. From any thread. */
+    long unreadNs(long nowNs) {
+        return sending.isDone() ? -1 : nowNs - sendingSinceNs;
     }
 
+    void start(HttpResponseStatus status, long length) {
+        headers().set("Content-Length", length);
+        start(status);
+    }
+
+    /** Starts the answer for a file, or for this range of it. Returns the bytes that are to follow. */
+    ByteRange start(@Nullable ByteRange range, long size) {
+        headers().set("Accept-Ranges", "bytes");
+        if (range == null) {
+            start(HttpResponseStatus.OK, size);
+            return new ByteRange(0, size);
+        }
+        headers().set("Content-Range", "bytes " + range.from() + "-" + (range.to() - 1) + "/" + size);
+        start(HttpResponseStatus.PARTIAL_CONTENT, range.length());
+        return range;
+    }
+
+    /** Waits for the slice before, and begins to send up to {@link #SLICE_BYTES}. */
     void write(byte[] bytes, int offset, int length) throws IOException, InterruptedException {
-        for (int done = 0; done < length; done += WRITE_BYTES) {
-            send(new DefaultHttpContent(
-                    Unpooled.wrappedBuffer(bytes, offset + done, Math.min(WRITE_BYTES, length - done))));
+        drain();
+        if (slice.length < length) {
+            slice = new byte[length];
+        }
+        System.arraycopy(bytes, offset, slice, 0, length);
+        send(new DefaultHttpContent(Unpooled.wrappedBuffer(slice, 0, length)));
+    }
+
+    /** Whether the player has taken the last slice, or does within this time. */
+    boolean drain(Duration most) throws IOException, InterruptedException {
+        if (!sending.await(most.toMillis())) {
+            return false;
+        }
+        if (!sending.isSuccess()) {
+            throw new IOException("the player has gone", sending.cause());
+        }
+        return true;
+    }
+
+    void drain() throws IOException, InterruptedException {
+        if (!drain(LONGEST_PAUSE)) {
+            throw new IOException("the player has stopped reading");
         }
     }
 
     void finish() throws IOException, InterruptedException {
         send(LastHttpContent.EMPTY_LAST_CONTENT);
+        drain();
     }
 
-    void empty(HttpResponseStatus status) throws IOException, InterruptedException {
-        start(status, 0);
+    void noContent() throws IOException, InterruptedException {
+        start(HttpResponseStatus.NO_CONTENT);
         finish();
     }
 
@@ -76,10 +115,18 @@ final class Reply {
         finish();
     }
 
-    private void send(Object message) throws IOException, InterruptedException {
-        var written = channel.writeAndFlush(message);
-        if (!written.await(WRITE_TIMEOUT.toMillis()) || !written.isSuccess()) {
-            throw new IOException("the player has gone", written.cause());
-        }
+    void unsatisfiable(long size) throws IOException, InterruptedException {
+        headers().set("Content-Range", "bytes */" + size);
+        text(HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE, "the file has " + size + " bytes");
+    }
+
+    private void start(HttpResponseStatus status) {
+        started = true;
+        send(head.setStatus(status));
+    }
+
+    private void send(Object message) {
+        sendingSinceNs = System.nanoTime();
+        sending = channel.writeAndFlush(message);
     }
 }

@@ -47,8 +47,9 @@ final class Segments {
      *
      * @param attempt the deadline of each request
      * @param patience the time for all of them
+     * @param room stays taken until a fetch that this call began has ended
      */
-    Fetched fetch(long segment, Duration attempt, Duration patience, boolean startup)
+    Fetched fetch(long segment, Duration attempt, Duration patience, boolean startup, Memory.Share room)
             throws Unavailable, InterruptedException {
         long startNs = System.nanoTime();
         if (isShortage()) {
@@ -59,7 +60,7 @@ final class Segments {
             Duration deadline = isShortage() || left.compareTo(attempt) < 0 ? left : attempt;
             try {
                 // A fetch that another request began may run on after this one's time is up.
-                Fetched fetched = await(start(segment, deadline, startup), left.plus(GRACE));
+                Fetched fetched = await(room.keepFor(start(segment, deadline, startup)), left.plus(GRACE));
                 if (System.nanoTime() - startNs > attempt.toNanos()) {
                     onShortage();
                 }

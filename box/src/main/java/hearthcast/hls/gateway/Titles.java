@@ -1,40 +1,154 @@
 package hearthcast.hls.gateway;
 
 import hearthcast.client.SegmentFetcher;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.hls.Layout;
+import hearthcast.hls.Piece;
+import hearthcast.hls.TitleIndex;
+import hearthcast.hls.Uris;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the few titles that were played last open. Thread-safe. */
+/** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
 final class Titles {
     private static final int MAX_OPEN = 8;
+    private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
+
+    /** Holds nothing else of the index, which may be dropped while the answer is under way. */
+    sealed interface Found {
+        /** @param query for the URIs in it */
+        record Text(Document document, String query) implements Found {}
+
+        record File(Playback playback, String contentType, List<Piece> pieces, List<TitleIndex.Rung> rungs)
+                implements Found {}
+
+        record Redirect(String location) implements Found {}
+
+        record Nothing(String why) implements Found {}
+    }
 
     private final SegmentFetcher fetcher;
     private final Segments segments;
-    private final LinkedHashMap<String, OpenTitle> open = new LinkedHashMap<>();
+    private final Memory memory;
+    private final long capacityBytes;
+    private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
+    private final Object unpacking = new Object();
 
-    Titles(SegmentFetcher fetcher) {
+    /**
+     * @param memory for segments on their way
+     * @param capacityBytes for all the indexes
+     */
+    Titles(SegmentFetcher fetcher, Memory memory, long capacityBytes) {
         this.fetcher = fetcher;
         this.segments = new Segments(fetcher);
+        this.memory = memory;
+        this.capacityBytes = capacityBytes;
     }
 
-    /** The current edition of the title with this name. */
-    @Nullable
-    OpenTitle open(String name) {
-        Title title = fetcher.findTitle(name);
-        synchronized (open) {
-            OpenTitle found = open.remove(name);
-            if (title == null) {
-                return null;
+    Found find(Target target, Request request) throws Unavailable, InterruptedException {
+        Title title = title(target);
+        if (title == null) {
+            return new Found.Nothing(
+                    target.edition().isEmpty()
+                            ? "no such title; titles play at /NAME/PLAYLIST"
+                            : "this edition has gone; start again from the top playlist");
+        }
+        OpenTitle opened = open(title);
+        Contents contents = opened.knownIndex();
+        if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
+            contents = opened.currentIndex(request.patience());
+            trim();
+        }
+        Document document = contents.document(target.path());
+        List<Piece> pieces = contents.index().files().get(target.file());
+        if (document != null) {
+            // A live stream that is published anew goes on in the new edition, which its players have to follow.
+            String edition =
+                    title.live() && document.listsPlaylists() ? "" : Layout.EDITION_PARAMETER + "=" + title.id();
+            String between = edition.isEmpty() || target.token().isEmpty() ? "" : "&";
+            return new Found.Text(document, target.token() + between + edition);
+        }
+        if (pieces != null) {
+            return new Found.File(
+                    opened.playback(),
+                    ContentTypes.of(target.path()),
+                    pieces,
+                    contents.index().rungs());
+        }
+        if (target.path().isEmpty()) {
+            String entry = "/"
+                    + Uris.encodePath(target.title() + "/" + contents.index().entry());
+            return new Found.Redirect(target.token().isEmpty() ? entry : Uris.withQuery(entry, target.token()));
+        }
+        return new Found.Nothing("the title has no such file");
+    }
+
+    private @Nullable Title title(Target target) {
+        if (target.edition().isEmpty()) {
+            return target.title().isEmpty() ? null : fetcher.findTitle(target.title());
+        }
+        Title title = ID.matcher(target.edition()).matches()
+                ? fetcher.catalog().title(Integer.parseInt(target.edition()))
+                : null;
+        return title != null && title.name().equals(target.title()) ? title : null;
+    }
+
+    /** Whether a known file, which may be growing, already has the first byte that is asked for. */
+    private static boolean holds(@Nullable List<Piece> pieces, Request request) {
+        if (pieces == null) {
+            return false;
+        }
+        ByteRange range = ByteRange.parse(request.header("Range"), FileSender.size(pieces));
+        return range == null || range.length() > 0;
+    }
+
+    private synchronized OpenTitle open(Title title) {
+        OpenTitle found = open.get(title.id());
+        if (found == null) {
+            found = new OpenTitle(title, fetcher, this::load, new Playback(title.id(), fetcher, segments));
+        }
+        open.putLast(title.id(), found);
+        trim();
+        return found;
+    }
+
+    private synchronized void trim() {
+        while (open.size() > MAX_OPEN
+                || open.values().stream().mapToLong(OpenTitle::heapBytes).sum() > capacityBytes) {
+            open.pollFirstEntry();
+        }
+    }
+
+    private Contents load(long segment, Duration patience, boolean startup) throws Unavailable, InterruptedException {
+        Track track = fetcher.catalog().track(segment);
+        long startNs = System.nanoTime();
+        try (Memory.Share room = memory.take(segment, track == null ? 0 : track.segmentBytes(), patience)) {
+            Duration left = patience.minusNanos(System.nanoTime() - startNs);
+            return unpack(segments.fetch(segment, OpenTitle.INDEX_DEADLINE, left, startup, room)
+                    .content());
+        } catch (IOException e) {
+            throw new Unavailable(
+                    Unavailable.Kind.OUTAGE,
+                    "the index of edition " + SegmentKey.title(segment) + " cannot be read: " + e.getMessage(),
+                    0);
+        }
+    }
+
+    /** One at a time, since an index is many times larger unpacked. */
+    private Contents unpack(byte[] packed) throws IOException {
+        synchronized (unpacking) {
+            long heapBytes = TitleIndex.heapBytes(packed, capacityBytes);
+            if (heapBytes > capacityBytes) {
+                throw new IOException("it lists more segments than this box has memory for");
             }
-            if (found == null || found.id() != title.id()) {
-                found = new OpenTitle(title, fetcher, segments);
-            }
-            open.put(name, found);
-            if (open.size() > MAX_OPEN) {
-                open.pollFirstEntry();
-            }
-            return found;
+            return new Contents(TitleIndex.fromBytes(packed), heapBytes);
         }
     }
 }

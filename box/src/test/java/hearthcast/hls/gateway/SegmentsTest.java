@@ -25,17 +25,18 @@ class SegmentsTest implements SegmentFetcher {
     private final Segments segments = new Segments(this);
     private final CompletableFuture<Fetched> sound = new CompletableFuture<>();
     private final CountDownLatch soundAsked = new CountDownLatch(1);
+    private final Memory.Share room = new Memory(1).tryTake("", 1);
     private volatile long pictureAskedNs;
 
     @Test
     void inAShortageAFetchGivesWayToAnEarlierOneButNotForLong() throws Exception {
-        assertThatThrownBy(() -> segments.fetch(REFUSED, ATTEMPT, ATTEMPT, false))
+        assertThatThrownBy(() -> segments.fetch(REFUSED, ATTEMPT, ATTEMPT, false, room))
                 .isInstanceOf(Unavailable.class);
         try (var player = Executors.newSingleThreadExecutor()) {
-            var earlier = player.submit(() -> segments.fetch(SOUND, ATTEMPT, Duration.ofMinutes(1), false));
+            var earlier = player.submit(() -> segments.fetch(SOUND, ATTEMPT, Duration.ofMinutes(1), false, room));
             soundAsked.await();
             long startNs = System.nanoTime();
-            segments.fetch(PICTURE, ATTEMPT, Patience.TOTAL, false);
+            segments.fetch(PICTURE, ATTEMPT, Patience.TOTAL, false, room);
             sound.complete(new Fetched(SOUND, new byte[1], Fetched.From.CENTRAL));
 
             assertThat(pictureAskedNs - startNs).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(1));
