@@ -1,6 +1,7 @@
 package hearthcast.core;
 
 import hearthcast.core.auth.Credentials;
+import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.BoxAgent;
 import hearthcast.core.box.Cache;
@@ -63,6 +64,11 @@ public final class Home implements Node, Viewer, Source {
     @Override
     public void request(long segment, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
         fetcher.request(segment, timeUs, startup, mayDowngrade, requester);
+    }
+
+    @Override
+    public @Nullable Secret secret(Ticket presented) {
+        return box != null && presented.isSealed(link.mac()) ? new Secret(Key.ZERO, 0) : null;
     }
 
     @Override

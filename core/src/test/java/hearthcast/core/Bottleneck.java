@@ -53,6 +53,11 @@ final class Bottleneck implements Transport {
             }
 
             @Override
+            public Segment part(int first, int end) {
+                return segment();
+            }
+
+            @Override
             public Segment segment() {
                 return new Segment(new byte[0], new byte[0]);
             }

@@ -72,6 +72,11 @@ final class ScriptedTransport implements Transport, Assembly {
     }
 
     @Override
+    public Segment part(int first, int end) {
+        return segment();
+    }
+
+    @Override
     public Segment segment() {
         return new Segment(new byte[0], new byte[0]);
     }

@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
@@ -13,6 +14,17 @@ public interface Env {
 
     /** Sends a datagram, which may be lost, repeated or reordered. The buffer is valid only during the call. */
     void send(long address, DirectBuffer datagram, int length);
+
+    /** Sends with a time to live so short that the datagram opens this home's own router and reaches no other. */
+    default void sendNear(long address, DirectBuffer datagram, int length) {}
+
+    /** Sends from another port of this host, which shows whether the receiver's router lets strangers in. */
+    default void sendAside(long address, DirectBuffer datagram, int length) {}
+
+    /** The socket's own IPv4 address, private or public, and its global IPv6 address, where it has them. */
+    default List<Long> ownAddresses() {
+        return List.of();
+    }
 
     /** Asks for {@link Node#onWake} at this time. Only the earliest pending wish is kept; waking clears it. */
     void wakeAt(long atUs);

@@ -54,6 +54,14 @@ final class VerifyingAssembly implements Assembly {
         return new Segment(signed, content);
     }
 
+    @Override
+    public Segment part(int first, int end) {
+        if (manifest == null || (Chunks.mask(first, end) & ~keptChunks) != 0) {
+            throw new IllegalStateException("chunks " + first + " to " + end + " are not all verified");
+        }
+        return new Segment(signed, Arrays.copyOfRange(content, manifest.offset(first), manifest.offset(end)));
+    }
+
     /** Signatures are deterministic, so every honest source sends the very bytes that the first one did. */
     private boolean acceptManifest(byte[] candidate) {
         if (manifest != null) {

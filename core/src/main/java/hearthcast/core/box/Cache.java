@@ -18,6 +18,12 @@ public interface Cache {
 
     void remove(long segment);
 
+    /** Keeps some chunks in memory, never on disk, to serve ranges among them. The core bounds how many parts there are. */
+    default void relay(long segment, int first, int end, Segment part) {}
+
+    /** Frees the part that starts at chunk {@code first}. */
+    default void unrelay(long segment, int first) {}
+
     /** Whether writes have fallen behind, so that background copies should pause. */
     default boolean isBusy() {
         return false;

@@ -4,6 +4,7 @@ import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
 import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Ticket;
@@ -129,6 +130,13 @@ public final class Origin implements Node, Source {
             announce(List.copyOf(edges.values()));
         }
         env.wakeAt(now + TICK_US);
+    }
+
+    @Override
+    public @Nullable Secret secret(Ticket presented) {
+        return mac.useHomeKey(link.keyring(), presented.epoch(), HomeId.ORIGIN) && presented.isSealed(mac)
+                ? new Secret(Key.ZERO, 0)
+                : null;
     }
 
     @Override

@@ -61,6 +61,11 @@ final class WasteMeter {
         }
 
         @Override
+        public Segment part(int first, int end) {
+            return real.part(first, end);
+        }
+
+        @Override
         public Segment segment() {
             Segment whole = real.segment();
             usage.played = whole.content().length;

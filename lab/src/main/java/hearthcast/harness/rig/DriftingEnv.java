@@ -2,6 +2,7 @@ package hearthcast.harness.rig;
 
 import hearthcast.core.Env;
 import hearthcast.net.DatagramSocket;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
@@ -40,6 +41,11 @@ public final class DriftingEnv implements Env {
     @Override
     public void send(long address, DirectBuffer datagram, int length) {
         sender.send(address, datagram, length);
+    }
+
+    @Override
+    public List<Long> ownAddresses() {
+        return real.ownAddresses();
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
  * @param expiresUs on the source's clock
  * @param chunks the most chunks that the holder may take
  * @param epoch the holder's key epoch
+ * @param secret known to the holder and the source, which encrypt the transfer under it; never shown
  */
 public record Ticket(
         long box,
@@ -21,8 +22,28 @@ public record Ticket(
         int chunks,
         int epoch,
         long mint,
-        long seal) {
+        long seal,
+        Key secret) {
     public static final int BYTES = 62;
+
+    /** A ticket as it is shown, without its secret. */
+    public Ticket(
+            long box,
+            long term,
+            int number,
+            long holder,
+            long segment,
+            long expiresUs,
+            int chunks,
+            int epoch,
+            long mint,
+            long seal) {
+        this(box, term, number, holder, segment, expiresUs, chunks, epoch, mint, seal, Key.ZERO);
+    }
+
+    public Ticket withSecret(Key key) {
+        return new Ticket(box, term, number, holder, segment, expiresUs, chunks, epoch, mint, seal, key);
+    }
 
     public boolean isCentral() {
         return box == HomeId.ORIGIN;

@@ -9,4 +9,7 @@ public interface Assembly {
 
     /** The segment, once every chunk has been verified. */
     Segment segment();
+
+    /** The manifest and only the bytes of these chunks, once they have been verified. */
+    Segment part(int first, int end);
 }

@@ -1,5 +1,6 @@
 package hearthcast.core.transfer;
 
+import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Ticket;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,18 @@ public interface Source {
          * proof, or zeros. Harmless after the upload was cut off.
          */
         void end(int provenBytes, long proof);
+    }
+
+    /**
+     * What a ticket's transfer is encrypted under.
+     *
+     * @param provenAddress the only address that the ticket was sent to, which needs no further proof, or 0
+     */
+    record Secret(Key key, long provenAddress) {}
+
+    /** Cheap, and changes nothing. Null for a forged ticket, and from a source that serves no real transport. */
+    default @Nullable Secret secret(Ticket presented) {
+        return null;
     }
 
     /**

@@ -39,6 +39,11 @@ final class TokenAssembly implements Assembly {
     }
 
     @Override
+    public Segment part(int first, int end) {
+        return segment();
+    }
+
+    @Override
     public Segment segment() {
         if (!taken) {
             taken = true;
