@@ -1,0 +1,60 @@
+package hearthcast.core.gateway;
+
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The pace at which a verified segment goes to a player, so that the player chooses the advised rung by itself.
+ *
+ * <p>Players take the highest rung that fits into 70 to 95% of the throughput that they measure. At the rate of the rung
+ * above the advised one, that rung therefore just fails to fit. No lower pace is used, because players also remember it,
+ * and would be slower to climb back.
+ */
+public final class HandOver {
+    /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */
+    private static final double MOST_OF_PLAYING_TIME = 0.97;
+
+    private HandOver() {}
+
+    /**
+     * How long after the request the last byte is due: 0 if no rung is above the advised one, and never past the deadline
+     * or the segment's playing time. A segment that a person is waiting for should not be paced at all.
+     *
+     * @param track the one that was asked for
+     * @param advised the one for the next segment
+     */
+    public static int delayUs(Title title, int track, int advised, int bytes, int deadlineUs) {
+        return delayUs(title, rung -> title.tracks().get(rung).kbps(), track, advised, bytes, deadlineUs);
+    }
+
+    /** @param declaredKbps each track's rate as the player was told it */
+    public static int delayUs(
+            Title title, IntUnaryOperator declaredKbps, int track, int advised, int bytes, int deadlineUs) {
+        int above = above(title, advised);
+        if (above == Track.NONE) {
+            return 0;
+        }
+        double pacedUs = bytes * 8_000.0 / Math.max(1, declaredKbps.applyAsInt(above));
+        double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
+        return (int) Math.max(0, Math.min(pacedUs, Math.min(MOST_OF_PLAYING_TIME * playingUs, deadlineUs)));
+    }
+
+    /** The highest rung of this track's ladder. */
+    public static int top(Title title, int track) {
+        int top = track;
+        for (int left = title.tracks().size(); left > 0 && above(title, top) != Track.NONE; left--) {
+            top = above(title, top);
+        }
+        return top;
+    }
+
+    private static int above(Title title, int track) {
+        for (int other = 0; other < title.tracks().size(); other++) {
+            if (title.tracks().get(other).lower() == track) {
+                return other;
+            }
+        }
+        return Track.NONE;
+    }
+}

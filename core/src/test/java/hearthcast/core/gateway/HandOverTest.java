@@ -1,0 +1,58 @@
+package hearthcast.core.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HandOverTest {
+    private static final int TOP = 0;
+    private static final int MIDDLE = 1;
+    private static final int LOWEST = 2;
+    private static final int SOUND = 3;
+    private static final int LONG_US = 8_000_000;
+    private static final Title FILM = new Title(
+            0,
+            "film",
+            List.of(track(4_000, MIDDLE), track(2_000, LOWEST), track(1_000, Track.NONE), track(128, Track.NONE)),
+            false,
+            0,
+            0);
+
+    @Test
+    void nothingWaitsWhileTheTopIsAdvised() {
+        assertThat(delayUs(TOP, TOP, LONG_US)).isZero();
+        assertThat(delayUs(LOWEST, TOP, LONG_US)).isZero();
+        assertThat(delayUs(SOUND, SOUND, LONG_US)).isZero();
+    }
+
+    @Test
+    void thePaceIsThatOfTheRungAboveTheAdvisedOneAsThePlayerKnowsIt() {
+        assertThat(delayUs(LOWEST, LOWEST, LONG_US)).isEqualTo(2_000_000);
+        assertThat(delayUs(LOWEST, MIDDLE, LONG_US)).isEqualTo(1_000_000);
+        assertThat(HandOver.delayUs(FILM, _ -> 2_500, LOWEST, LOWEST, 500_000, LONG_US))
+                .isEqualTo(1_600_000);
+    }
+
+    @Test
+    void theLastByteComesWithinThePlayingTimeAndTheDeadline() {
+        assertThat(delayUs(TOP, LOWEST, LONG_US)).isBetween(3_800_000, 3_999_999);
+        assertThat(delayUs(TOP, LOWEST, 1_500_000)).isEqualTo(1_500_000);
+    }
+
+    @Test
+    void everyRungLeadsToItsOwnLaddersTop() {
+        assertThat(HandOver.top(FILM, LOWEST)).isEqualTo(TOP);
+        assertThat(HandOver.top(FILM, SOUND)).isEqualTo(SOUND);
+    }
+
+    private static int delayUs(int track, int advised, int deadlineUs) {
+        return HandOver.delayUs(FILM, track, advised, FILM.tracks().get(track).segmentBytes(), deadlineUs);
+    }
+
+    private static Track track(int kbps, int lower) {
+        return new Track(kbps, kbps * 500, 4_000, 100, lower);
+    }
+}
