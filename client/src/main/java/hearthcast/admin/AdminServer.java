@@ -41,9 +41,9 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public static AdminServer start(ClusterDir cluster, Server me) throws IOException {
-        Listener secure = Listener.tls(me.socket(me.adminPort()), cluster.tls(), cluster.adminTokenHash());
+        Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), cluster.tls(), cluster.adminTokenHash());
         try {
-            return new AdminServer(Listener.plain(me.socket(me.metricsPort())), secure);
+            return new AdminServer(Listener.plain(me.listenPrivatelyAt(me.metricsPort())), secure);
         } catch (IOException | RuntimeException e) {
             secure.close();
             throw e;

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import hearthcast.BadInput;
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.Sha256;
 import hearthcast.cluster.Tls;
 import java.io.IOException;
@@ -71,7 +72,11 @@ public final class Listener implements AutoCloseable {
         } catch (IOException e) {
             server.stop(0);
             throw new BadInput(
-                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + e.getMessage(), e);
+                    "cannot listen on " + Hosts.join(address.getHostString(), address.getPort()) + ": " + e.getMessage()
+                            + (String.valueOf(e.getMessage()).contains("assign requested address")
+                                    ? "; a server whose host is not an address of this machine needs `bind` in cluster.toml"
+                                    : ""),
+                    e);
         }
         server.setExecutor(threads);
         server.createContext("/", this::serve);

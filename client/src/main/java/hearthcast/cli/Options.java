@@ -1,7 +1,7 @@
 package hearthcast.cli;
 
 import hearthcast.BadInput;
-import hearthcast.net.Addresses;
+import hearthcast.cluster.Hosts;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -17,7 +17,10 @@ final class Options {
     private Options() {}
 
     static InetSocketAddress address(String option, String hostAndPort) {
-        return Addresses.toSocket(parse(option, hostAndPort, Addresses::parse));
+        return parse(option, hostAndPort, text -> {
+            InetSocketAddress named = Hosts.parse(text);
+            return Hosts.resolve(named.getHostString(), named.getPort());
+        });
     }
 
     static <T> T parse(String option, String value, Function<String, T> parser) {

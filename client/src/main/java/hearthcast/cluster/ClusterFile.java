@@ -2,11 +2,15 @@ package hearthcast.cluster;
 
 import hearthcast.core.catalog.Region;
 import hearthcast.toml.Table;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Reads and writes {@code cluster.toml}. */
@@ -22,8 +26,7 @@ public final class ClusterFile {
     private static final int MAX_SHARDS = 64;
     private static final int MAX_PORT = 65_535;
     private static final Pattern REGION_NAME = Pattern.compile("[^\\p{Cc}/]{1,63}");
-    private static final String OCTET = "(25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)";
-    private static final Pattern IPV4 = Pattern.compile("(?!0\\.)" + OCTET + "(\\." + OCTET + "){3}");
+    private static final int MAX_HOSTS = 2;
 
     private final Map<String, String> portOwners = new HashMap<>();
 
@@ -60,8 +63,12 @@ public final class ClusterFile {
     }
 
     private static void write(StringBuilder out, String table, Server server) {
-        out.append("\n[[").append(table).append("]]\nhost = \"").append(server.host());
-        out.append("\"\nport = ").append(server.port());
+        out.append("\n[[").append(table).append("]]\nhost = ");
+        out.append(Json.MAPPER.writeValueAsString(server.otherHosts().isEmpty() ? server.host() : server.hosts()));
+        if (!server.bind().isEmpty()) {
+            out.append("\nbind = ").append(Json.MAPPER.writeValueAsString(server.bind()));
+        }
+        out.append("\nport = ").append(server.port());
         out.append("\nadmin_port = ").append(server.adminPort());
         out.append("\nmetrics_port = ").append(server.metricsPort()).append('\n');
         if (server.role().isReplicated()) {
@@ -114,25 +121,24 @@ public final class ClusterFile {
         List<Server> servers = new ArrayList<>();
         for (Table table : tables) {
             if (role.isReplicated()) {
-                table.allowing("host port admin_port metrics_port raft_port");
+                table.allowing("host bind port admin_port metrics_port raft_port");
             } else {
-                table.allowing("host port admin_port metrics_port");
+                table.allowing("host bind port admin_port metrics_port");
             }
-            String host = table.has("host") ? table.text("host") : ClusterBuilder.LOOPBACK;
-            if (!IPV4.matcher(host).matches()) {
-                throw table.problem("host", "must be the IPv4 address at which others reach it, such as \"10.0.0.7\"");
-            }
+            List<String> hosts = table.has("host") ? hosts(table) : List.of(ClusterBuilder.LOOPBACK);
             int port = table.whole("port", 1, MAX_PORT);
             int next = port + servicePorts;
             Server server = new Server(
                     role,
                     region,
                     servers.size(),
-                    host,
+                    hosts.getFirst(),
                     port,
                     port(table, "admin_port", next),
                     port(table, "metrics_port", next + 1),
-                    role.isReplicated() ? port(table, "raft_port", next + 2) : 0);
+                    role.isReplicated() ? port(table, "raft_port", next + 2) : 0,
+                    hosts.subList(1, hosts.size()),
+                    table.has("bind") ? bind(table) : "");
             for (int each = port; each < next; each++) {
                 claim(table, "port", server, each);
             }
@@ -144,6 +150,42 @@ public final class ClusterFile {
             servers.add(server);
         }
         return servers;
+    }
+
+    private static List<String> hosts(Table table) {
+        List<String> hosts = new ArrayList<>();
+        Set<Class<?>> families = new HashSet<>();
+        for (String text : table.texts("host")) {
+            String host = Hosts.normal(text);
+            InetAddress address = host == null ? null : Hosts.literal(host);
+            if (host == null || (address != null && !isReachable(address))) {
+                throw table.problem(
+                        "host",
+                        "must be the name or address at which others reach it, such as \"10.0.0.7\", and '" + text
+                                + "' is not; the address to listen on goes in bind");
+            }
+            if (hosts.size() == MAX_HOSTS
+                    || hosts.contains(host)
+                    || (address != null && !families.add(address.getClass()))) {
+                throw table.problem("host", "may list one host for IPv4 and one for IPv6");
+            }
+            hosts.add(host);
+        }
+        return hosts;
+    }
+
+    private static boolean isReachable(InetAddress address) {
+        return address instanceof Inet6Address
+                ? !address.isAnyLocalAddress() && !address.isMulticastAddress() && !address.isLinkLocalAddress()
+                : address.getAddress()[0] != 0;
+    }
+
+    private static String bind(Table table) {
+        String bind = Hosts.normal(table.text("bind"));
+        if (bind == null) {
+            throw table.mustBe("bind", "a name or address without a port, such as \"0.0.0.0\" or \"::\"");
+        }
+        return bind;
     }
 
     private static List<Table> entries(Table parent, String key, int most) {
@@ -162,9 +204,13 @@ public final class ClusterFile {
         if (port > MAX_PORT) {
             throw table.problem(key, "needs port " + port + ", which is above " + MAX_PORT);
         }
-        String owner = portOwners.putIfAbsent(server.host() + ":" + port, key + " of " + server.name());
-        if (owner != null) {
-            throw table.problem(key, "needs " + server.host() + ":" + port + ", which is already the " + owner);
+        for (String host : server.hosts()) {
+            InetAddress address = Hosts.literal(host);
+            String owner = portOwners.putIfAbsent(
+                    (address == null ? host : address.getHostAddress()) + " " + port, key + " of " + server.name());
+            if (owner != null) {
+                throw table.problem(key, "needs " + Hosts.join(host, port) + ", which is already the " + owner);
+            }
         }
     }
 }

@@ -5,6 +5,10 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.catalog.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -51,13 +55,25 @@ public record ClusterSpec(
         return servers.get(index);
     }
 
-    /** All that this server listens on. */
-    public List<Integer> ports(Server server) {
-        int shards = server.role() == Role.SCHEDULER
+    /** How many ports it takes from {@link Server#port} on. */
+    int shards(Server server) {
+        return server.role() == Role.SCHEDULER
                 ? regions.get(regionIndex(server.region())).shardsPerScheduler()
                 : 1;
+    }
+
+    /** The hosts that are names and not addresses. */
+    public Set<String> hostNames() {
+        return servers().stream()
+                .flatMap(server -> server.hosts().stream())
+                .filter(host -> Hosts.literal(host) == null)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** All that this server listens on. */
+    public List<Integer> ports(Server server) {
         return IntStream.concat(
-                        IntStream.range(server.port(), server.port() + shards),
+                        IntStream.range(server.port(), server.port() + shards(server)),
                         IntStream.of(server.adminPort(), server.metricsPort(), server.raftPort()))
                 .boxed()
                 .toList();
@@ -100,17 +116,8 @@ public record ClusterSpec(
         return new ClusterSpec(bytesPerS, regions, origins, ledgers, controls);
     }
 
+    /** For a cluster whose hosts are all addresses. The directory has the one in force. */
     public Topology topology(boolean peerUpload) {
-        return new Topology(
-                regions.stream().map(RegionSpec::ring).toList(),
-                addresses(origins),
-                IntStream.range(0, ledgerGroups())
-                        .mapToObj(group -> addresses(ledgerGroup(group)))
-                        .toList(),
-                peerUpload);
-    }
-
-    private static List<Long> addresses(List<Server> servers) {
-        return servers.stream().map(Server::address).toList();
+        return Layout.of(this, Map.of(), peerUpload).topology();
     }
 }

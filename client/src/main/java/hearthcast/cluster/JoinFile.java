@@ -63,7 +63,7 @@ public record JoinFile(
 
     static List<URI> uris(String scheme, List<Server> servers) {
         return servers.stream()
-                .map(server -> URI.create(scheme + "://" + server.host() + ":" + server.port()))
+                .flatMap(server -> server.hosts().stream().map(host -> Hosts.uri(scheme, host, server.port())))
                 .toList();
     }
 

@@ -1,7 +1,6 @@
 package hearthcast.cluster;
 
 import hearthcast.core.catalog.Region;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,16 +11,5 @@ import java.util.List;
 public record RegionSpec(String name, long inboundBytesPerS, int shardsPerScheduler, List<Server> schedulers) {
     public RegionSpec {
         schedulers = List.copyOf(schedulers);
-    }
-
-    /** Deals the shards round the schedulers, so that neighbours in the ring never share a process. */
-    Region ring() {
-        List<Long> shards = new ArrayList<>();
-        for (int local = 0; local < shardsPerScheduler; local++) {
-            for (Server scheduler : schedulers) {
-                shards.add(scheduler.shardAddress(local));
-            }
-        }
-        return new Region(name, shards, inboundBytesPerS);
     }
 }

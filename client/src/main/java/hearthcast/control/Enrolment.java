@@ -2,6 +2,7 @@ package hearthcast.control;
 
 import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
@@ -96,7 +97,7 @@ public final class Enrolment {
     }
 
     private static Credentials ask(AdminClient client, JoinFile join, String path, Object body) throws IOException {
-        List<URI> controls = new ArrayList<>(join.controls());
+        List<URI> controls = new ArrayList<>(Hosts.everyAddress(join.controls()));
         Collections.shuffle(controls);
         while (true) {
             try {

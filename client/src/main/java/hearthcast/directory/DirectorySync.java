@@ -6,6 +6,7 @@ import hearthcast.admin.AdminServer;
 import hearthcast.admin.Listener;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.RegionSpec;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.core.auth.Keyring;
@@ -75,7 +76,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
      */
     public static DirectorySync start(ClusterDir cluster, Server me, Path dataDir, AdminServer admin)
             throws IOException {
-        Listener homes = me.role() == Role.SCHEDULER ? Listener.plain(me.socket(me.port())) : null;
+        Listener homes = me.role() == Role.SCHEDULER ? Listener.plain(me.listenAt(me.port())) : null;
         DirectorySync sync = new DirectorySync(cluster, me, dataDir, homes);
         sync.serve(admin);
         sync.follow();
@@ -109,6 +110,20 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 .orElse(true);
     }
 
+    /** Where this scheduler's own shard number {@code local} stands in its region's ring, or -1. */
+    public int placeInRing(int local) {
+        Listing now = listing();
+        ClusterSpec spec = now.settings().spec();
+        Server listed = listedAs(now)
+                .filter(server -> server.region().equals(me.region()))
+                .orElse(null);
+        if (listed == null) {
+            return -1;
+        }
+        RegionSpec region = spec.regions().get(spec.regionIndex(listed.region()));
+        return local < region.shardsPerScheduler() ? local * region.schedulers().size() + listed.index() : -1;
+    }
+
     /** Null if the title has not appeared in time. */
     public @Nullable Title awaitTitle(int id, Duration limit) throws InterruptedException {
         long untilNs = System.nanoTime() + limit.toNanos();
@@ -140,7 +155,10 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         reportTo(admin.metrics());
         admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
         admin.metrics()
-                .gauge(NEEDS_RESTART, "1 if its ports or shards are not as listed.", () -> needsRestart() ? 1 : 0);
+                .gauge(
+                        NEEDS_RESTART,
+                        "1 if its addresses, ports or shards are not as listed.",
+                        () -> needsRestart() ? 1 : 0);
         supply.serveServers(admin);
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         if (homes != null) {
@@ -186,7 +204,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
             return;
         }
         List<Server> peers = new ArrayList<>(knownSpec().servers());
-        peers.removeIf(peer -> peer.role() == Role.CONTROL || peer.address() == me.address());
+        peers.removeIf(peer -> peer.role() == Role.CONTROL || peer.isSameAs(me));
         Collections.shuffle(peers);
         List<Future<Boolean>> answers = threads.invokeAll(peers.stream()
                 .limit(PEERS_ASKED)
@@ -245,7 +263,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         Server listed = now == null ? null : listedAs(now).orElse(null);
         return now != null
                 && listed != null
-                && !now.settings().spec().ports(listed).equals(configured.ports(me));
+                && !(now.settings().spec().ports(listed).equals(configured.ports(me))
+                        && listed.hosts().equals(me.hosts())
+                        && listed.bind().equals(me.bind()));
     }
 
     private void markReadyIfListed() {
@@ -254,11 +274,8 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         }
     }
 
-    /** By address, since removing a scheduler renumbers those after it while they run. */
     private Optional<Server> listedAs(Listing listing) {
-        return listing.settings().spec().servers().stream()
-                .filter(server -> server.role() == me.role() && server.address() == me.address())
-                .findFirst();
+        return listing.settings().spec().servers().stream().filter(me::isSameAs).findFirst();
     }
 
     /** The local file counts until the directory lists this server, since the cached addresses may be older. */

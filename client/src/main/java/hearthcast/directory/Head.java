@@ -2,7 +2,7 @@ package hearthcast.directory;
 
 import hearthcast.cluster.Ed25519;
 import hearthcast.cluster.Json;
-import hearthcast.core.catalog.Topology;
+import hearthcast.cluster.Layout;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.security.PrivateKey;
@@ -22,7 +22,7 @@ import tools.jackson.core.JacksonException;
 record Head(
         int format,
         long version,
-        Topology topology,
+        Layout topology,
         List<List<URI>> sources,
         int keyEpoch,
         int keyChangeOverS,

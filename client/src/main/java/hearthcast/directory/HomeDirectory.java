@@ -1,6 +1,7 @@
 package hearthcast.directory;
 
 import hearthcast.admin.AdminClient;
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
@@ -124,11 +125,13 @@ public final class HomeDirectory extends CachedDirectory {
     /** Returns how long to wait before the next one. */
     private long refresh() {
         for (URI source : sources()) {
-            Supply.Offer offer = pull(source, 0);
-            if (offer != null) {
-                lastGood = source;
-                backoffMs = Supply.MIN_POLL_MS;
-                return Math.clamp(offer.pollAfterMs(), Supply.MIN_POLL_MS, Supply.MAX_POLL_MS);
+            for (URI address : Hosts.everyAddress(List.of(source))) {
+                Supply.Offer offer = pull(address, 0);
+                if (offer != null) {
+                    lastGood = source;
+                    backoffMs = Supply.MIN_POLL_MS;
+                    return Math.clamp(offer.pollAfterMs(), Supply.MIN_POLL_MS, Supply.MAX_POLL_MS);
+                }
             }
         }
         lastGood = null;

@@ -1,6 +1,7 @@
 package hearthcast.directory;
 
 import hearthcast.cluster.JoinFile;
+import hearthcast.cluster.Layout;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
@@ -33,7 +34,9 @@ public final class Listing implements Directory {
         this.pages = pages;
         this.settings = settings;
         keyring = settings == null ? null : settings.value().keys().keyring();
-        topology = previous != null && previous.topology.equals(head.topology()) ? previous.topology : head.topology();
+        topology = previous != null && previous.head.topology().equals(head.topology())
+                ? previous.topology
+                : head.topology().topology();
     }
 
     /** Makes a version from control's state, encoding only the pages that differ from the previous one's. */
@@ -45,7 +48,7 @@ public final class Listing implements Directory {
         Head head = new Head(
                 Head.FORMAT,
                 version,
-                settings.spec().topology(settings.peerUpload()),
+                Layout.of(settings.spec(), settings.lookups(), settings.peerUpload()),
                 JoinFile.directories(settings.spec()),
                 settings.keys().epoch(),
                 settings.keys().changeOverS(),
@@ -81,6 +84,10 @@ public final class Listing implements Directory {
     @Override
     public Topology topology() {
         return topology;
+    }
+
+    public Layout layout() {
+        return head.topology();
     }
 
     @Override

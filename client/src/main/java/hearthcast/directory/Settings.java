@@ -1,9 +1,13 @@
 package hearthcast.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Server;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -12,9 +16,23 @@ import java.util.TreeSet;
  *
  * @param spec as last applied; the cap in force is {@code cap}'s
  * @param drained the names of schedulers that shed their work
+ * @param lookups the addresses that control has found for each host that is a name
  */
-public record Settings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, Keys keys) {
+public record Settings(
+        ClusterSpec spec,
+        boolean peerUpload,
+        Set<String> drained,
+        CapSplit cap,
+        Keys keys,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<String>> lookups) {
+    public Settings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, Keys keys) {
+        this(spec, peerUpload, drained, cap, keys, Map.of());
+    }
+
     public Settings {
+        lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
     }
 
@@ -28,11 +46,15 @@ public record Settings(ClusterSpec spec, boolean peerUpload, Set<String> drained
                 .toList();
     }
 
+    public Settings withLookups(Map<String, List<String>> found) {
+        return new Settings(spec, peerUpload, drained, cap, keys, found);
+    }
+
     public Settings with(CapSplit split) {
-        return new Settings(spec, peerUpload, drained, split, keys);
+        return new Settings(spec, peerUpload, drained, split, keys, lookups);
     }
 
     public Settings with(Keys changed) {
-        return new Settings(spec, peerUpload, drained, cap, changed);
+        return new Settings(spec, peerUpload, drained, cap, changed, lookups);
     }
 }

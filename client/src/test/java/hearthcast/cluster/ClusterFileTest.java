@@ -99,7 +99,7 @@ class ClusterFileTest {
             , { port = 7020 }   | ''                   | line 1: control must have 3 entries, not 2
             "south"             | "north"              | line 19: region[1].name repeats
             "south"             | "../south"           | line 19: region[1].name must be
-            "127.0.0.2"         | "0.0.0.0"            | line 22: region[1].scheduler[0].host must be the IPv4 address
+            "127.0.0.2"         | "0.0.0.0"            | line 22: region[1].scheduler[0].host must be the name or address
             """)
     void anErrorNamesItsLineAndKey(String good, String bad, String message) {
         assertThatThrownBy(() -> ClusterFile.parse("c.toml", SAMPLE.replace(good, bad)))

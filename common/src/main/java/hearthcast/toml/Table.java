@@ -121,6 +121,15 @@ public final class Table {
         return required(key).asString();
     }
 
+    /** One text, or a list of at least one. */
+    public List<String> texts(String key) {
+        List<JsonNode> each = oneOrMore(key);
+        if (!each.stream().allMatch(JsonNode::isString)) {
+            throw mustBe(key, "text in quotes, or a list of such");
+        }
+        return each.stream().map(JsonNode::asString).toList();
+    }
+
     /** The place of the key's text among the choices. */
     public int choice(String key, List<String> choices) {
         return place(key, required(key), choices);
@@ -132,10 +141,7 @@ public final class Table {
 
     /** One name, or a list of at least one. */
     public <E extends Enum<E>> List<E> choices(String key, Class<E> type) {
-        JsonNode value = required(key);
-        List<JsonNode> items =
-                value.isArray() && !value.isEmpty() ? value.valueStream().toList() : List.of(value);
-        return items.stream()
+        return oneOrMore(key).stream()
                 .map(item -> type.getEnumConstants()[place(key, item, names(type))])
                 .toList();
     }
@@ -219,6 +225,11 @@ public final class Table {
             throw problem(key, "is missing");
         }
         return node.get(key);
+    }
+
+    private List<JsonNode> oneOrMore(String key) {
+        JsonNode value = required(key);
+        return value.isArray() && !value.isEmpty() ? value.valueStream().toList() : List.of(value);
     }
 
     private int place(String key, JsonNode value, List<String> choices) {

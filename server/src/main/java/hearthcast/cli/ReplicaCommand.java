@@ -3,6 +3,7 @@ package hearthcast.cli;
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -65,7 +66,7 @@ abstract class ReplicaCommand implements Callable<Integer> {
             throw new BadInput("--raft-peers takes " + ClusterSpec.REPLICAS + " addresses, not " + raftPeers.size());
         }
         return raftPeers.stream()
-                .map(peer -> Options.address("--raft-peers", peer))
+                .map(peer -> Options.parse("--raft-peers", peer, Hosts::parse))
                 .toList();
     }
 }

@@ -10,7 +10,6 @@ import hearthcast.cluster.Replicas;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
-import hearthcast.core.Address;
 import hearthcast.directory.Listing;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -82,10 +81,9 @@ final class SettingsCommands {
         }
 
         private void list(String heading, List<Server> these, List<Server> except) {
-            List<Long> known = except.stream().map(Server::address).toList();
             these.stream()
-                    .filter(server -> !known.contains(server.address()))
-                    .forEach(server -> say(heading + server.name() + " at " + Address.format(server.address())));
+                    .filter(server -> except.stream().noneMatch(server::isSameAs))
+                    .forEach(server -> say(heading + server.name() + " at " + server.hostAndPort()));
         }
     }
 

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 
 /** Asks the servers themselves and not control's leader, so that it works while control is down. */
@@ -79,11 +80,7 @@ final class StatusCommand extends OperatorCommand {
 
     private int tabulate(
             ClusterSpec spec, Survey<ServerStatus> survey, Map<Server, String> lagging, Set<String> drained) {
-        int width = spec.servers().stream()
-                .mapToInt(server -> server.name().length())
-                .max()
-                .orElse(1);
-        String row = "%-" + width + "s  %-21s  %-9s  %s";
+        String row = "%-" + widest(spec, Server::name) + "s  %-" + widest(spec, Server::hostAndPort) + "s  %-9s  %s";
         say(row.formatted("SERVER", "ADDRESS", "STATE", "DETAIL"));
         int unwell = 0;
         for (Server server : spec.servers()) {
@@ -104,7 +101,7 @@ final class StatusCommand extends OperatorCommand {
                 detail = detail(server, status);
             }
             unwell += status == null || !status.problems().isEmpty() || lagging.containsKey(server) ? 1 : 0;
-            say(row.formatted(server.name(), server.host() + ":" + server.port(), state, detail)
+            say(row.formatted(server.name(), server.hostAndPort(), state, detail)
                     .stripTrailing());
         }
         say(
@@ -112,6 +109,14 @@ final class StatusCommand extends OperatorCommand {
                         ? "\nAll servers are healthy."
                         : "\n" + unwell + " of " + spec.servers().size() + " servers need attention.");
         return unwell == 0 ? DONE : INCOMPLETE;
+    }
+
+    private static int widest(ClusterSpec spec, Function<Server, String> column) {
+        return spec.servers().stream()
+                .map(column)
+                .mapToInt(String::length)
+                .max()
+                .orElse(1);
     }
 
     private static String detail(Server server, ServerStatus status) {

@@ -32,10 +32,10 @@ public final class Replicas {
                 group(me),
                 me.index() % ClusterSpec.REPLICAS,
                 dir(dataDir),
-                me.socket(me.raftPort()),
+                me.listenPrivatelyAt(me.raftPort()),
                 peers.isEmpty()
                         ? members.stream()
-                                .map(each -> each.socket(each.raftPort()))
+                                .map(each -> InetSocketAddress.createUnresolved(each.host(), each.raftPort()))
                                 .toList()
                         : peers,
                 cluster.tls().context(),

@@ -8,6 +8,7 @@ import hearthcast.directory.Page;
 import hearthcast.directory.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A change to control's state. The records' names are part of the log's format. One that can be constructed must be safe to
@@ -72,6 +73,14 @@ sealed interface Command {
     sealed interface OfSettings extends Command {}
 
     record Apply(ClusterSpec spec) implements OfSettings {}
+
+    /** The addresses of the hosts that are names. The leader looks them up, since replicas might not agree. */
+    record SetLookups(Map<String, List<String>> found) implements OfSettings {
+        public SetLookups {
+            found = found.entrySet().stream()
+                    .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, each -> List.copyOf(each.getValue())));
+        }
+    }
 
     record SetCap(long bytesPerS) implements OfSettings {}
 

@@ -7,6 +7,7 @@ import hearthcast.admin.Listener;
 import hearthcast.admin.Reply;
 import hearthcast.admin.Request;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Replicas;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
@@ -60,6 +61,7 @@ public final class ControlServer implements AutoCloseable {
     private final ControlLog log;
     private final Supply supply;
     private final Recall recall;
+    private final Lookups lookups;
     private final Thread signer =
             Thread.ofPlatform().name("control-signer").daemon().unstarted(() -> repeat(this::sign));
     private final Thread reconciler =
@@ -80,12 +82,13 @@ public final class ControlServer implements AutoCloseable {
         admin.health(
                 "directory",
                 () -> state.restored() != null ? AWAITS_SERVERS : listing == null ? "none signed yet" : null);
-        homes = resources.add(Listener.tls(me.socket(me.port()), cluster.tls(), null));
+        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started);
         supply = new Supply(() -> started.health().isServing());
+        lookups = new Lookups(log);
         recall = resources.add(new Recall(cluster, log));
     }
 
@@ -119,6 +122,13 @@ public final class ControlServer implements AutoCloseable {
 
     private void serve() {
         admin.watch(replica::health);
+        admin.health("names", () -> {
+            Listing now = listing;
+            List<String> unknown = now == null
+                    ? List.of()
+                    : Lookups.unknown(now.settings().spec(), now.settings().lookups());
+            return unknown.isEmpty() ? null : "the leader cannot look up " + String.join(", ", unknown);
+        });
         admin.metrics().gauge("directory_version", "The version of the directory in use.", () -> {
             Listing now = listing;
             return now == null ? 0 : (double) now.version();
@@ -147,6 +157,9 @@ public final class ControlServer implements AutoCloseable {
     private void vet(Command command, ControlState.View view) throws IOException, InterruptedException {
         if (command instanceof Command.CatchUp || command instanceof Command.CatchUpPage) {
             throw new BadInput("only control itself gives this command");
+        }
+        if (command instanceof Command.Apply(ClusterSpec spec)) {
+            lookups.prepare(view.settings(), spec);
         }
         if (command instanceof Command.Revoke(long home, boolean _)
                 && !view.settings().keys().revoked().contains(home)
@@ -229,6 +242,8 @@ public final class ControlServer implements AutoCloseable {
             }
         } else if (newestAtServers > view.version()) {
             recall.afterSetback(view);
+        } else {
+            lookups.refresh(view.settings());
         }
     }
 }

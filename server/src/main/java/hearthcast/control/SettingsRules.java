@@ -39,6 +39,7 @@ final class SettingsRules {
         Keys keys = old.keys();
         return switch (command) {
             case Command.Apply(ClusterSpec spec) -> reshape(old, spec, version);
+            case Command.SetLookups(Map<String, List<String>> found) -> old.withLookups(found);
             case Command.SetCap(long bytesPerS) -> {
                 long most = Mbps.toBytesPerS(BigDecimal.valueOf(Mbps.MAX));
                 require(bytesPerS >= 0 && bytesPerS <= most, "the cap must be from 0 to " + Mbps.MAX + " Mbps");
@@ -48,7 +49,8 @@ final class SettingsRules {
                 require(origin >= 0 && origin < old.spec().origins().size(), "there is no origin " + origin);
                 yield old.with(old.cap().confirm(origin, stored));
             }
-            case Command.SetPeerUpload(boolean on) -> new Settings(old.spec(), on, old.drained(), old.cap(), keys);
+            case Command.SetPeerUpload(boolean on) ->
+                new Settings(old.spec(), on, old.drained(), old.cap(), keys, old.lookups());
             case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
             case Command.Revoke(long home, boolean on) -> old.with(revoke(old, home, on));
             case Command.PrepareEpoch(Key master) -> old.with(prepareEpoch(keys, master));
@@ -81,22 +83,21 @@ final class SettingsRules {
         }
         require(spec.ledgerGroups() >= was.ledgerGroups(), "a ledger group cannot be removed");
         require(spec.origins().size() >= was.origins().size(), "an origin cannot be removed");
-        List<Long> origins = spec.topology(true).origins();
         for (Server origin : was.origins()) {
-            int index = origins.indexOf(origin.address());
-            require(index < 0 || index == origin.index(), origin.name() + " cannot be moved in the list");
+            require(
+                    spec.origins().stream()
+                            .noneMatch(after -> after.isSameAs(origin) && after.index() != origin.index()),
+                    origin.name() + " cannot be moved in the list");
         }
         long cap = spec.capBytesPerS() == was.capBytesPerS() ? old.cap().bytesPerS() : spec.capBytesPerS();
         Set<String> drained = new HashSet<>();
         for (Server before : was.servers()) {
             if (old.drained().contains(before.name())) {
-                spec.servers().stream()
-                        .filter(after -> after.address() == before.address())
-                        .forEach(after -> drained.add(after.name()));
+                spec.servers().stream().filter(before::isSameAs).forEach(after -> drained.add(after.name()));
             }
         }
         CapSplit split = old.cap().change(cap, spec.origins().size(), version);
-        return new Settings(spec, old.peerUpload(), drained, split, old.keys());
+        return new Settings(spec, old.peerUpload(), drained, split, old.keys(), old.lookups());
     }
 
     private static Settings drain(Settings old, String scheduler, boolean on) {
@@ -109,7 +110,7 @@ final class SettingsRules {
         require(
                 !on || !drained.containsAll(regions.getFirst()),
                 scheduler + " is the last scheduler at work in its region, so nothing could take over from it");
-        return new Settings(old.spec(), old.peerUpload(), drained, old.cap(), old.keys());
+        return new Settings(old.spec(), old.peerUpload(), drained, old.cap(), old.keys(), old.lookups());
     }
 
     private static Keys revoke(Settings old, long home, boolean on) {

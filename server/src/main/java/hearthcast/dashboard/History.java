@@ -89,7 +89,7 @@ final class History {
     }
 
     private static ServerRow row(Server server, String state, String detail) {
-        return new ServerRow(server.name(), server.role().label(), server.host() + ":" + server.port(), state, detail);
+        return new ServerRow(server.name(), server.role().label(), server.hostAndPort(), state, detail);
     }
 
     private static String state(ServerStatus status) {

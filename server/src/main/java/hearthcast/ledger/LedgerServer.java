@@ -10,6 +10,7 @@ import hearthcast.core.auth.Keyring;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import hearthcast.directory.DirectorySync;
+import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
@@ -88,7 +89,7 @@ public final class LedgerServer implements AutoCloseable {
 
     private void startFront(int number, Server me, Replica replica, Supplier<Keyring> keys, LedgerMetrics metrics) {
         Loop loop = own(new Loop("front-" + number));
-        DatagramSocket socket = own(DatagramSocket.bindShared(loop, me.address()));
+        DatagramSocket socket = own(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port()))));
         LoopEnv env = new LoopEnv(loop, socket::send);
         ReplicaLog log = new ReplicaLog(replica, loop);
         Front front = new Front(env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, log);

@@ -12,6 +12,7 @@ import hearthcast.core.origin.Origin;
 import hearthcast.directory.DirectorySync;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Verifier;
+import hearthcast.net.Addresses;
 import hearthcast.net.Budget;
 import hearthcast.net.CapBudget;
 import hearthcast.net.Endpoint;
@@ -100,7 +101,8 @@ public final class OriginProcess implements AutoCloseable {
         reads = resources.add(new ReadThrough(store, verifier, peers, repair));
         janitor = new Janitor(store);
 
-        Endpoint endpoint = Endpoint.bind(loop, me.address(), MAX_CONNECTIONS, exchange -> uploads.accept(exchange));
+        Endpoint endpoint = Endpoint.bind(
+                loop, Addresses.of(me.listenAt(me.port())), MAX_CONNECTIONS, exchange -> uploads.accept(exchange));
         limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
         origin = loop.call(() -> {
             Origin core = Hosted.start(
@@ -120,7 +122,7 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("decide whether to lend", this::decideLending);
         report(admin);
         routes = new OriginRoutes(store, directory, peers, repair, partials, this::announceIfLive);
-        LOG.info("{} is serving on {}:{}", me.name(), me.host(), me.port());
+        LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
 
     /** Blocks until it has a directory. */
@@ -140,7 +142,7 @@ public final class OriginProcess implements AutoCloseable {
 
     private List<Server> othersThan(Server me) {
         return directory.spec().origins().stream()
-                .filter(other -> other.address() != me.address())
+                .filter(other -> !other.isSameAs(me))
                 .toList();
     }
 

@@ -53,7 +53,7 @@ public final class SchedulerProcess implements AutoCloseable {
                         "1 while the operator has switched peer uploads off.",
                         () -> directory.topology().peerUpload() ? 0 : 1);
         admin.health("start", () -> null);
-        LOG.info("{} is running {} shard(s) from {}:{}", me.name(), shards.size(), me.host(), me.port());
+        LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
     }
 
     /** Blocks until it has a directory. */

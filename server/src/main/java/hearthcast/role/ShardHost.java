@@ -5,9 +5,9 @@ import hearthcast.cluster.Server;
 import hearthcast.core.Tuning;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.directory.DirectorySync;
+import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -21,7 +21,7 @@ final class ShardHost implements AutoCloseable {
     private final Loop loop;
     private final DatagramSocket socket;
     private final int region;
-    private final String name;
+    private final int local;
     private final DirectorySync directory;
     private final AdminServer admin;
     private final Wiring wiring;
@@ -31,13 +31,13 @@ final class ShardHost implements AutoCloseable {
 
     ShardHost(Server me, int region, int local, DirectorySync directory, AdminServer admin, Wiring wiring) {
         this.region = region;
-        this.name = Integer.toString(local);
+        this.local = local;
         this.directory = directory;
         this.admin = admin;
         this.wiring = wiring;
         loop = new Loop("shard-" + local);
         try {
-            socket = DatagramSocket.bind(loop, me.shardAddress(local));
+            socket = DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local)));
         } catch (RuntimeException e) {
             loop.close();
             throw e;
@@ -50,8 +50,7 @@ final class ShardHost implements AutoCloseable {
     /** From any thread. */
     void followDirectory() {
         loop.execute(() -> {
-            List<Long> ring = directory.topology().regions().get(region).shards();
-            int place = ring.indexOf(socket.address());
+            int place = directory.placeInRing(local);
             if (place != index && place >= 0) {
                 moveTo(place);
             }
@@ -80,7 +79,7 @@ final class ShardHost implements AutoCloseable {
             shard = Hosted.start(
                     loop, socket, wiring, env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
             socket.dedicate(READ_EVERY_US);
-            admin.metrics().counters("scheduler", shard.counters(), Set.of(), "shard", name);
+            admin.metrics().counters("scheduler", shard.counters(), Set.of(), "shard", Integer.toString(local));
         }
     }
 }
