@@ -1,5 +1,6 @@
 package hearthcast.role;
 
+import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.Catalog;
@@ -38,6 +39,16 @@ record LocalFirst(
                                 startup,
                                 mayDowngrade))
                 .whenComplete(observer);
+    }
+
+    @Override
+    public CompletableFuture<Advice> advise(long segment) {
+        return network.advise(segment);
+    }
+
+    @Override
+    public void readAhead(Duration duration) {
+        network.readAhead(duration);
     }
 
     @Override

@@ -78,6 +78,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private Extras extras = Extras.NONE;
     private @Nullable Core core;
     private boolean retiring;
+    private int readAheadUs;
 
     private record Core(Home home, LoopEnv env) {}
 
@@ -158,6 +159,22 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Advice> advise(long segment) {
+        Pending<Advice> pending = track();
+        loop.execute(() -> pending.complete(new Advice(home().advise(segment), home().outlook(segment))));
+        return pending.result;
+    }
+
+    @Override
+    public void readAhead(Duration duration) {
+        int durationUs = Math.clamp(TimeUnit.MICROSECONDS.convert(duration), 0, Integer.MAX_VALUE);
+        loop.execute(() -> {
+            readAheadUs = durationUs;
+            home().readAhead(durationUs);
+        });
+    }
+
+    @Override
     public CompletableFuture<Integer> liveEdge(int rendition) {
         Pending<Integer> pending = track();
         loop.execute(() -> pending.complete(home().liveEdge(rendition)));
@@ -215,6 +232,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         core = new Core(home, env);
         retiring = false;
         env.start(home);
+        home.readAhead(readAheadUs);
         extras.onStarted(home);
     }
 

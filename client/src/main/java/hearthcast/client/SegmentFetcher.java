@@ -1,6 +1,7 @@
 package hearthcast.client;
 
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,19 @@ public interface SegmentFetcher {
      * @param mayDowngrade whether a lower track will do
      */
     CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade);
+
+    /**
+     * The track to ask for a coming segment on, which the viewer then prepares.
+     *
+     * @param segment on the highest track that the player could take
+     */
+    default CompletableFuture<Advice> advise(long segment) {
+        int track = SegmentKey.track(segment);
+        return CompletableFuture.completedFuture(new Advice(track, track));
+    }
+
+    /** Lets the viewer fetch and hold this much of what follows the last request in a title. It starts with none. */
+    default void readAhead(Duration duration) {}
 
     /** The newest sequence number of a live rendition that any answer has mentioned, or -1. A fetch refreshes it. */
     CompletableFuture<Integer> liveEdge(int rendition);

@@ -58,6 +58,16 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Advice> advise(long segment) {
+        return host.advise(segment);
+    }
+
+    @Override
+    public void readAhead(Duration duration) {
+        host.readAhead(duration);
+    }
+
+    @Override
     public CompletableFuture<Integer> liveEdge(int rendition) {
         return host.liveEdge(rendition);
     }

@@ -25,6 +25,14 @@ public interface Viewer {
         return SegmentKey.track(segment);
     }
 
+    /**
+     * The track, at or below this segment's, that supply can sustain now, whatever is held. It changes nothing. A real
+     * player needs several segments' notice to step down, so the gateway paces by this before {@link #advise} falls.
+     */
+    default int outlook(long segment) {
+        return SegmentKey.track(segment);
+    }
+
     /** The bytes received by reading ahead that are still held. */
     default long unplayedBytes() {
         return 0;
