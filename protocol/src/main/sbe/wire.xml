@@ -207,7 +207,7 @@
   </sbe:message>
 
   <!-- Box and ledger -->
-  <sbe:message name="Submit" id="30" description="A box hands receipts to its ledger group.">
+  <sbe:message name="Submit" id="39" description="A box hands receipts to its ledger group. Id 30 is the same without the form.">
     <field name="batch" id="1" type="int64"/>
     <group name="receipts" id="2">
       <field name="term" id="3" type="int64"/>
@@ -217,6 +217,7 @@
       <field name="bytes" id="7" type="int32"/>
       <field name="mint" id="8" type="int64"/>
       <field name="proof" id="9" type="int64"/>
+      <field name="form" id="10" type="uint8"/>
     </group>
   </sbe:message>
   <sbe:message name="Settled" id="31" description="One verdict for each receipt of the batch, in order, sent after commit.">

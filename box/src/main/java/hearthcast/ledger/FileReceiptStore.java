@@ -52,7 +52,11 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     public static FileReceiptStore open(Path file) {
         try {
             byte[] journal = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-            return new FileReceiptStore(file, ReceiptJournal.replay(journal, file));
+            ReceiptJournal.Contents contents = ReceiptJournal.replay(journal, file);
+            if (contents.damaged() > 0) {
+                LOG.warn("{} has {} damaged records; each may have been an unsent receipt", file, contents.damaged());
+            }
+            return new FileReceiptStore(file, contents);
         } catch (IOException e) {
             throw new BadInput("cannot read the receipts in " + file + ": " + e, e);
         }

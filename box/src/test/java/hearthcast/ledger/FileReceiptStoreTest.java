@@ -72,12 +72,21 @@ class FileReceiptStoreTest {
 
     @Test
     void refusesAnotherVersionRatherThanOverwriteIt() throws IOException {
-        byte[] journal = ReceiptJournal.whole(List.of(receipt(0)), 0);
-        journal[7] = 2;
+        byte[] journal = Arrays.copyOf(ReceiptJournal.whole(List.of(), 0), 200);
+        Arrays.fill(journal, 7, journal.length, (byte) 3);
         Path file = Files.write(dir.resolve("receipts"), journal);
         assertThatThrownBy(() -> FileReceiptStore.open(file))
                 .isInstanceOf(BadInput.class)
-                .hasMessageContaining("version 2");
+                .hasMessageContaining("version 3");
+    }
+
+    @Test
+    void aFlippedBitInTheHeaderCostsNothing() throws IOException {
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            byte[] journal = ReceiptJournal.whole(List.of(receipt(0)), 0);
+            journal[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThat(ReceiptJournal.replay(journal, dir).held()).containsExactly(receipt(0));
+        }
     }
 
     private static List<Receipt> reopened(Path file) {
@@ -87,6 +96,6 @@ class FileReceiptStoreTest {
     }
 
     private static Receipt receipt(int number) {
-        return new Receipt(5, 1L << 60, number, 9, 200, 2_000_000, -number, 31L * number);
+        return new Receipt(5, 1L << 60, number, 9, 200, 2_000_000, -number, 31L * number, 200);
     }
 }

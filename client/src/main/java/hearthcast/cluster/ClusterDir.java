@@ -32,6 +32,7 @@ public final class ClusterDir {
     private static final String SPEC = "cluster.toml";
     private static final String JOIN = "join.json";
     private static final String DATA = "data";
+    private static final String PAYOUTS = "payouts";
     private static final String KEYS = "keys";
     private static final String AUTHORITY = "authority.pem";
     private static final String SERVER_CERTIFICATE = "server.pem";
@@ -96,6 +97,10 @@ public final class ClusterDir {
         return dataDir(path, server);
     }
 
+    public Path payoutsDir() {
+        return path.resolve(PAYOUTS);
+    }
+
     public Path joinFile() {
         return path.resolve(JOIN);
     }
@@ -143,7 +148,7 @@ public final class ClusterDir {
     static ClusterDir create(
             Path path, String toml, Function<String, byte[]> secrets, BiConsumer<Server, Path> createReplica) {
         ClusterSpec spec = ClusterFile.parse(SPEC, toml);
-        if (Stream.of(JOIN, KEYS, DATA).map(path::resolve).anyMatch(Files::exists)) {
+        if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {
             throw new BadInput(path + " already has a cluster's keys or data, and init never replaces those");
         }
         try {

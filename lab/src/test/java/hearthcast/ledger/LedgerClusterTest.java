@@ -109,7 +109,7 @@ class LedgerClusterTest {
         assertThat(refusal("restore", backup.toString())).contains("is running");
         credit(ANN, 3);
         ledger("close", "2027-03");
-        assertThat(refusal("export", "--period", "2027-01")).contains("no longer kept");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",1,1000", BEN + ",1,1000");
         stopLedger();
 
         byte[] bytes = Files.readAllBytes(backup);

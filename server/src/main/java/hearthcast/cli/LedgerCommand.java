@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             LedgerTasks.Export.class,
             LedgerTasks.OneBalance.class,
             LedgerTasks.ClosePeriod.class,
+            LedgerTasks.Reconcile.class,
             LedgerTasks.ListPeriods.class,
             LedgerTasks.TakeBackup.class,
             RestoreCommand.OfLedger.class

@@ -1,9 +1,12 @@
 package hearthcast.cli;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.DurableFiles;
 import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.ledger.LedgerClient;
+import hearthcast.ledger.Payouts;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ import picocli.CommandLine.Spec;
 
 /** The subcommands of {@code ledger} that call a running ledger. */
 final class LedgerTasks {
+    private static final String HEADER = "box,receipts,bytes";
     private static final int OUTPUT_BUFFER_CHARS = 1 << 16;
     private static final int MOST_WAIT_S = 86_400;
 
@@ -60,6 +65,10 @@ final class LedgerTasks {
         }
 
         abstract void run(LedgerClient ledger, PrintWriter out) throws IOException;
+
+        final Payouts payouts(LedgerClient ledger) {
+            return new Payouts(cluster.open(), ledger);
+        }
     }
 
     @Command(name = "export", description = "Prints box,receipts,bytes as CSV, for every box that has been credited.")
@@ -68,9 +77,21 @@ final class LedgerTasks {
         @Nullable
         String period;
 
+        @Option(
+                names = "--split",
+                description = "Adds viewer_bytes and copy_bytes: what went to viewers, and to other boxes.")
+        boolean split;
+
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
-            ledger.export(period, csv(out));
+            out.print(HEADER + (split ? ",viewer_bytes,copy_bytes\n" : "\n"));
+            Consumer<Earned> rows = row -> out.print(csv(row.balance())
+                    + (split ? "," + (row.bytes() - row.copyBytes()) + "," + row.copyBytes() : "") + "\n");
+            if (period == null) {
+                ledger.exportTotals(rows);
+            } else {
+                payouts(ledger).export(period, rows);
+            }
         }
     }
 
@@ -82,7 +103,7 @@ final class LedgerTasks {
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
             cluster.open().spec().checkHome(box);
-            csv(out).accept(ledger.balance(box));
+            out.print(HEADER + "\n" + csv(ledger.balance(box)) + "\n");
         }
     }
 
@@ -90,7 +111,7 @@ final class LedgerTasks {
             name = "close",
             description = {
                 "Ends the open payout period and gives it a name. Safe to repeat.",
-                "Only the last " + Periods.KEPT + " closed periods can be exported."
+                "It is saved under payouts/ in the cluster folder, from where it can always be exported."
             })
     static final class ClosePeriod extends Task {
         @Parameters(paramLabel = "NAME", description = "For example, 2027-01.")
@@ -98,8 +119,30 @@ final class LedgerTasks {
 
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
-            ledger.closePeriod(name);
+            payouts(ledger).close(name);
             out.println("Period " + name + " is closed.");
+        }
+    }
+
+    @Command(name = "reconcile", description = "Tells a restored ledger which periods were paid after its backup.")
+    static final class Reconcile extends Task {
+        @Option(names = "--paid", paramLabel = "NAME", description = "A period that was paid. Repeat it for each.")
+        List<String> paid = new ArrayList<>();
+
+        @Option(names = "--nothing-paid", description = "No period was paid after the backup.")
+        boolean nothingPaid;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            if (paid.isEmpty() != nothingPaid) {
+                throw new BadInput("give either --paid NAME or --nothing-paid");
+            }
+            List<String> learned = payouts(ledger).reconcile(paid);
+            out.println(
+                    learned.isEmpty()
+                            ? "The open period is unchanged, and the next close pays all of it."
+                            : "The credit that the backup held open counts as paid in " + String.join(", ", learned)
+                                    + ".");
         }
     }
 
@@ -107,14 +150,18 @@ final class LedgerTasks {
     static final class ListPeriods extends Task {
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            Payouts payouts = payouts(ledger);
             List<Periods> groups = ledger.periods();
             out.print("period,group,closed_at,exportable\n");
             for (int group = 0; group < groups.size(); group++) {
                 Periods periods = groups.get(group);
-                for (int number = 0; number < periods.open(); number++) {
-                    Periods.Closed period = periods.closed().get(number);
+                for (Periods.Closed period : periods.closed()) {
                     Instant at = Instant.ofEpochMilli(period.atMs());
-                    out.print(period.name() + "," + group + "," + at + "," + periods.isKept(number) + "\n");
+                    out.print(period.name() + "," + group + "," + at + "," + payouts.isExportable(groups, period.name())
+                            + "\n");
+                }
+                for (String name : periods.forgotten()) {
+                    out.print(name + "," + group + ",," + payouts.isExportable(groups, name) + "\n");
                 }
             }
         }
@@ -127,14 +174,15 @@ final class LedgerTasks {
 
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            DurableFiles.requireNew(file);
+            payouts(ledger).catchUp();
             ledger.backup(file);
             out.println("Saved " + file + ".");
         }
     }
 
     /** Every field is a number, so nothing needs quoting. */
-    private static Consumer<Balance> csv(PrintWriter out) {
-        out.print("box,receipts,bytes\n");
-        return row -> out.print(row.box() + "," + row.receipts() + "," + row.bytes() + "\n");
+    private static String csv(Balance row) {
+        return row.box() + "," + row.receipts() + "," + row.bytes();
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.ledger;
 
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -10,17 +11,18 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the closed periods, a count,
- * then each {@link Account}'s words, little-endian. Whoever stores the stream adds a checksum.
+ * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the {@link Periods}, the
+ * credit in doubt, a count, then each {@link Account}'s words, little-endian. Version 1 has only the closed periods' names
+ * and times, and no words for copies. Whoever stores the stream adds a checksum.
  */
 final class AccountsFormat {
     private static final int MAGIC = 0x48434c41; // HCLA
-    private static final int VERSION = 1;
-    private static final int ACCOUNT_BYTES = Account.WORDS * Long.BYTES;
+    private static final int VERSION = 2;
     private static final int READ_ACCOUNTS = 1_024;
 
     private AccountsFormat() {}
@@ -33,7 +35,14 @@ final class AccountsFormat {
         for (Periods.Closed period : view.periods().closed()) {
             out.writeUTF(period.name());
             out.writeLong(period.atMs());
+            out.writeInt(period.groups());
         }
+        out.writeInt(view.periods().forgotten().size());
+        for (String name : view.periods().forgotten()) {
+            out.writeUTF(name);
+        }
+        out.writeBoolean(view.periods().inDoubt());
+        BalanceStream.write(view.doubtful(), out);
         out.writeInt(view.size());
         byte[] bytes = {};
         for (long[] chunk = view.next(); chunk.length > 0; chunk = view.next()) {
@@ -57,21 +66,43 @@ final class AccountsFormat {
             throw new IOException("these are not a ledger's accounts");
         }
         int version = in.readInt();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new IOException("the accounts have format version " + version + "; this program reads " + VERSION);
         }
+        Periods periods = readPeriods(in, version);
+        List<Earned> doubtful = new ArrayList<>();
+        if (version > 1) {
+            BalanceStream.read(in, doubtful::add);
+        }
+        Accounts accounts = new Accounts(periods, doubtful);
+        readAccounts(in, version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES, accounts);
+        return accounts;
+    }
+
+    private static Periods readPeriods(DataInputStream in, int version) throws IOException {
         List<Periods.Closed> closed = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            closed.add(new Periods.Closed(in.readUTF(), in.readLong()));
+            closed.add(new Periods.Closed(in.readUTF(), in.readLong(), version > 1 ? in.readInt() : 0));
         }
-        Accounts accounts = new Accounts(new Periods(closed));
-        byte[] bytes = new byte[READ_ACCOUNTS * ACCOUNT_BYTES];
+        List<String> forgotten = new ArrayList<>();
+        for (int left = version > 1 ? in.readInt() : 0; left > 0; left--) {
+            forgotten.add(in.readUTF());
+        }
+        return new Periods(closed, forgotten, version > 1 && in.readBoolean());
+    }
+
+    private static void readAccounts(DataInputStream in, int words, Accounts accounts) throws IOException {
+        byte[] bytes = new byte[READ_ACCOUNTS * words * Long.BYTES];
         for (int left = in.readInt(); left > 0; left -= READ_ACCOUNTS) {
-            long[] chunk = new long[Math.min(left, READ_ACCOUNTS) * Account.WORDS];
-            in.readFully(bytes, 0, chunk.length * Long.BYTES);
-            ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(chunk);
+            int records = Math.min(left, READ_ACCOUNTS);
+            in.readFully(bytes, 0, records * words * Long.BYTES);
+            LongBuffer stored =
+                    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+            long[] chunk = new long[records * Account.WORDS];
+            for (int record = 0; record < records; record++) {
+                stored.get(chunk, record * Account.WORDS, words);
+            }
             accounts.restore(chunk);
         }
-        return accounts;
     }
 }

@@ -5,6 +5,7 @@ import hearthcast.admin.AdminClient;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.replica.Health;
 import java.io.BufferedInputStream;
@@ -17,10 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's public interface, across all its groups. Reads are linearizable within each group, so they see every
@@ -64,44 +66,26 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Every box that has been credited, in no particular order. */
     public void export(Consumer<Balance> rows) throws IOException {
-        export(null, rows);
+        exportTotals(row -> rows.accept(row.balance()));
     }
 
-    /** The same for one closed period, unless null. No row is delivered until every group has answered in full. */
-    public void export(@Nullable String period, Consumer<Balance> rows) throws IOException {
-        String path = LedgerRoutes.EXPORT + (period == null ? "" : "?period=" + LedgerRoutes.checkedName(period));
-        Path scratch = Files.createTempDirectory("hearthcast-export-");
-        try {
-            for (Path part : download(path, scratch)) {
-                try (InputStream in = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
-                    BalanceStream.read(in, rows);
-                }
-            }
-        } finally {
-            IoUtil.delete(scratch.toFile(), true);
-        }
+    /** The same, with the bytes for copies. No row is delivered until every group has answered in full. */
+    public void exportTotals(Consumer<Earned> rows) throws IOException {
+        export(scratch -> download(LedgerRoutes.EXPORT, allGroups(), scratch), rows);
     }
 
-    /** Ends the open payout period under this name. Repeating it changes nothing, or finishes a partial attempt. */
-    public void closePeriod(String name) throws IOException {
-        String path = LedgerRoutes.CLOSE + "?period=" + LedgerRoutes.checkedName(name);
-        for (LedgerGroup group : groups) {
-            group.call(leader -> admin.send(leader, "POST", path, new byte[0]));
-        }
-    }
-
-    /** Each group's closed periods. */
+    /** Each group's periods. */
     public List<Periods> periods() throws IOException {
         List<Periods> periods = new ArrayList<>();
-        for (LedgerGroup group : groups) {
-            periods.add(group.call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class)));
+        for (int group : allGroups()) {
+            periods.add(periods(group));
         }
         return periods;
     }
 
     /** Writes every group's whole state to a file, which appears complete or not at all. */
     public void backup(Path file) throws IOException {
-        Backup.write(file, scratch -> download(LedgerRoutes.BACKUP, scratch));
+        Archive.BACKUP.write(file, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
     }
 
     /** Asks each of the group's replicas to start a snapshot now; {@link #health} counts those finished. */
@@ -114,10 +98,44 @@ public final class LedgerClient implements AutoCloseable {
         admin.close();
     }
 
-    private List<Path> download(String path, Path scratch) throws IOException {
-        List<Path> parts = new ArrayList<>();
-        for (LedgerGroup group : groups) {
-            parts.add(group.download(path, scratch.resolve("group-" + parts.size())));
+    List<Integer> allGroups() {
+        return IntStream.range(0, groups.size()).boxed().toList();
+    }
+
+    Periods periods(int group) throws IOException {
+        return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class));
+    }
+
+    void closePeriod(int group, String name, int spannedGroups) throws IOException {
+        String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups;
+        groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
+    }
+
+    void reconcile(int group, List<String> paid) throws IOException {
+        groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.RECONCILE, paid, Periods.class));
+    }
+
+    Archive.Source payout(String name, List<Integer> from) {
+        return scratch -> download(LedgerRoutes.EXPORT + "?period=" + name, from, scratch);
+    }
+
+    static void export(Archive.Source source, Consumer<Earned> rows) throws IOException {
+        Path scratch = Files.createTempDirectory("hearthcast-export-");
+        try {
+            for (Path part : source.fetch(scratch).values()) {
+                try (InputStream in = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
+                    BalanceStream.read(in, rows);
+                }
+            }
+        } finally {
+            IoUtil.delete(scratch.toFile(), true);
+        }
+    }
+
+    private SortedMap<Integer, Path> download(String path, List<Integer> from, Path scratch) throws IOException {
+        SortedMap<Integer, Path> parts = new TreeMap<>();
+        for (int group : from) {
+            parts.put(group, groups.get(group).download(path, scratch.resolve("group-" + group)));
         }
         return parts;
     }

@@ -5,14 +5,17 @@ import hearthcast.admin.Access;
 import hearthcast.admin.AdminServer;
 import hearthcast.admin.Reply;
 import hearthcast.admin.Request;
+import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Entry;
 import hearthcast.core.ledger.Periods;
 import hearthcast.replica.Replica;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -22,9 +25,10 @@ import java.util.regex.Pattern;
 final class LedgerRoutes {
     static final String HEALTH = "/ledger/v1/health";
     static final String BALANCE = "/ledger/v1/balance";
-    static final String EXPORT = "/ledger/v1/export";
-    static final String PERIODS = "/ledger/v1/periods";
-    static final String CLOSE = "/ledger/v1/close";
+    static final String EXPORT = "/ledger/v2/export";
+    static final String PERIODS = "/ledger/v2/periods";
+    static final String CLOSE = "/ledger/v2/close";
+    static final String RECONCILE = "/ledger/v2/reconcile";
     static final String BACKUP = "/ledger/v1/backup";
     static final String SNAPSHOT = "/ledger/v1/snapshot";
 
@@ -44,6 +48,7 @@ final class LedgerRoutes {
         admin.route("GET", EXPORT, Access.ADMIN, this::export);
         admin.route("GET", PERIODS, Access.ADMIN, _ -> Reply.json(read(Accounts::periods)));
         admin.route("POST", CLOSE, Access.ADMIN, this::close);
+        admin.route("POST", RECONCILE, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::reconcile);
         admin.route("GET", BACKUP, Access.ADMIN, _ -> backup());
         admin.route("POST", SNAPSHOT, Access.ADMIN, _ -> snapshot());
     }
@@ -64,8 +69,8 @@ final class LedgerRoutes {
         String name = request.optional("period");
         SharedAccounts.View view = read(_ -> accounts.download());
         try {
-            OptionalInt period = name == null ? OptionalInt.empty() : OptionalInt.of(kept(view.periods(), name));
-            return stream(view, out -> BalanceStream.write(view, period, out));
+            Function<Account, Earned> part = name == null ? Account::total : kept(view.periods(), name);
+            return stream(view, out -> BalanceStream.write(view, part, out));
         } catch (BadInput e) {
             view.release();
             throw e;
@@ -84,23 +89,32 @@ final class LedgerRoutes {
 
     private Reply close(Request request) throws IOException {
         String name = checkedName(request.query("period"));
-        await(replica.submit(Entry.closing(new Periods.Closed(name, System.currentTimeMillis()))));
+        int groups = Math.toIntExact(request.number("groups"));
+        await(replica.submit(Entry.closing(new Periods.Closed(name, System.currentTimeMillis(), groups))));
         Periods periods = read(Accounts::periods);
-        if (periods.find(name) < 0) {
-            throw new BadInput("the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
+        if (!periods.knows(name)) {
+            throw new BadInput(
+                    periods.inDoubt()
+                            ? Payouts.IN_DOUBT
+                            : "the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
         }
         return Reply.json(periods);
     }
 
-    private static int kept(Periods periods, String name) {
+    private Reply reconcile(Request request) throws IOException {
+        List<String> paid = Arrays.stream(request.json(String[].class))
+                .map(LedgerRoutes::checkedName)
+                .toList();
+        await(replica.submit(Entry.reconciling(paid)));
+        return Reply.json(read(Accounts::periods));
+    }
+
+    private static Function<Account, Earned> kept(Periods periods, String name) {
         int period = periods.find(checkedName(name));
-        if (period < 0) {
-            throw new BadInput("no period named " + name + " has been closed; `hearthcast ledger periods` lists them");
-        }
         if (!periods.isKept(period)) {
-            throw new BadInput("period " + name + " is no longer kept: only the last " + Periods.KEPT + " are");
+            throw new BadInput("this ledger group does not hold period " + name);
         }
-        return period;
+        return account -> account.in(period);
     }
 
     private static Reply stream(SharedAccounts.View view, Reply.Body body) {

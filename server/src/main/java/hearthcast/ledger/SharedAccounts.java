@@ -1,6 +1,7 @@
 package hearthcast.ledger;
 
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Scan;
 import hearthcast.replica.StateMachine;
@@ -94,6 +95,10 @@ final class SharedAccounts implements StateMachine {
 
         Periods periods() {
             return scan.periods();
+        }
+
+        List<Earned> doubtful() {
+            return scan.doubtful();
         }
 
         long[] next() throws IOException {

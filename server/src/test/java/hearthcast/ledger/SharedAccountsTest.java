@@ -25,7 +25,7 @@ class SharedAccountsTest {
     @Test
     void aSnapshotHoldsItsMomentIncludingWhichLeasesWereCredited() throws IOException {
         accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY)));
-        accounts.apply(ByteBuffer.wrap(Entry.closing(new Periods.Closed("first", 9))));
+        accounts.apply(ByteBuffer.wrap(Entry.closing(new Periods.Closed("first", 9, 1))));
         SharedAccounts.View view = accounts.capture();
         accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY.replace("0302", "0402"))));
         accounts.restore(new ByteArrayInputStream(bytes(view)));
@@ -42,9 +42,9 @@ class SharedAccountsTest {
         byte[] cut = Arrays.copyOf(snapshot, snapshot.length - 1);
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(cut)))
                 .isInstanceOf(IOException.class);
-        snapshot[7] = 2;
+        snapshot[7] = 3;
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(snapshot)))
-                .hasMessageContaining("version 2");
+                .hasMessageContaining("version 3");
     }
 
     @Test

@@ -18,14 +18,21 @@ final class AccountTable {
     private final List<long[]> pages = new ArrayList<>();
     private final Long2LongHashMap[] slots = new Long2LongHashMap[1 << INDEX_BITS];
     private final Account account = new Account();
+    private final BlindStarts blindStarts = new BlindStarts();
     private int size;
+    private int boxes;
 
     AccountTable() {
         Arrays.setAll(slots, _ -> new Long2LongHashMap(ABSENT));
     }
 
+    /** Counts the records of {@link BlindStarts} too. */
     int size() {
         return size;
+    }
+
+    int boxes() {
+        return boxes;
     }
 
     int find(long box) {
@@ -42,8 +49,7 @@ final class AccountTable {
         }
         for (int i = 0; i < count; i++) {
             if (found[i] == ABSENT) {
-                int openedMeanwhile = find(boxes[i]);
-                found[i] = openedMeanwhile == ABSENT ? open(boxes[i]) : openedMeanwhile;
+                found[i] = findOrOpen(boxes[i]);
             }
         }
         for (int i = 0; i < count; i++) {
@@ -51,6 +57,11 @@ final class AccountTable {
                 throw new IllegalStateException("the account of box " + boxes[i] + " is corrupt");
             }
         }
+    }
+
+    int findOrOpen(long box) {
+        int slot = find(box);
+        return slot == ABSENT ? open(box) : slot;
     }
 
     int open(long box) {
@@ -61,12 +72,18 @@ final class AccountTable {
         size = Math.incrementExact(size);
         index(box).put(box, slot);
         at(slot).open(box);
+        boxes += at(slot).isAccount() ? 1 : 0;
         return slot;
     }
 
     /** The result is valid until the next call. */
     Account at(int slot) {
         return account.wrap(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS);
+    }
+
+    Account.Outcome rememberBlind(int slot, long term, int number, boolean ofRun) {
+        return blindStarts.remember(
+                pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS * Account.WORDS, term, number, ofRun);
     }
 
     void copyOut(int slot, long[] to, int record) {

@@ -3,15 +3,20 @@ package hearthcast.core.ledger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads the ledger's log entries. An entry is a version byte, a kind byte and a big-endian body:
  *
  * <pre>
- * CLAIMS  runs of: box i64, term i64, count u8, then count times: number i32, bytes i32
- * CLOSE   atMs i64, then the period's name in UTF-8
+ * CLAIMS     runs of: box i64, term i64, count u8, then count times: number i32, bytes i32
+ *            The top bit of the number marks a lease of a granted run, and that of the bytes a copy.
+ * CLOSE      atMs i64, groups i32 (not in version 1), then the period's name in UTF-8
+ * RECONCILE  the names of the periods that were paid, in UTF-8 with a space between them
  * </pre>
+ *
+ * Claims with neither mark nor a blind term are written as version 1, so that replicas can be upgraded one at a time.
  *
  * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
  * changes nothing, and asks for the box's highest term. An entry's result is an outcome byte for each claim, then that
@@ -20,16 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class Entry {
     static final int MAX_CLAIMS = 8_192;
 
-    private static final byte VERSION = 1;
+    private static final byte FIRST_VERSION = 1;
+    private static final byte VERSION = 2;
     private static final byte CLAIMS = 1;
     private static final byte CLOSE = 2;
+    private static final byte RECONCILE = 3;
+    private static final int MARK = Integer.MIN_VALUE;
     private static final int HEADER_BYTES = 2;
     private static final int RUN_BYTES = 2 * Long.BYTES + 1;
     private static final int CLAIM_BYTES = 2 * Integer.BYTES;
     private static final int MAX_RUN = 255;
 
     private final ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + MAX_CLAIMS * (RUN_BYTES + CLAIM_BYTES))
-            .put(VERSION)
+            .put(FIRST_VERSION)
             .put(CLAIMS);
     private long runBox;
     private long runTerm;
@@ -41,15 +49,29 @@ public final class Entry {
     /** The entry that closes the open payout period. */
     public static byte[] closing(Periods.Closed period) {
         byte[] name = period.name().getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(HEADER_BYTES + Long.BYTES + name.length)
+        return ByteBuffer.allocate(HEADER_BYTES + Long.BYTES + Integer.BYTES + name.length)
                 .put(VERSION)
                 .put(CLOSE)
                 .putLong(period.atMs())
+                .putInt(period.groups())
                 .put(name)
                 .array();
     }
 
-    void claim(long box, long term, int number, int bytes) {
+    /** The entry that tells a restored group which periods were closed and paid. Those that it knows count for nothing. */
+    public static byte[] reconciling(List<String> paid) {
+        byte[] names = String.join(" ", paid).getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(HEADER_BYTES + names.length)
+                .put(VERSION)
+                .put(RECONCILE)
+                .put(names)
+                .array();
+    }
+
+    void claim(long box, long term, int number, int bytes, boolean ofRun, boolean isCopy) {
+        if (ofRun || isCopy || TermIds.isBlind(term)) {
+            out.put(0, VERSION);
+        }
         if (runCount == 0 || runCount == MAX_RUN || box != runBox || term != runTerm) {
             runBox = box;
             runTerm = term;
@@ -57,7 +79,9 @@ public final class Entry {
             runCountAt = out.putLong(box).putLong(term).position();
             out.put((byte) 0);
         }
-        out.put(runCountAt, (byte) ++runCount).putInt(number).putInt(bytes);
+        out.put(runCountAt, (byte) ++runCount)
+                .putInt(ofRun ? number | MARK : number)
+                .putInt(isCopy ? bytes | MARK : bytes);
     }
 
     void recall(long box) {
@@ -68,7 +92,7 @@ public final class Entry {
     /** Returns the claims so far as an entry, and starts the next. */
     byte[] take() {
         byte[] entry = Arrays.copyOf(out.array(), out.position());
-        out.position(HEADER_BYTES);
+        out.put(0, FIRST_VERSION).position(HEADER_BYTES);
         runCount = 0;
         return entry;
     }
@@ -81,26 +105,51 @@ public final class Entry {
         /** For each run, the index after its last claim. */
         final int[] ends = new int[MAX_CLAIMS];
 
-        final int[] numbers = new int[MAX_CLAIMS];
-        final int[] bytes = new int[MAX_CLAIMS];
+        private final int[] numbers = new int[MAX_CLAIMS];
+        private final int[] bytes = new int[MAX_CLAIMS];
         final long[] recalled = new long[MAX_CLAIMS];
         int recalls;
         int runs;
         int claims;
         Periods.@Nullable Closed closing;
 
+        @Nullable
+        List<String> paid;
+
+        int number(int claim) {
+            return numbers[claim] & ~MARK;
+        }
+
+        boolean isOfRun(int claim) {
+            return (numbers[claim] & MARK) != 0;
+        }
+
+        int bytes(int claim) {
+            return bytes[claim] & ~MARK;
+        }
+
+        boolean isCopy(int claim) {
+            return (bytes[claim] & MARK) != 0;
+        }
+
         void read(ByteBuffer entry) {
             ByteBuffer in = entry.slice();
             byte version = in.get();
             byte kind = in.get();
-            if (version != VERSION || (kind != CLAIMS && kind != CLOSE)) {
+            if (version < FIRST_VERSION || version > VERSION || kind < CLAIMS || kind > RECONCILE) {
                 throw new IllegalStateException("the ledger's log holds an entry of version " + version + ", kind "
                         + kind + "; upgrade this replica");
             }
             closing = null;
+            paid = null;
             if (kind == CLOSE) {
                 long atMs = in.getLong();
-                closing = new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs);
+                int groups = version == FIRST_VERSION ? 0 : in.getInt();
+                closing = new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups);
+            } else if (kind == RECONCILE) {
+                paid = in.hasRemaining()
+                        ? List.of(StandardCharsets.UTF_8.decode(in).toString().split(" "))
+                        : List.of();
             }
             claims = 0;
             recalls = 0;

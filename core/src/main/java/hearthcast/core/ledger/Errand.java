@@ -3,6 +3,7 @@ package hearthcast.core.ledger;
 import hearthcast.core.Env;
 import hearthcast.wire.RedirectDecoder;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
 final class Errand {
     private static final long FIRST_WAIT_US = 1_500_000;
     private static final long LONGEST_WAIT_US = 20_000_000;
+    private static final long UNPREPARED_WAIT_US = 5_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
     interface Request {
@@ -22,6 +24,7 @@ final class Errand {
 
     private final Env env;
     private final Supplier<List<Long>> replicas;
+    private final BooleanSupplier prepare;
     private final Request request;
 
     private boolean underWay;
@@ -33,9 +36,11 @@ final class Errand {
     private int askNext;
     private boolean followedRedirect;
 
-    Errand(Env env, Supplier<List<Long>> replicas, Request request) {
+    /** {@code prepare} is called before each new request, and again a little later if it has none yet. */
+    Errand(Env env, Supplier<List<Long>> replicas, BooleanSupplier prepare, Request request) {
         this.env = env;
         this.replicas = replicas;
+        this.prepare = prepare;
         this.request = request;
     }
 
@@ -62,6 +67,10 @@ final class Errand {
         }
         if (env.nowUs() < dueUs) {
             env.wakeAt(dueUs);
+            return;
+        }
+        if (!underWay && !prepare.getAsBoolean()) {
+            dueAt(env.nowUs() + jittered(UNPREPARED_WAIT_US));
             return;
         }
         if (!underWay) {

@@ -6,6 +6,8 @@ import hearthcast.core.Node;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Run;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Outbound;
 import hearthcast.wire.RecallDecoder;
@@ -29,6 +31,10 @@ public final class Front implements Node {
 
     private static final int MAX_UNCOMMITTED_ENTRIES = 64;
     private static final int RETRY_MS = 2_000;
+
+    /** A batch whose receipts end before their form. A ledger that knows only this drops the longer one, which waits. */
+    private static final int SHORT_SUBMIT = 30;
+
     private static final Verdict UNDECIDED = Verdict.NULL_VAL;
     private static final Account.Outcome[] OUTCOMES = Account.Outcome.values();
 
@@ -151,14 +157,17 @@ public final class Front implements Node {
 
     /** Null unless the datagram is a whole, non-empty batch, so that reading it cannot fail halfway. */
     private SubmitDecoder.@Nullable ReceiptsDecoder readReceipts() {
-        if (inbound.type() != SubmitDecoder.TEMPLATE_ID) {
+        if (inbound.type() != SubmitDecoder.TEMPLATE_ID && inbound.type() != SHORT_SUBMIT) {
             return null;
         }
+        int leastStride = inbound.type() == SHORT_SUBMIT
+                ? SubmitDecoder.ReceiptsDecoder.formEncodingOffset()
+                : SubmitDecoder.ReceiptsDecoder.sbeBlockLength();
         try {
             SubmitDecoder.ReceiptsDecoder receipts = inbound.read(submit).receipts();
             int stride = receipts.actingBlockLength();
             submit.buffer().boundsCheck(submit.limit(), receipts.count() * stride);
-            return receipts.count() > 0 && stride >= SubmitDecoder.ReceiptsDecoder.sbeBlockLength() ? receipts : null;
+            return receipts.count() > 0 && stride >= leastStride ? receipts : null;
         } catch (IndexOutOfBoundsException _) {
             return null;
         }
@@ -166,28 +175,56 @@ public final class Front implements Node {
 
     private void gather(Waiting.Batch batch, SubmitDecoder.ReceiptsDecoder receipts, Keyring keyring) {
         gathering.batches.add(batch);
+        boolean isShort = inbound.type() == SHORT_SUBMIT;
         while (receipts.hasNext()) {
-            Verdict fault = check(batch.box(), receipts.next(), keyring);
+            receipts.next();
+            int form = isShort ? Receipt.SINGLE : receipts.form();
+            Verdict fault = check(batch.box(), receipts, form, keyring);
             gathering.verdicts.add(fault);
             if (fault == null) {
-                entry.claim(batch.box(), receipts.term(), receipts.number(), receipts.bytes());
+                boolean ofRun = form == Receipt.OF_RUN;
+                entry.claim(
+                        batch.box(),
+                        receipts.term(),
+                        receipts.number(),
+                        receipts.bytes(),
+                        ofRun,
+                        ofRun && Run.isForCopy(receipts.mint()));
             }
         }
     }
 
     /** Null if a scheduler minted the lease for this box, it covers the bytes, and its holder vouches for them. */
-    private @Nullable Verdict check(long box, SubmitDecoder.ReceiptsDecoder receipt, Keyring keyring) {
+    private @Nullable Verdict check(long box, SubmitDecoder.ReceiptsDecoder receipt, int form, Keyring keyring) {
+        if (form > Receipt.OF_RUN) {
+            return UNDECIDED;
+        }
         if (!mac.useMasterKey(keyring, receipt.epoch())) {
-            // A retired epoch is no ground for rejection: the receipt may have been credited before. An epoch ahead of
+            // A dropped key is no ground for rejection: the receipt may have been credited before. An epoch ahead of
             // ours (they wrap, like a byte) means that our keys are stale, and is no ground for any verdict.
             return (byte) (receipt.epoch() - keyring.currentEpoch()) > 0 ? UNDECIDED : Verdict.EXPIRED;
         }
-        long mostBytes = mac.mintedBytes(box, receipt.term(), receipt.number(), receipt.holder(), receipt.mint());
-        boolean genuine = receipt.bytes() >= 0
-                && receipt.bytes() <= mostBytes
+        long mint = receipt.mint();
+        int number = receipt.number();
+        int bytes = receipt.bytes();
+        boolean ofRun = form == Receipt.OF_RUN;
+        boolean genuine = bytes >= 0
+                && number >= 0
+                && bytes
+                        <= (ofRun
+                                ? runBytes(box, receipt)
+                                : mac.mintedBytes(box, receipt.term(), number, receipt.holder(), mint))
                 && mac.useHomeKey(keyring, receipt.epoch(), receipt.holder())
-                && mac.proof(receipt.mint(), receipt.bytes()) == receipt.proof();
+                && (ofRun ? mac.proof(mint, number, bytes) : mac.proof(mint, bytes)) == receipt.proof();
         return genuine ? null : Verdict.REJECTED;
+    }
+
+    /** The most that this lease of a run can earn, or -1 if it was not granted. */
+    private long runBytes(long box, SubmitDecoder.ReceiptsDecoder receipt) {
+        long mint = receipt.mint();
+        boolean granted = Run.index(receipt.number()) < Run.leases(mint)
+                && mac.isRunMint(box, receipt.term(), Run.grant(receipt.number()), receipt.holder(), mint);
+        return granted ? Run.leaseBytes(mint) : -1;
     }
 
     /** Append, commit, acknowledge. */

@@ -13,7 +13,7 @@ public enum FrontCounter {
     SHED,
     /** Batches whose entry was not seen to commit. */
     UNCOMMITTED,
-    /** Batches turned away because they name a key epoch that this replica has yet to learn. */
+    /** Batches turned away because they name a key epoch or a form of receipt that this replica has yet to learn. */
     KEYS_BEHIND,
     /** Boxes told their highest term. */
     RECALLED,

@@ -34,7 +34,7 @@ public final class Outbox {
 
     private static final int ROOM_FOR_OPEN_UPLOADS = 512;
     private static final long RESTART_SPREAD_US = 10_000_000;
-    private static final long BATCH_GAP_US = 60_000;
+    private static final long BATCH_GAP_US = 45_000;
 
     /** Leaves time to try every replica before the box first lends. */
     private static final long RECALL_SPREAD_US = 3_000_000;
@@ -45,6 +45,7 @@ public final class Outbox {
     private final ReceiptStore store;
     private final Witness witness;
     private final Backlog backlog = new Backlog();
+    private final OpenRuns runs = new OpenRuns();
     private final TermIds terms;
     private final Errand submission;
     private final Errand recall;
@@ -58,10 +59,12 @@ public final class Outbox {
         this.store = store;
         this.witness = witness;
         this.terms = new TermIds(env, store.highestTerm());
-        this.submission = new Errand(env, this::replicas, this::submit);
-        this.recall = new Errand(env, this::replicas, (replica, id) -> new Submitter().recall(env, replica, me, id));
+        this.submission = new Errand(env, this::replicas, this::cutBatch, this::submit);
+        this.recall = new Errand(
+                env, this::replicas, () -> true, (replica, id) -> new Submitter().recall(env, replica, me, id));
         recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
         for (Receipt receipt : store.load()) {
+            terms.onDisk(receipt.term());
             backlog.add(receipt, env.nowUs() - MOST_HOLD_US);
         }
         if (backlog.size() > 0) {
@@ -73,9 +76,22 @@ public final class Outbox {
         return terms;
     }
 
-    /** Takes charge of a receipt. A second one for the same lease, or one past {@link #CAPACITY}, is dropped. */
+    /**
+     * Call it on hearing of a run, and lease nothing in one for which it is false: the ledger could not credit that. Until
+     * the run's last instant, or {@link #ended}, receipts of much later grants wait for it. It may be repeated.
+     */
+    public boolean mayLease(long term, int grant, long untilUs) {
+        return runs.expect(term, grant, untilUs, env.nowUs());
+    }
+
+    /** Says that a run will have no more leases, and that its last has ended. */
+    public void ended(long term, int grant) {
+        runs.end(term, grant, env.nowUs());
+    }
+
+    /** Takes charge of a receipt. One that repeats a lease, comes long after its successor or is past {@link #CAPACITY} is dropped. */
     public void add(Receipt receipt) {
-        if (backlog.size() >= CAPACITY || !backlog.add(receipt, env.nowUs())) {
+        if (backlog.size() >= CAPACITY || runs.isOvertaken(receipt) || !backlog.add(receipt, env.nowUs())) {
             return;
         }
         store.add(receipt);
@@ -122,10 +138,14 @@ public final class Outbox {
         }
     }
 
+    private boolean cutBatch() {
+        runs.expire(env.nowUs());
+        inFlight = backlog.cut(env.nowUs(), LEAST_HOLD_US, runs);
+        inFlight.forEach(runs::onSent);
+        return !inFlight.isEmpty();
+    }
+
     private void submit(long replica, long batch) {
-        if (inFlight.isEmpty()) {
-            inFlight = backlog.cut(env.nowUs());
-        }
         // Made afresh, because a batch is rare and a fleet has a million outboxes.
         new Submitter().send(env, replica, me, batch, inFlight);
     }

@@ -1,24 +1,29 @@
 package hearthcast.core.ledger;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The payout periods that an operator has closed, oldest first. A period's number is its place in the list; the open
- * one comes next. Every credit falls in exactly one: the one that was open when it committed.
+ * One group's payout periods. A closed period's number is its place in the list, oldest first; the open one comes next.
+ * Every credit falls in exactly one: the one that was open when it committed.
+ *
+ * @param forgotten periods that were closed after the backup from which the group was restored
+ * @param inDoubt the group was restored, and has not been told whether any such period exists
  */
-public record Periods(List<Closed> closed) {
-    /** How many closed periods can still be exported. */
+public record Periods(List<Closed> closed, List<String> forgotten, boolean inDoubt) {
+    /** How many closed periods the accounts still hold. */
     public static final int KEPT = Account.PERIODS - 1;
 
     public static final int MAX_CLOSED = 10_000;
 
-    public static final Periods NONE = new Periods(List.of());
+    public static final Periods NONE = new Periods(List.of(), List.of(), false);
 
-    public record Closed(String name, long atMs) {}
+    /** @param groups how many ledger groups it spans, from the first; 0 if that was not recorded */
+    public record Closed(String name, long atMs, int groups) {}
 
     public Periods {
         closed = List.copyOf(closed);
+        forgotten = List.copyOf(forgotten);
     }
 
     public int open() {
@@ -30,17 +35,28 @@ public record Periods(List<Closed> closed) {
         return closed.stream().map(Closed::name).toList().indexOf(name);
     }
 
+    public boolean knows(String name) {
+        return find(name) >= 0 || forgotten.contains(name);
+    }
+
     public boolean isKept(int period) {
-        return period >= open() - KEPT;
+        return period >= 0 && period >= open() - KEPT;
     }
 
     /** Closing under a name already used changes nothing, so the command can be repeated safely. */
     Periods close(Closed period) {
-        if (find(period.name()) >= 0 || closed.size() == MAX_CLOSED) {
+        if (inDoubt || knows(period.name()) || closed.size() == MAX_CLOSED) {
             return this;
         }
-        List<Closed> more = new ArrayList<>(closed);
-        more.add(period);
-        return new Periods(more);
+        return new Periods(Stream.concat(closed.stream(), Stream.of(period)).toList(), forgotten, false);
+    }
+
+    Periods doubted() {
+        return new Periods(closed, forgotten, true);
+    }
+
+    Periods reconciled(List<String> paid) {
+        Stream<String> news = paid.stream().distinct().filter(name -> !knows(name));
+        return new Periods(closed, Stream.concat(forgotten.stream(), news).toList(), false);
     }
 }

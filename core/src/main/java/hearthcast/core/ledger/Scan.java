@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The accounts as they stood at one point in the log, read a little at a time while crediting goes on.
@@ -19,6 +20,7 @@ public final class Scan {
 
     private final AccountTable table;
     private final Periods periods;
+    private final List<Earned> doubtful;
     private final int size;
     private final BitSet copied;
     private final Deque<long[]> ready = new ArrayDeque<>();
@@ -26,20 +28,25 @@ public final class Scan {
     private int filled;
     private int cursor;
 
-    Scan(AccountTable table, Periods periods) {
+    Scan(AccountTable table, Periods periods, List<Earned> doubtful) {
         this.table = table;
         this.periods = periods;
+        this.doubtful = doubtful;
         this.size = table.size();
         this.copied = new BitSet(size);
     }
 
-    /** How many accounts the chunks hold in all. */
+    /** How many records the chunks hold in all. */
     public int size() {
         return size;
     }
 
     public Periods periods() {
         return periods;
+    }
+
+    public List<Earned> doubtful() {
+        return doubtful;
     }
 
     /** Some more accounts, {@link Account#WORDS} longs each and in no particular order; empty at the end. */

@@ -37,7 +37,8 @@ public final class Submitter {
                     .epoch((short) receipt.epoch())
                     .bytes(receipt.bytes())
                     .mint(receipt.mint())
-                    .proof(receipt.proof());
+                    .proof(receipt.proof())
+                    .form((short) receipt.form());
         }
         outbound.send(env, replica, submit, box.id(), box.epoch(), mac.use(box.key()));
     }

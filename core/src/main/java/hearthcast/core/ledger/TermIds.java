@@ -3,47 +3,61 @@ package hearthcast.core.ledger;
 import hearthcast.core.Env;
 
 /**
- * Names a box's terms so that each outranks all that came before, as the ledger needs (see {@link Account}).
+ * Names a box's terms so that the ledger can tell each from all that came before.
  *
- * <p>Ids count up from the highest that the box knows of, on its disk or in the ledger. The disk may be old or empty, so
- * only the ledger's word is enough. A box that must lend without it starts from the calendar instead, which is far above
- * any count and rises faster. Calendars therefore matter only between two such starts, of which the second has lost its
- * disk.
+ * <p>Ordinary ids count up from the highest that the box knows of, as {@link Account} needs. Its disk may be old or
+ * empty, so only the ledger's word is enough. A box that must lend without it makes a <em>blind start</em>, and counts in
+ * a range of its own, which the ledger remembers apart (see {@link BlindStarts}). A calendar picks that range, but
+ * decides only which start the ledger forgets first.
+ *
+ * <p>So a term's id may be lower than the one before. Compare ids only for equality.
  */
 public final class TermIds {
-    private static final int BITS_BELOW_MS = 20;
+    /** Above it come 42 bits for the start, then the count. */
+    private static final long BLIND = 1L << 62;
 
-    /**
-     * A run's first id leaps two or three of these, so that it clears ids that are still on their way to the ledger, and
-     * no two runs share one. Three are about as much as the calendar gains while a box waits to lend.
-     */
+    private static final int COUNT_BITS = 20;
+
+    /** Keeps two starts apart even if they read the same from the calendar or the disk. */
+    private static final long START_SPREAD_MS = 1 << 14;
+
+    /** A start's first ordinary id leaps two or three of these, to clear ids that are still on their way to the ledger. */
     private static final long LEAP = 1L << 32;
 
-    private static final long MOST_CALENDAR_LEAD_MS = 3_600_000;
-
-    /** A calendar that reads before 2026 has not been set. */
-    private static final long EARLIEST_CALENDAR_MS = 1_767_225_600_000L;
-
-    /** Leaves half of all ids unused, whatever a calendar reads. */
-    private static final long LATEST_CALENDAR_MS = Long.MAX_VALUE >>> (BITS_BELOW_MS + 1);
+    /** The year 2100, which leaves a range for many more starts. */
+    private static final long LATEST_CALENDAR_MS = 4_102_444_800_000L;
 
     private final Env env;
     private long highest;
+    private long highestBlind;
     private long last;
     private boolean recalled;
 
     public TermIds(Env env, long highestOnDisk) {
         this.env = env;
-        this.highest = highestOnDisk;
+        onDisk(highestOnDisk);
+    }
+
+    static boolean isBlind(long term) {
+        return term >= BLIND;
+    }
+
+    /** The same for two terms just if the ledger needs their receipts in order. */
+    static long start(long term) {
+        return isBlind(term) ? term >>> COUNT_BITS : 0;
     }
 
     /** The id of a term that opens now, at a shard whose calendar reads {@code shardMs}. */
     public long next(long shardMs) {
-        if (last == 0 && !recalled) {
-            highest = Math.max(highest, calendarMs(shardMs) << BITS_BELOW_MS);
+        if (recalled) {
+            highest += highest == last && last != 0 ? 1 : env.random().nextLong(2 * LEAP, 3 * LEAP);
+            last = highest;
+        } else if (last == 0) {
+            long calendar = BLIND | Math.clamp(shardMs, 0, LATEST_CALENDAR_MS) << COUNT_BITS;
+            last = (start(Math.max(calendar, highestBlind)) + env.random().nextLong(1, START_SPREAD_MS)) << COUNT_BITS;
+        } else {
+            last++;
         }
-        highest += last == 0 || isOutranked() ? env.random().nextLong(2 * LEAP, 3 * LEAP) : 1;
-        last = highest;
         return last;
     }
 
@@ -52,15 +66,16 @@ public final class TermIds {
         return highest > last;
     }
 
+    void onDisk(long term) {
+        if (isBlind(term)) {
+            highestBlind = Math.max(highestBlind, term);
+        } else {
+            highest = Math.max(highest, term);
+        }
+    }
+
     void onRecalled(long highestInLedger) {
         recalled = true;
         highest = Math.max(highest, highestInLedger);
-    }
-
-    /** The shard's calendar, unless it is far ahead of the box's. */
-    private long calendarMs(long shardMs) {
-        long ownMs = env.wallMs();
-        boolean isFarAhead = ownMs >= EARLIEST_CALENDAR_MS && shardMs - ownMs > MOST_CALENDAR_LEAD_MS;
-        return Math.clamp(isFarAhead ? ownMs : shardMs, 0, LATEST_CALENDAR_MS);
     }
 }

@@ -3,6 +3,7 @@ package hearthcast.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.core.auth.Run;
 import hearthcast.core.ledger.Account.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,6 +37,89 @@ class AccountsTest {
         assertThat(accounts.bytes()).isEqualTo(100L * credited.size());
     }
 
+    @Property(tries = 200, seed = "7")
+    void noLeaseOfABlindStartIsCreditedTwiceThroughSnapshots(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Accounts accounts = new Accounts();
+        Set<Lease> credited = new HashSet<>();
+        for (int step = 0; step < 1_000; step++) {
+            long start = step / 100 + random.nextInt(2 * BlindStarts.KEPT);
+            Lease lease =
+                    new Lease(1 + random.nextInt(2), 1L << 62 | start << 20 | random.nextInt(2), random.nextInt(80));
+            switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
+                case FRESH -> assertThat(credited.add(lease)).isTrue();
+                case REPEAT -> assertThat(credited.contains(lease)).isTrue();
+                case TOO_OLD -> {}
+            }
+            if (step == 500) {
+                accounts = copy(accounts);
+            }
+        }
+        assertThat(accounts.receipts()).isEqualTo(credited.size()).isGreaterThan(100);
+        assertThat(accounts.boxes()).isEqualTo(2);
+        assertThat(balances(accounts)).hasSize(2);
+    }
+
+    @Test
+    void restoredAccountsCloseNothingUntilToldWhatWasPaidAndKeepLaterCredit() {
+        for (List<String> paid : List.of(List.<String>of(), List.of("old"), List.of("old", "lost"))) {
+            Accounts accounts = new Accounts();
+            close(accounts, "old");
+            claim(accounts, 1, 1, 0);
+            claim(accounts.doubted(), 1, 1, 1);
+            accounts = copy(accounts);
+            close(accounts, "next");
+            assertThat(accounts.periods().knows("next")).isFalse();
+
+            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid)));
+            claim(accounts, 1, 1, 2);
+            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid)));
+            for (String name : paid) {
+                close(accounts, name);
+            }
+            close(accounts, "next");
+            long owed = paid.contains("lost") ? 2 : 3;
+            assertThat(new Account()
+                            .wrap(accounts.scan().next(), 0)
+                            .in(accounts.periods().find("next")))
+                    .isEqualTo(new Earned(1, owed, 100 * owed, 100 * owed));
+            assertThat(accounts.receipts()).isEqualTo(3);
+        }
+    }
+
+    @Property(tries = 200, seed = "8")
+    void noLeaseIsCreditedTwiceInAnyMixOfRunsSinglesAndStarts(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Accounts accounts = new Accounts();
+        Set<Lease> credited = new HashSet<>();
+        for (int step = 0; step < 3_000; step++) {
+            long start = random.nextInt(4) > 0 ? 0 : 1L << 62 | (long) random.nextInt(12) << 20;
+            int number = Run.number(step % 300 / 4 + random.nextInt(40), random.nextInt(4) * 21);
+            Lease lease = new Lease(1, start + 3 + step / 300 - random.nextInt(3), number);
+            if (claim(accounts, 1, lease.term(), number, random.nextInt(8) > 0) == Outcome.FRESH) {
+                assertThat(credited.add(lease)).isTrue();
+            }
+        }
+        assertThat(accounts.receipts()).isEqualTo(credited.size()).isGreaterThan(20);
+    }
+
+    @Test
+    void aRunIsCreditedUntilItsGrantLeavesTheWindow() {
+        Accounts accounts = new Accounts();
+        for (int index = 0; index < Run.MAX_LEASES; index++) {
+            for (int grant = 100 + Credited.GRANTS - 1; grant >= 100; grant--) {
+                assertThat(claim(accounts, 1, 7, Run.number(grant, index), true))
+                        .isEqualTo(Outcome.FRESH);
+                assertThat(claim(accounts, 1, 7, Run.number(grant, index), true))
+                        .isEqualTo(Outcome.REPEAT);
+            }
+        }
+        assertThat(claim(accounts, 1, 7, Run.number(100 + Credited.GRANTS, 0), true))
+                .isEqualTo(Outcome.FRESH);
+        assertThat(claim(accounts, 1, 7, Run.number(100, 0), true)).isEqualTo(Outcome.TOO_OLD);
+        assertThat(claim(accounts, 1, 7, Run.number(101, 0), true)).isEqualTo(Outcome.REPEAT);
+    }
+
     @Test
     void aGapIsCreditedLateUntilItLeavesTheWindow() {
         Accounts accounts = new Accounts();
@@ -67,7 +151,7 @@ class AccountsTest {
         }
         Set<Balance> before = balances(accounts);
         Scan scan = accounts.scan();
-        Accounts copy = new Accounts(scan.periods());
+        Accounts copy = new Accounts(scan.periods(), scan.doubtful());
         int number = 1;
         for (long[] chunk = scan.next(); chunk.length > 0; chunk = scan.next()) {
             copy.restore(chunk);
@@ -88,7 +172,7 @@ class AccountsTest {
         claim(accounts, 1, 1, 0);
         for (int number = 1; number < 30; number++) {
             if (random.nextBoolean()) {
-                byte[] closing = Entry.closing(new Periods.Closed("p" + number, number));
+                byte[] closing = Entry.closing(new Periods.Closed("p" + number, number, 1));
                 accounts.apply(ByteBuffer.wrap(closing));
                 accounts.apply(ByteBuffer.wrap(closing));
                 expected.add(0);
@@ -101,8 +185,9 @@ class AccountsTest {
             for (int period = expected.size() - 1;
                     period >= 0 && accounts.periods().isKept(period);
                     period--) {
-                assertThat(account.receiptsIn(period)).isEqualTo((long) expected.get(period));
-                assertThat(account.bytesIn(period)).isEqualTo(100L * expected.get(period));
+                assertThat(account.in(period).receipts()).isEqualTo((long) expected.get(period));
+                assertThat(account.in(period).bytes()).isEqualTo(100L * expected.get(period));
+                assertThat(account.in(period).copyBytes()).isEqualTo(100L * expected.get(period));
             }
         }
     }
@@ -114,8 +199,23 @@ class AccountsTest {
     }
 
     private Outcome claim(Accounts accounts, long box, long term, int number) {
-        entry.claim(box, term, number, 100);
+        return claim(accounts, box, term, number, false);
+    }
+
+    private Outcome claim(Accounts accounts, long box, long term, int number, boolean ofRun) {
+        entry.claim(box, term, number, 100, ofRun, true);
         return Outcome.values()[accounts.apply(ByteBuffer.wrap(entry.take()))[0]];
+    }
+
+    private static void close(Accounts accounts, String name) {
+        accounts.apply(ByteBuffer.wrap(Entry.closing(new Periods.Closed(name, 0, 1))));
+    }
+
+    private static Accounts copy(Accounts accounts) {
+        Scan scan = accounts.scan();
+        Accounts copy = new Accounts(scan.periods(), scan.doubtful());
+        copy.restore(scan.next());
+        return copy;
     }
 
     private static Set<Balance> balances(Accounts accounts) {

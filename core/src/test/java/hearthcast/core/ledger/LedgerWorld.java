@@ -8,6 +8,7 @@ import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
@@ -71,6 +72,20 @@ final class LedgerWorld implements Directory, CreditLog {
         long mint = mac.mint(box, term, number, holder, worth);
         mac.useHomeKey(KEYS, 0, holder);
         return new Receipt(box, term, number, holder, 0, bytes, mint, mac.proof(mint, bytes));
+    }
+
+    /** One lease of a run whose leases are worth 1,000 bytes each. */
+    static Receipt ofRun(long term, int grant, int index, int leases, boolean forCopy) {
+        Mac mac = new Mac();
+        mac.useMasterKey(KEYS, 0);
+        long mint = mac.mintRun(10, term, grant, 77, Worth.of(1_000, Chunks.COUNT), leases, forCopy);
+        return proven(term, Run.number(grant, index), mint, 1_000, Receipt.OF_RUN);
+    }
+
+    /** What a holder that is in league with box 10 can make. */
+    static Receipt proven(long term, int number, long mint, int bytes, int form) {
+        Mac holder = new Mac().use(KEYS.credentials(77).key());
+        return new Receipt(10, term, number, 77, 0, bytes, mint, holder.proof(mint, number, bytes), form);
     }
 
     void run(long forUs) {

@@ -17,6 +17,8 @@ public final class Mac {
     private static final long MINT = -4;
     private static final long PROOF = -5;
     private static final long COOKIE = -6;
+    private static final long RUN = -32;
+    private static final long RUN_PROOF = -33;
 
     private long k0;
     private long k1;
@@ -93,6 +95,23 @@ public final class Mac {
         return begin().word(PROOF).word(mint).word(bytes).end(0);
     }
 
+    /** Like {@link #mint}, for a whole {@link Run}. It leaves 49 bits to guess, each guess in a call to a server. */
+    public long mintRun(long box, long term, int grant, long holder, int worthPerLease, int leases, boolean forCopy) {
+        return mintRun(box, term, grant, holder, Run.terms(worthPerLease, leases, forCopy));
+    }
+
+    public boolean isRunMint(long box, long term, int grant, long holder, long mint) {
+        return mintRun(box, term, grant, holder, (int) mint & Run.TERMS_MASK) == mint;
+    }
+
+    /** Under the holder's key: says how many bytes it verified under the lease of this number, in the run with this mint. */
+    public long proof(long mint, int number, int bytes) {
+        return begin().word(RUN_PROOF)
+                .word(mint)
+                .word((long) number << Integer.SIZE | Integer.toUnsignedLong(bytes))
+                .end(0);
+    }
+
     /** Under a scheduler's own key: shows that a home received this time stamp at this address. */
     public long cookie(long home, long address, long stampUs) {
         return begin().word(COOKIE).word(home).word(address).word(stampUs).end(0);
@@ -115,6 +134,11 @@ public final class Mac {
 
     Key key() {
         return new Key(k0, k1);
+    }
+
+    private long mintRun(long box, long term, int grant, long holder, int terms) {
+        long packed = (long) terms << Integer.SIZE | Integer.toUnsignedLong(grant);
+        return (begin().word(RUN).word(box).word(term).word(packed).word(holder).end(0) & ~Run.TERMS_MASK) | terms;
     }
 
     private long mintMac(long box, long term, long number, long holder) {

@@ -8,7 +8,7 @@ import hearthcast.core.transfer.Chunks;
  */
 public final class Worth {
     /** For a segment whose size is unknown: the largest that can be signed. */
-    static final int UNKNOWN_SEGMENT_BYTES = 32 << 20;
+    public static final int UNKNOWN_SEGMENT_BYTES = 32 << 20;
 
     static final int MASK = 0xff;
 

@@ -146,11 +146,12 @@ class CreditTest {
         Box honest = skewed.new Box(10);
         List<MemoryReceiptStore> disks = new ArrayList<>(List.of(new MemoryReceiptStore()));
         Set<Receipt> earned = new HashSet<>();
-        int blindStart = skewed.random.nextInt(8);
+        int blindStarts = 0;
         for (int start = 0; start < 8; start++) {
             boolean keepsDisk = skewed.random.nextBoolean();
             honest.store = keepsDisk ? honest.store : disks.remove(skewed.random.nextInt(disks.size()));
-            skewed.leader = start == blindStart || (keepsDisk && start > blindStart) ? CreditLog.NO_LEADER : 1;
+            boolean isBlind = skewed.random.nextInt(3) > 0 && ++blindStarts <= BlindStarts.KEPT;
+            skewed.leader = isBlind ? CreditLog.NO_LEADER : 1;
             honest.restart();
             for (int terms = 0; terms < 3; terms++) {
                 skewed.run(12 * SECOND);
@@ -172,22 +173,57 @@ class CreditTest {
     }
 
     @Test
-    void aBoxThatStartedBelowItsOldTermsMovesAboveThemOnceTheLedgerAnswers() {
-        for (long shardMs : new long[] {NOW_MS + YEAR_MS, NOW_MS}) {
-            world.leader = CreditLog.NO_LEADER;
+    void twoStartsWithoutTheLedgerLoseNothingToAnOldDiskAndCalendarsThatAreBehind() {
+        for (long shardMs : new long[] {NOW_MS, NOW_MS - 600_000}) {
             box.store = new MemoryReceiptStore();
-            box.restart();
+            startBlind(shardMs);
             box.lend(shardMs);
-            box.lend(shardMs);
-            world.leader = 0;
-            world.run(60 * SECOND);
+            world.run(30 * SECOND);
         }
+        assertThat(box.verdicts.values()).hasSize(6).containsOnly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aBoxThatKeepsItsDiskMayStartWithoutTheLedgerAnyNumberOfTimesWhileCalendarsGoBack() {
+        for (int start = 0; start < 20; start++) {
+            startBlind(NOW_MS - start * YEAR_MS);
+        }
+        assertThat(box.verdicts.values()).hasSize(40).containsOnly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aBoxWhoseTermsWereOvertakenMovesAboveThem() {
+        world.run(5 * SECOND);
+        submit(box.me, List.of(receipt(10, 1L << 50, 0), receipt(10, 1L << 51, 0)));
+        box.lend(NOW_MS);
+        world.run(60 * SECOND);
         assertThat(box.outbox.terms().isOutranked()).isTrue();
         box.verdicts.clear();
         box.lend(NOW_MS);
         world.run(30 * SECOND);
         assertThat(box.outbox.terms().isOutranked()).isFalse();
         assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aBatchWithoutFormsIsCredited() {
+        Receipt receipt = receipt(10, 1, 0);
+        ByteBuffer datagram = ByteBuffer.allocate(200).order(ByteOrder.LITTLE_ENDIAN);
+        datagram.putLong(10).put((byte) 0).putShort((short) 70);
+        datagram.putShort((short) 8).putShort((short) 30).putShort((short) 1).putShort((short) 1);
+        datagram.putLong(5).put((byte) 41).put((byte) 1);
+        datagram.putLong(1)
+                .putInt(0)
+                .putLong(77)
+                .put((byte) 0)
+                .putInt(1_000)
+                .putLong(receipt.mint())
+                .putLong(receipt.proof());
+        UnsafeBuffer bytes = new UnsafeBuffer(datagram.array());
+        datagram.putLong(new Mac().use(box.me.key()).of(bytes, datagram.position()));
+        world.env(10).send(2, bytes, datagram.position());
+        world.run(SECOND);
+        assertThat(world.accounts.balance(10)).isEqualTo(new Balance(10, 1, 1_000));
     }
 
     @Test
@@ -304,6 +340,15 @@ class CreditTest {
         world.leader = 1;
         world.run(60 * SECOND);
         assertThat(world.accounts.receipts()).isEqualTo(Outbox.CAPACITY);
+    }
+
+    private void startBlind(long shardMs) {
+        world.leader = CreditLog.NO_LEADER;
+        box.restart();
+        box.lend(shardMs);
+        box.lend(shardMs);
+        world.leader = 0;
+        world.run(60 * SECOND);
     }
 
     private void submit(Credentials from, List<Receipt> receipts) {

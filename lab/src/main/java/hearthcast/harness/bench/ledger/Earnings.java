@@ -5,9 +5,11 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Worth;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.Outbox;
+import hearthcast.core.ledger.Submitter;
 import hearthcast.core.transfer.Chunks;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +32,11 @@ final class Earnings {
     static final double MEAN_BATCH = 1 + MEAN_FOLLOWERS;
 
     private static final double NO_FOLLOWER = Math.exp(-MEAN_FOLLOWERS);
-    private static final int MAX_BATCH = 30;
+    private static final int MAX_BATCH = Submitter.MAX_RECEIPTS - 1;
     private static final double REPEAT_SHARE = 0.01;
     private static final double UNUSED_LEASE_SHARE = 0.1;
     private static final double NEW_TERM_SHARE = 0.02;
+    private static final int RUN_LEASES = 16;
     private static final int SEGMENT_BYTES = 2_000_000;
 
     private static final int TERM = 0;
@@ -92,13 +95,12 @@ final class Earnings {
         long id = id(box);
         List<Receipt> receipts = new ArrayList<>();
         boolean isFirst = words[at + TERM] == 0;
-        if (!isFirst && random.nextDouble() < REPEAT_SHARE * MEAN_BATCH) {
-            receipts.add(receipt(id, words[at + TERM], (int) words[at + NUMBER]));
-        }
         if (isFirst || random.nextDouble() < NEW_TERM_SHARE) {
             long term = System.currentTimeMillis() << 20 | random.nextInt(1 << 20);
             words[at + TERM] = Math.max(term, words[at + TERM] + 1);
             words[at + NUMBER] = -1;
+        } else if (random.nextDouble() < REPEAT_SHARE * MEAN_BATCH / (1 - NEW_TERM_SHARE)) {
+            receipts.add(receipt(id, words[at + TERM], (int) words[at + NUMBER]));
         }
         int fresh = batchSize();
         for (int i = 0; i < fresh; i++) {
@@ -124,15 +126,18 @@ final class Earnings {
         return size;
     }
 
-    /** Depends on the lease alone, so that a repeat is the same receipt. */
-    private Receipt receipt(long box, long term, int number) {
-        long mixed = (box + term + number) * 0x9E3779B97F4A7C15L;
+    /** Depends on the lease's place in the term alone, so that a repeat is the same receipt. */
+    private Receipt receipt(long box, long term, int place) {
+        int grant = place / RUN_LEASES;
+        int number = Run.number(grant, place % RUN_LEASES);
+        long mixed = (box + term + grant) * 0x9E3779B97F4A7C15L;
         long holder = HomeId.of(0, REGION, 1 + (mixed >>> 40));
         int bytes = SEGMENT_BYTES - (int) (mixed >>> 20 & 0xffff);
         int epoch = keys.currentEpoch();
         mac.useMasterKey(keys, epoch);
-        long mint = mac.mint(box, term, number, holder, Worth.of(SEGMENT_BYTES, Chunks.COUNT));
+        long mint = mac.mintRun(box, term, grant, holder, Worth.of(SEGMENT_BYTES, Chunks.COUNT), RUN_LEASES, false);
         mac.useHomeKey(keys, epoch, holder);
-        return new Receipt(box, term, number, holder, epoch, bytes, mint, mac.proof(mint, bytes));
+        return new Receipt(
+                box, term, number, holder, epoch, bytes, mint, mac.proof(mint, number, bytes), Receipt.OF_RUN);
     }
 }

@@ -1,0 +1,53 @@
+package hearthcast.core.ledger;
+
+import hearthcast.core.ledger.Account.Outcome;
+import java.util.Arrays;
+
+/**
+ * The memory of credited leases for a box's blind starts (see {@link TermIds}): a flyweight over a record that only a box
+ * with such a start has, stored among the accounts under {@link #key}.
+ *
+ * <p>The two starts that came last each have a {@link Credited}. Of those before them it lists the highest, and has a floor
+ * for the rest. Any other start above the floor is new, so starts may come in any order.
+ */
+final class BlindStarts {
+    private static final int LIVE_WORDS = Credited.WORDS + 1;
+    private static final int LATEST = 1;
+    private static final int PREVIOUS = LATEST + LIVE_WORDS;
+
+    /** In rising order; the first is the floor. */
+    private static final int ENDED = PREVIOUS + LIVE_WORDS;
+
+    /** How many starts may be higher than a new one. */
+    static final int KEPT = 2 + Account.WORDS - ENDED - 1;
+
+    private final Credited credited = new Credited();
+
+    /** Negative, as no box's id is. */
+    static long key(long box) {
+        return ~box;
+    }
+
+    Outcome remember(long[] words, int at, long term, int number, boolean ofRun) {
+        long start = TermIds.start(term);
+        int live = at + (start(words, at + PREVIOUS) == start ? PREVIOUS : LATEST);
+        if (start(words, live) != start) {
+            if (start <= words[at + ENDED] || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0) {
+                return Outcome.TOO_OLD;
+            }
+            words[at + ENDED] = Math.max(words[at + ENDED], start(words, at + PREVIOUS));
+            Arrays.sort(words, at + ENDED, at + Account.WORDS);
+            System.arraycopy(words, live, words, at + PREVIOUS, LIVE_WORDS);
+            Arrays.fill(words, live, live + LIVE_WORDS, 0);
+        }
+        return wrap(words, live).remember(term, number, ofRun);
+    }
+
+    private long start(long[] words, int live) {
+        return TermIds.start(wrap(words, live).highestTerm());
+    }
+
+    private Credited wrap(long[] words, int live) {
+        return credited.wrap(words, live, live + Credited.WORDS);
+    }
+}

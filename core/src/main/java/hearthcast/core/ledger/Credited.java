@@ -1,0 +1,141 @@
+package hearthcast.core.ledger;
+
+import hearthcast.core.auth.Run;
+import hearthcast.core.ledger.Account.Outcome;
+
+/**
+ * The memory of which leases were credited: a flyweight over four words and one more that holds two ints. It takes one of
+ * two layouts, after the receipts of the highest term.
+ *
+ * <ul>
+ *   <li>For runs: that term, the top grant, and for each of the {@link #GRANTS} up to it, how far its leases have been
+ *       credited. A box sends a run's receipts in order, so one at or below that mark has come before.
+ *   <li>For single leases: the {@link #TERMS} highest terms, each with its top number and a bit for each of the
+ *       {@link #NUMBERS} up to it.
+ * </ul>
+ *
+ * Every bound only rises, so a lease that was credited never again looks new, whatever the box sends and in whatever order.
+ */
+final class Credited {
+    static final int WORDS = 4;
+    static final int TERMS = 2;
+    static final int NUMBERS = Long.SIZE;
+
+    private static final int MARK_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Run.MAX_LEASES);
+    private static final long MARK_MASK = (1L << MARK_BITS) - 1;
+    private static final int MARKS_PER_WORD = Long.SIZE / MARK_BITS;
+
+    static final int GRANTS = (WORDS - 1) * MARKS_PER_WORD;
+
+    /** In place of the second term's top number, which is never negative. */
+    private static final int HOLDS_RUNS = -1;
+
+    private long[] words = {};
+    private int at;
+    private int topHalf;
+
+    Credited wrap(long[] words, int at, int topsAt) {
+        this.words = words;
+        this.at = at;
+        this.topHalf = 2 * topsAt;
+        return this;
+    }
+
+    long highestTerm() {
+        return words[at];
+    }
+
+    Outcome remember(long term, int number, boolean ofRun) {
+        boolean holdsRuns = top(1) == HOLDS_RUNS;
+        if (ofRun) {
+            if (term > highestTerm()) {
+                setSingles(0, term, Run.grant(number), 0);
+                setSingles(1, 0, HOLDS_RUNS, 0);
+            } else if (term < highestTerm() || !holdsRuns) {
+                return Outcome.TOO_OLD;
+            }
+            return rememberOfRun(Run.grant(number), Run.index(number) + 1);
+        }
+        if (holdsRuns) {
+            if (term <= highestTerm()) {
+                return Outcome.TOO_OLD;
+            }
+            // Leaves the term of runs with every number below what is remembered.
+            setSingles(0, highestTerm(), Integer.MAX_VALUE, 1);
+        }
+        return rememberSingle(term, number);
+    }
+
+    /** The marks form a ring in all words but the first. */
+    private Outcome rememberOfRun(int grant, int mark) {
+        int top = top(0);
+        if (top - grant >= GRANTS) {
+            return Outcome.TOO_OLD;
+        }
+        if (grant > top) {
+            for (int later = Math.max(top, grant - GRANTS) + 1; later <= grant; later++) {
+                words[markWord(later)] &= ~(MARK_MASK << markShift(later));
+            }
+            Halves.set(words, topHalf, grant);
+        }
+        long reached = words[markWord(grant)] >>> markShift(grant) & MARK_MASK;
+        if (mark <= reached) {
+            return Outcome.REPEAT;
+        }
+        words[markWord(grant)] += (mark - reached) << markShift(grant);
+        return Outcome.FRESH;
+    }
+
+    private int markWord(int grant) {
+        return at + 1 + grant % GRANTS / MARKS_PER_WORD;
+    }
+
+    private static int markShift(int grant) {
+        return grant % MARKS_PER_WORD * MARK_BITS;
+    }
+
+    private Outcome rememberSingle(long term, int number) {
+        for (int rank = 0; rank < TERMS; rank++) {
+            if (seen(rank) == 0 || term > words[at + rank]) {
+                if (rank == 0) {
+                    setSingles(1, highestTerm(), top(0), seen(0));
+                }
+                setSingles(rank, term, number, 1);
+                return Outcome.FRESH;
+            }
+            if (term == words[at + rank]) {
+                return rememberNumber(rank, term, number);
+            }
+        }
+        return Outcome.TOO_OLD;
+    }
+
+    private Outcome rememberNumber(int rank, long term, int number) {
+        long seen = seen(rank);
+        long behind = (long) top(rank) - number;
+        if (behind < 0) {
+            setSingles(rank, term, number, (-behind < NUMBERS ? seen << -behind : 0) | 1);
+            return Outcome.FRESH;
+        }
+        if (behind >= NUMBERS) {
+            return Outcome.TOO_OLD;
+        }
+        setSingles(rank, term, top(rank), seen | 1L << behind);
+        return (seen >>> behind & 1) == 0 ? Outcome.FRESH : Outcome.REPEAT;
+    }
+
+    /** Bit i stands for the term's top number less i; 0 is no term yet. */
+    private long seen(int rank) {
+        return words[at + TERMS + rank];
+    }
+
+    private int top(int rank) {
+        return Halves.get(words, topHalf + rank);
+    }
+
+    private void setSingles(int rank, long term, int top, long seen) {
+        words[at + rank] = term;
+        words[at + TERMS + rank] = seen;
+        Halves.set(words, topHalf + rank, top);
+    }
+}

@@ -1,0 +1,8 @@
+package hearthcast.core.ledger;
+
+/** What one box was credited in a period, or in all of them. {@code copyBytes} are those of {@code bytes} that went to other boxes. */
+public record Earned(long box, long receipts, long bytes, long copyBytes) {
+    public Balance balance() {
+        return new Balance(box, receipts, bytes);
+    }
+}

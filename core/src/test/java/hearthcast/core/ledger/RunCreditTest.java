@@ -1,0 +1,125 @@
+package hearthcast.core.ledger;
+
+import static hearthcast.core.ledger.LedgerWorld.SECOND;
+import static hearthcast.core.ledger.LedgerWorld.ofRun;
+import static hearthcast.core.ledger.LedgerWorld.proven;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Run;
+import hearthcast.core.ledger.LedgerWorld.Box;
+import hearthcast.wire.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Outbox, front and accounts together, on the receipts of runs. */
+class RunCreditTest {
+    private final LedgerWorld world = new LedgerWorld(1);
+    private final Box box = world.new Box(10);
+
+    @Property(tries = 60, seed = "8")
+    void noReceiptExpiresBecauseOfALaterRunThroughOutagesRestartsAndLostAnswers(@ForAll long seed) {
+        LedgerWorld faulty = new LedgerWorld(seed);
+        Box honest = faulty.new Box(10);
+        faulty.faultRate = 0.1;
+        List<Receipt> earned = new ArrayList<>();
+        long term = honest.outbox.terms().next(0);
+        for (int grant = 0; grant < 500; grant++) {
+            faulty.leader = grant / 100 == 2 ? CreditLog.NO_LEADER : grant / 50 % 3;
+            if (faulty.random.nextInt(80) == 0) {
+                honest.restart();
+                faulty.run(12 * SECOND);
+                term = honest.outbox.terms().next(0);
+            }
+            playRun(faulty, honest, term, grant, earned);
+            faulty.run(faulty.random.nextLong(2 * SECOND));
+        }
+        faulty.faultRate = 0;
+        faulty.run(300 * SECOND);
+        assertThat(honest.verdicts.values()).hasSize(earned.size()).containsOnly(Verdict.CREDITED);
+        assertThat(faulty.accounts.receipts()).isEqualTo(earned.size()).isGreaterThan(1_000);
+    }
+
+    @Test
+    void runsThatInterleaveAreCreditedWithinThirtySeconds() {
+        for (int grant = 0; grant < Credited.GRANTS; grant++) {
+            assertThat(box.outbox.mayLease(1, grant, 120 * SECOND)).isTrue();
+            box.outbox.add(ofRun(1, grant, 0, 16, false));
+        }
+        world.run(30 * SECOND);
+        assertThat(world.accounts.receipts()).isEqualTo(Credited.GRANTS);
+    }
+
+    @Test
+    void aRunThatIsHeardOfTooLateIsNotLeasedAndAProofThatComesTooLateIsNotAcknowledged() {
+        box.outbox.mayLease(1, Credited.GRANTS, 120 * SECOND);
+        box.outbox.add(ofRun(1, Credited.GRANTS, 1, 16, false));
+        world.run(30 * SECOND);
+        assertThat(box.outbox.mayLease(1, 0, 120 * SECOND)).isFalse();
+        assertThat(box.outbox.mayLease(1, 1, 120 * SECOND)).isTrue();
+        box.outbox.add(ofRun(1, Credited.GRANTS, 0, 16, false));
+        world.run(30 * SECOND);
+        assertThat(box.verdicts).hasSize(1);
+    }
+
+    @Test
+    void aRunEarnsNoMoreThanWasGrantedAndACopyCannotPassForAViewing() {
+        long mint = ofRun(1, 5, 0, 4, true).mint();
+        List<Receipt> forged = List.of(
+                proven(1, Run.number(5, 4), mint, 1_000, Receipt.OF_RUN),
+                proven(1, Run.number(5, 5), mint | 0x3f00, 1_000, Receipt.OF_RUN),
+                proven(1, Run.number(5, 2), mint & ~0x4000, 1_000, Receipt.OF_RUN),
+                proven(1, Run.number(5, 3), mint, 1_200, Receipt.OF_RUN),
+                proven(1, Run.number(6, 0), mint, 1_000, Receipt.OF_RUN),
+                proven(2, Run.number(5, 0), mint, 1_000, Receipt.OF_RUN));
+        forged.forEach(box.outbox::add);
+        List.of(ofRun(1, 5, 0, 4, true), ofRun(1, 5, 1, 4, true), ofRun(1, 7, 63, 64, false))
+                .forEach(box.outbox::add);
+        world.run(60 * SECOND);
+        assertThat(forged).map(box.verdicts::get).containsOnly(Verdict.REJECTED);
+        assertThat(new Account().wrap(world.accounts.scan().next(), 0).total())
+                .isEqualTo(new Earned(10, 3, 3_000, 2_000));
+    }
+
+    @Test
+    void singleLeasesLeftOnTheDiskAreCreditedBeforeTheFirstRun() {
+        box.earn(1, 900);
+        box.earn(2, 3);
+        box.restart();
+        box.outbox.add(ofRun(3, 0, 0, 1, false));
+        world.run(60 * SECOND);
+        assertThat(box.verdicts.values()).hasSize(3).containsOnly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aReceiptOfALaterFormWaitsOnTheBox() {
+        box.outbox.add(proven(1, 0, 123, 1_000, Receipt.OF_RUN + 1));
+        world.run(600 * SECOND);
+        assertThat(box.verdicts).isEmpty();
+        assertThat(box.store.load()).hasSize(1);
+        assertThat(world.count(FrontCounter.KEYS_BEHIND)).isPositive();
+    }
+
+    /** Up to 16 leases in two minutes, whose proofs may swap places, and which a restart cuts short. */
+    private static void playRun(LedgerWorld world, Box box, long term, int grant, List<Receipt> earned) {
+        Outbox outbox = box.outbox;
+        assertThat(outbox.mayLease(term, grant, world.nowUs + 120 * SECOND)).isTrue();
+        int leases = world.random.nextInt(17);
+        long gapUs = world.random.nextLong(7 * SECOND);
+        for (int index = 0; index < leases; index++) {
+            Receipt receipt = ofRun(term, grant, index, 16, false);
+            world.after(index * gapUs + world.random.nextLong(4 * SECOND), () -> {
+                if (box.outbox == outbox) {
+                    earned.add(receipt);
+                    outbox.add(receipt);
+                }
+            });
+        }
+        if (world.random.nextInt(10) > 0) {
+            world.after(leases * gapUs, () -> outbox.ended(term, grant));
+        }
+    }
+}
