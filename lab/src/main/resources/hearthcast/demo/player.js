@@ -1,12 +1,21 @@
 import { $, el, number, percent, stat } from "./page.js";
+import { follow } from "./verdict.js";
 
 const ROWS = 10;
 const MOST_CELLS = 60;
+const RETRY_MS = 2000;
+const REASONS = {
+  no_capacity: "no box or share of central is free",
+  no_scheduler: "no scheduler answers",
+  too_slow: "the sources were too slow",
+  over_limit: "this home has asked too often",
+  not_published: "it is not published yet",
+};
 
 const video = $("video");
-const bytes = { all: 0, peer: 0 };
-const timesMs = [];
-let segments = 0;
+
+/** The latest requests, newest first. Each was either served, from a `source`, or refused, for a `reason`. */
+const recent = [];
 
 /** Where each segment came from, by sequence number. */
 const sources = new Map();
@@ -20,39 +29,54 @@ function drawStrip(fragments, playing) {
   })));
 }
 
+/** Of the table's rows alone, so that the figures tell the present. */
 function drawTotals() {
-  const sorted = timesMs.toSorted((a, b) => a - b);
+  const served = recent.filter(({ source }) => source);
+  const bytes = (rows) => rows.reduce((sum, row) => sum + row.bytes, 0);
+  const fromPeers = bytes(served.filter(({ source }) => source === "peer")) / bytes(served);
+  const refused = recent.length - served.length;
+  const timesMs = served.map(({ tookMs }) => tookMs).sort((a, b) => a - b);
+  const note = `of the last ${recent.length}`;
   $("#totals").replaceChildren(
-    stat("From peers", percent(bytes.peer / bytes.all), { tone: "peer" }),
-    stat("Segments", number(segments)),
-    stat("Median fetch", number(Math.round(sorted[sorted.length >> 1]), " ms")));
+    stat("From peers", percent(fromPeers), { note, tone: recent[0]?.source === "peer" ? "peer" : "" }),
+    stat("Refused", number(refused), { note, tone: refused ? "bad" : "" }),
+    stat("Median fetch", number(Math.round(timesMs[timesMs.length >> 1]), " ms"), { note }));
 }
 
-function onArrival(playlist, fragment, source) {
-  const { loaded, loading } = fragment.stats;
-  const tookMs = loading.end - loading.start;
-  segments++;
-  bytes.all += loaded;
-  bytes.peer += source === "peer" ? loaded : 0;
-  timesMs.unshift(tookMs);
-  timesMs.splice(1000);
+function list(playlist, url, request) {
+  recent.unshift(request);
+  recent.splice(ROWS);
   drawTotals();
 
-  const folder = new URL(".", playlist).pathname;
+  const { source, reason, bytes, tookMs } = request;
+  const cells = source
+    ? [el("td", {}, el("span", { className: `key ${source}` }, source)),
+      el("td", {}, number(Math.ceil(bytes / 1e3), " kB")),
+      el("td", {}, number(Math.round(tookMs), " ms"))]
+    : [el("td", { colSpan: 3 }, el("span", { className: "key bad" }, `refused: ${reason}`))];
   const rows = $("#arrivals tbody");
-  rows.prepend(el("tr", {},
-    el("td", {}, new URL(fragment.url).pathname.replace(folder, "")),
-    el("td", {}, el("span", { className: `key ${source}` }, source)),
-    el("td", {}, number(Math.ceil(loaded / 1e3), " kB")),
-    el("td", {}, number(Math.round(tookMs), " ms"))));
+  rows.prepend(el("tr", {}, el("td", {}, new URL(url).pathname.replace(new URL(".", playlist).pathname, "")), ...cells));
   rows.children[ROWS]?.remove();
+}
+
+/** hls.js tries again by itself and does not say why, so the page watches each answer. */
+function watchForRefusal(playlist, url, xhr) {
+  xhr.addEventListener("readystatechange", () => {
+    if (xhr.readyState !== XMLHttpRequest.DONE || xhr.status !== 503) return;
+    const body = typeof xhr.response === "string" ? xhr.response : new TextDecoder().decode(xhr.response);
+    const code = body.replace("not available now: ", "").trim().toLowerCase();
+    const reason = code.replaceAll("_", " ");
+    list(playlist, url, { reason });
+    complain(`The last request was refused: ${REASONS[code] ?? reason}. The player keeps trying.`);
+  });
 }
 
 function complain(text) {
   Object.assign($("#trouble"), { textContent: text, hidden: false });
 }
 
-function play(playlist) {
+/** `startPosition` is in seconds; hls.js takes -1 for the start, or for the live edge. */
+function play(playlist, startPosition = -1) {
   if (!Hls.isSupported()) {
     video.src = playlist;
     complain("This browser plays HLS by itself, so the page cannot see where segments come from.");
@@ -63,25 +87,36 @@ function play(playlist) {
     const fresh = new URL(url);
     fresh.searchParams.set("t", Date.now());
     xhr.open("GET", fresh);
+    watchForRefusal(playlist, url, xhr);
   };
-  const hls = new Hls({ maxBufferLength: 10, maxMaxBufferLength: 10, backBufferLength: 6, xhrSetup });
+  const hls = new Hls({ maxBufferLength: 10, maxMaxBufferLength: 10, backBufferLength: 6, startPosition, xhrSetup });
   let playing;
+  let retry;
   const redraw = () => drawStrip(hls.levels[hls.loadLevel]?.details?.fragments ?? [], playing);
   hls.on(Hls.Events.FRAG_LOADED, (_, { frag, networkDetails }) => {
     const source = networkDetails.getResponseHeader("Hearthcast-Source");
     if (frag.type === "main") sources.set(frag.sn, source);
-    onArrival(playlist, frag, source);
+    const { loaded, loading } = frag.stats;
+    list(playlist, frag.url, { source, bytes: loaded, tookMs: loading.end - loading.start });
+    $("#trouble").hidden = true;
     redraw();
   });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
     playing = frag.sn;
     redraw();
   });
-  hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
+  hls.on(Hls.Events.ERROR, (_, { fatal, type, details, response }) => {
     if (!fatal) return;
-    complain(response?.code === 404
-      ? `Nothing is published at ${playlist.pathname}.`
-      : `Playback stopped (${details}). Is the demo still running?`);
+    if (response?.code === 404) return complain(`Nothing is published at ${playlist.pathname}.`);
+    if (type !== Hls.ErrorTypes.NETWORK_ERROR) return complain(`This browser cannot play it (${details}).`);
+    if (response?.code !== 503) complain("The gateway does not answer. Is the demo still running? The player keeps trying.");
+    // Having given up, hls.js holds its errors against every rung, so a new one takes over.
+    retry ??= setTimeout(() => {
+      const live = hls.levels.some((level) => level.details?.live);
+      const position = live ? -1 : video.currentTime || startPosition;
+      hls.destroy();
+      play(playlist, position);
+    }, RETRY_MS);
   });
   // Browsers pause an `autoplay` video that is scrolled out of view. One that refuses to play still has its controls.
   hls.on(Hls.Events.MANIFEST_PARSED, () => video.play().catch(() => {}));
@@ -101,6 +136,7 @@ function locate(typed, gateway) {
   return new URL(`${gateway}/${encodeURIComponent(title)}/${path.join("/").replaceAll("#", "%23")}`);
 }
 
+follow();
 drawTotals();
 const sample = new URL((await (await fetch("sample.json")).json()).url);
 const chosen = new URLSearchParams(location.search).get("play");

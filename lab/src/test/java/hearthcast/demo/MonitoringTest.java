@@ -48,12 +48,26 @@ class MonitoringTest {
     @Order(1)
     void theDemosPagePlaysFromPeersAndReplaysAStorm() throws Exception {
         try (Tab tab = new Tab(scratch)) {
-            tab.open(demo, demo.info().watch());
+            tab.open(demo.info().watch());
             tab.awaitText("#arrivals", "\\d+p/\\d+\\.m4s\\s+peer");
             demo.await(
                     "a picture",
                     () -> tab.evaluate("String(document.querySelector('video').currentTime > 1)")
                             .equals("true"));
+
+            tab.click("nav a + a");
+            String pressedAt = tab.evaluate("String(document.querySelector('video').currentTime)");
+            demo.await(
+                    "the dashboard",
+                    () -> tab.evaluate("frames[0].document.body?.innerText ?? ''")
+                            .contains("Viewers are being served"));
+            demo.await(
+                    "more video",
+                    () -> tab.evaluate("String(Math.abs(document.querySelector('video').currentTime - " + pressedAt
+                                    + ") > 2)")
+                            .equals("true"));
+            tab.evaluate("frames[0].document.querySelector('#demo').click()");
+            tab.awaitText("#arrivals", "peer");
 
             tab.click("button[value=blackout]");
             tab.awaitText("main", "All five promises kept|did not run");
@@ -87,7 +101,8 @@ class MonitoringTest {
                 .toList()
                 .getLast()
                 .path("all");
-        String page = Files.readString(Path.of("server/src/main/resources/hearthcast/dashboard/dashboard.js"));
+        String page = demo.text(demo.info().watch() + "dashboard.js")
+                + demo.text(demo.info().watch() + "verdict.js");
 
         assertThat(matches("(hearthcast_\\w+)", Files.readString(RULES)))
                 .isNotEmpty()
@@ -117,10 +132,25 @@ class MonitoringTest {
 
     @Test
     @Order(4)
+    void withUploadsOffThePageSaysSoAndTheDemoStartsAgain() throws Exception {
+        demo.succeed("set", "--peer-upload", "off");
+        demo.stop();
+        demo.startAgain();
+        try (Tab tab = new Tab(scratch)) {
+            tab.open(demo.info().watch());
+            tab.awaitText("#health", "Uploads are off");
+            tab.awaitText("#arrivals", "central");
+            tab.awaitText("#totals", "From peers\\s+0%");
+        }
+        demo.succeed("set", "--peer-upload", "on");
+    }
+
+    @Test
+    @Order(5)
     void theDashboardShowsARefusalAndADeadServer() throws Exception {
         try (Tab tab = new Tab(scratch)) {
-            tab.open(demo, demo.info().dashboard());
-            tab.awaitText("#health", "All 9 servers healthy");
+            tab.open(demo.info().dashboard());
+            tab.awaitText("#servers", "(?s)(\\s(ok|leader)\\b.*?){9}");
             tab.awaitText("#tiles", "with 4 boxes lending");
             tab.awaitText("#about-homes", "5 homes, of which 5 answer");
 
@@ -132,6 +162,7 @@ class MonitoringTest {
             tab.awaitText("#regions", "no scheduler");
             assertThat(demo.get(demo.url("sample/240p/29.m4s")).statusCode()).isEqualTo(503);
             tab.awaitText("#home-charts", "no scheduler\\s*0\\.\\d");
+            tab.awaitText("#tiles", "Decision time, p99\\s+–");
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** A page in Chromium, read and clicked through the DevTools protocol. */
-final class Tab implements AutoCloseable, WebSocket.Listener {
+public final class Tab implements AutoCloseable, WebSocket.Listener {
     private static final long PATIENCE_S = 240;
 
     private final Chromium chromium;
@@ -31,15 +31,21 @@ final class Tab implements AutoCloseable, WebSocket.Listener {
     private WebSocket socket;
     private String session;
 
-    Tab(Path scratch) throws IOException {
+    public Tab(Path scratch) throws IOException {
         chromium = new Chromium(scratch, "--remote-debugging-port=0", "about:blank");
         log = scratch.resolve("chromium.log");
     }
 
     /** Once only. */
-    void open(RunningDemo demo, String url) throws Exception {
+    public void open(String url) throws Exception {
         Matcher address = Pattern.compile("(ws://\\S+)\\n").matcher("");
-        demo.await("Chromium", () -> address.reset(Files.readString(log)).find());
+        long startNs = System.nanoTime();
+        while (!address.reset(Files.readString(log)).find()) {
+            assertThat(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs))
+                    .as("seconds until Chromium listens")
+                    .isLessThan(PATIENCE_S);
+            Thread.sleep(20);
+        }
         socket = http.newWebSocketBuilder()
                 .buildAsync(URI.create(address.group(1)), this)
                 .get(PATIENCE_S, TimeUnit.SECONDS);
@@ -50,8 +56,18 @@ final class Tab implements AutoCloseable, WebSocket.Listener {
                 .asString();
     }
 
+    public void visit(String url) throws InterruptedException {
+        call("Page.navigate", Map.of("url", url));
+    }
+
+    public void setWidth(int pixels) throws InterruptedException {
+        call(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", pixels, "height", 844, "deviceScaleFactor", 1, "mobile", false));
+    }
+
     /** Waits until the element's visible text has a match for the pattern. */
-    void awaitText(String selector, String pattern) throws InterruptedException {
+    public void awaitText(String selector, String pattern) throws InterruptedException {
         long startNs = System.nanoTime();
         for (String text = text(selector);
                 !Pattern.compile(pattern).matcher(text).find();
@@ -63,15 +79,15 @@ final class Tab implements AutoCloseable, WebSocket.Listener {
         }
     }
 
-    void click(String selector) throws InterruptedException {
+    public void click(String selector) throws InterruptedException {
         evaluate("document.querySelector('" + selector + "').click()");
     }
 
-    String text(String selector) throws InterruptedException {
+    public String text(String selector) throws InterruptedException {
         return evaluate("document.querySelector('" + selector + "')?.innerText ?? ''");
     }
 
-    String evaluate(String script) throws InterruptedException {
+    public String evaluate(String script) throws InterruptedException {
         return call("Runtime.evaluate", Map.of("expression", script))
                 .at("/result/value")
                 .asString("");

@@ -41,8 +41,14 @@ public final class Dashboard implements AutoCloseable {
         processes = Stream.concat(cluster.spec().servers().stream().map(Server::metricsUri), homes.stream())
                 .toList();
         history = new History(cluster.spec(), homes);
+        serve(history, listener, path);
+        poller = Thread.ofPlatform().daemon().name("dashboard").start(this::pollUntilClosed);
+    }
+
+    static void serve(History history, Listener listener, String path) {
         Assets.serve(listener, path, "/hearthcast/dashboard/dashboard.html");
-        Assets.serveByName(listener, "/hearthcast/dashboard/", "site.css", "page.js", "dashboard.js", "icon.svg");
+        Assets.serveByName(
+                listener, "/hearthcast/dashboard/", "site.css", "page.js", "verdict.js", "dashboard.js", "icon.svg");
         Assets.serveByName(
                 listener, "/META-INF/resources/webjars/uplot/1.6.30/dist/", "uPlot.iife.min.js", "uPlot.min.css");
         listener.route(
@@ -51,7 +57,6 @@ public final class Dashboard implements AutoCloseable {
                 Access.ANYONE,
                 0,
                 request -> Reply.json(history.after(request.optional("after") == null ? 0 : request.number("after"))));
-        poller = Thread.ofPlatform().daemon().name("dashboard").start(this::pollUntilClosed);
     }
 
     @Override

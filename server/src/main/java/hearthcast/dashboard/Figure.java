@@ -24,6 +24,7 @@ record Figure(String metric, Kind kind, String label) {
             rate("scheduler_asks_unmet_last_resort"),
             rate("scheduler_asks_over_limit"),
             sum("scheduler_boxes"),
+            max("scheduler_uploads_off"),
             sum("scheduler_slots"),
             sum("scheduler_leased_slots"),
             max("scheduler_shortage"),

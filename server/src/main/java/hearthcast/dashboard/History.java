@@ -3,6 +3,7 @@ package hearthcast.dashboard;
 import hearthcast.admin.ServerStatus;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.RegionSpec;
+import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import java.net.URI;
 import java.util.ArrayDeque;
@@ -11,6 +12,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns rounds of answers into what the page draws. Thread-safe. */
 final class History {
@@ -63,6 +66,7 @@ final class History {
                 readings(home, Figure.OF_HOMES).add(atNs, status, totals(frame, region));
             }
         }
+        frame.all.put("ledger_groups_stopped", (double) stoppedLedgerGroups(answers));
         servers = rows;
         frames.addLast(frame);
         if (frames.size() > MAX_FRAMES) {
@@ -76,6 +80,24 @@ final class History {
                 servers,
                 homes.size(),
                 frames.stream().filter(frame -> frame.atMs > atMs).toList());
+    }
+
+    /** A group that cannot commit takes no receipts in, so its own lag stays at zero. */
+    private long stoppedLedgerGroups(Map<URI, ServerStatus> answers) {
+        return spec.servers().stream()
+                .filter(server -> server.role() == Role.LEDGER)
+                .collect(Collectors.groupingBy(server -> server.index() / ClusterSpec.REPLICAS))
+                .values()
+                .stream()
+                .filter(group -> !canCommit(group, answers))
+                .count();
+    }
+
+    private static boolean canCommit(List<Server> group, Map<URI, ServerStatus> answers) {
+        List<ServerStatus> up = group.stream()
+                .flatMap(server -> Stream.ofNullable(answers.get(server.metricsUri())))
+                .toList();
+        return up.size() > group.size() / 2 && up.stream().anyMatch(status -> status.sum("replica_leader") > 0);
     }
 
     private Readings readings(URI process, List<Figure> figures) {

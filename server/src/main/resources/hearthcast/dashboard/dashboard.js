@@ -1,6 +1,6 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
+import { follow, refusedShare, supply } from "./verdict.js";
 
-const POLL_MS = 2000;
 const LEAST_SPAN_S = 120;
 const MOST_SPAN_S = 600;
 const BUDGET_MS = 30;
@@ -34,28 +34,27 @@ function chosenRegion() {
 
 const figuresOf = (frame, region) => (region === null ? frame.all : frame.regions[region] ?? {});
 const peerShare = (f) => f.scheduler_leases / (f.scheduler_leases + f.scheduler_leases_central);
+const lagMs = (f) => (f.ledger_groups_stopped > 0 ? NaN : f.ledger_lag_seconds * 1e3);
 const commitMs = (f) => (1e3 * f.ledger_settle_seconds) / f.ledger_settled;
 
-/** A home that has made no request reports 0. */
+/** A home that has had no answer lately reports 0. */
 const decisionMs = (f, percentile) => 1e3 * f[`viewer_decision_seconds.${percentile}`] || NaN;
-
-function refusedShare(f) {
-  const refused = Object.keys(REASONS).reduce((sum, reason) => sum + f[`viewer_refusals.${reason}`], 0);
-  return Math.min(1, refused / f.home_requests);
-}
 
 function drawTiles(all, f) {
   const capUsed = all.origin_egress_bytes / all.origin_cap_bytes_per_second;
   const p99 = decisionMs(f, "p99");
+  const lending = f.scheduler_boxes === undefined ? "no scheduler answers"
+    : f.scheduler_uploads_off > 0 ? "with uploads off" : `with ${number(f.scheduler_boxes)} boxes lending`;
   const tile = (label, value, note, tone) => stat(label, value, { note, tone: tone || "", className: "card" });
   $("#tiles").replaceChildren(
-    tile("Requests a second", number(f.scheduler_asks_first), `with ${number(f.scheduler_boxes)} boxes lending`),
+    tile("Requests a second", number(f.scheduler_asks_first), lending),
     tile("Leases on peers", percent(peerShare(f)), "the rest are on central"),
     tile("Cap in use", percent(capUsed), `of ${number(mbps(all.origin_cap_bytes_per_second))} Mbps`, capUsed > 0.9 && "warn"),
     tile("Refused per 100,000", number(refusedShare(f) * 1e5), "in the sampled homes", refusedShare(f) > 0 && "bad"),
-    tile("Decision time, p99", number(p99, " ms"), `the budget is ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
-    tile("Ledger lag", number(all.ledger_lag_seconds * 1e3, " ms"), `${number(all.ledger_receipts_credited)} receipts/s`,
-      all.ledger_lag_seconds > 1 && "warn"));
+    tile("Decision time, p99", number(p99, " ms"), `last 10 s; the budget is ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
+    all.ledger_groups_stopped > 0
+      ? tile("Ledger lag", "Stopped", "too few replicas to commit", "bad")
+      : tile("Ledger lag", number(lagMs(all), " ms"), `${number(all.ledger_receipts_credited)} receipts/s`, lagMs(all) > 1e3 && "warn"));
 }
 
 function regionRow(region, f) {
@@ -64,19 +63,17 @@ function regionRow(region, f) {
   const used = f.scheduler_leased_slots / f.scheduler_slots;
   const bar = el("i", {});
   bar.style.width = `${100 * (used || 0)}%`;
-  const [tone, supply] = f.scheduler_boxes === undefined ? ["bad", "no scheduler"]
-    : f.scheduler_boxes === 0 ? ["bad", "no boxes"]
-    : f.scheduler_shortage > 0 ? ["warn", "short"] : ["good", "enough"];
+  const [tone, words] = supply(f);
   const alarm = (value, className) => el("td", { className: value > 0 ? className : "" }, number(value));
   return el("tr", {},
     el("th", { scope: "row" }, link),
+    el("td", {}, el("span", { className: `pill ${tone}` }, words)),
     el("td", {}, number(f.scheduler_asks_first)),
     el("td", {}, percent(peerShare(f))),
     alarm(f.scheduler_answers_lowered, "warn"),
     alarm(f.scheduler_asks_unmet_last_resort, "bad"),
     el("td", {}, number(f.scheduler_boxes)),
-    el("td", {}, el("span", { className: "meter" }, bar), el("span", {}, percent(used))),
-    el("td", {}, el("span", { className: `pill ${tone}` }, supply)));
+    el("td", {}, el("span", { className: "meter" }, bar), el("span", {}, percent(used))));
 }
 
 function drawCharts(region) {
@@ -98,7 +95,7 @@ function drawCharts(region) {
     line("sent", "central", whole, (f) => mbps(f.origin_egress_bytes)),
     line("cap", "bad", whole, (f) => mbps(f.origin_cap_bytes_per_second), true)]);
   draw("ledger", [
-    line("oldest uncommitted", "cache", whole, (f) => f.ledger_lag_seconds * 1e3),
+    line("oldest uncommitted", "cache", whole, lagMs),
     { ...line("mean commit", "mixed", whole, commitMs), sparse: true }]);
 
   draw("sources", ["peer", "central", "cache"].map((source) =>
@@ -133,21 +130,12 @@ function rungLines(rows) {
 }
 
 function drawServers() {
-  const unwell = view.servers.filter(({ state }) => state === "down" || state === "unhealthy").length;
-  showHealth(unwell ? "bad" : "good", unwell
-    ? `${unwell} of ${view.servers.length} servers need${unwell === 1 ? "s" : ""} attention`
-    : `All ${view.servers.length} servers healthy`);
   $("#servers").replaceChildren(...["scheduler", "origin", "ledger", "control"].map((role) =>
     el("div", { className: "card" }, el("h3", {}, role),
       el("ul", {}, ...view.servers.filter((server) => server.role === role).map(({ name, address, state, detail }) =>
         el("li", { className: state, title: address },
           el("span", { className: "key" }, name), el("span", { className: "state" }, state),
           ...(detail ? [el("p", { className: "note" }, detail)] : [])))))));
-}
-
-function showHealth(tone, text) {
-  $("#health").className = `pill ${tone}`;
-  if ($("#health").textContent !== text) $("#health").textContent = text;
 }
 
 function draw() {
@@ -173,23 +161,16 @@ function draw() {
       `answer${region === null ? "" : ` from ${region}`}.`;
 }
 
-async function poll() {
-  try {
-    const response = await fetch(`dashboard.json?after=${frames.at(-1)?.atMs ?? 0}`, { signal: AbortSignal.timeout(5000) });
-    view = await response.json();
-    document.body.classList.remove("stale");
-  } catch {
-    showHealth("bad", "The dashboard does not answer; these figures are old");
-    document.body.classList.add("stale");
-    return;
-  } finally {
-    setTimeout(poll, POLL_MS);
-  }
+function onView(latest, alarms) {
+  view = latest;
   frames.push(...view.frames);
   frames = frames.filter((frame) => frames.at(-1).atMs - frame.atMs <= MOST_SPAN_S * 1e3);
+  $("#alarms").replaceChildren(...alarms.map(([tone, text]) => el("li", { className: `pill ${tone}` }, text)));
   draw();
 }
 
+// The demo's page shows this one in a frame, so that its video plays on.
 $("#demo").hidden = location.pathname.endsWith("/");
+if (frameElement) Object.assign($("#demo"), { target: "_top", href: `./${top.location.search}#` });
 addEventListener("hashchange", draw);
-poll();
+follow(onView);

@@ -1,0 +1,248 @@
+package hearthcast.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.admin.Listener;
+import hearthcast.admin.ServerStatus;
+import hearthcast.admin.ServerStatus.Sample;
+import hearthcast.cluster.ClusterBuilder;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Server;
+import hearthcast.core.catalog.Region;
+import hearthcast.demo.Tab;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the page shows, at a phone's width, for each state of a cluster. Each test changes a healthy evening. */
+class DashboardPageTest {
+    private static final ClusterSpec SPEC = new ClusterBuilder(ClusterBuilder.portsFrom(9_000))
+            .region("north", 2, 1, Region.UNLIMITED)
+            .build();
+    private static final URI HOME = URI.create("http://127.0.0.1:1/");
+
+    @TempDir
+    static Path scratch;
+
+    static Tab tab;
+
+    /** Of each process. A key may end in {@code :label=value}. */
+    private final Map<String, Double> rates = new HashMap<>(Map.of(
+            "scheduler_asks_first", 50.0,
+            "scheduler_leases", 45.0,
+            "scheduler_leases_central", 5.0,
+            "origin_egress_bytes", 250_000.0,
+            "home_requests", 2.0,
+            "viewer_bytes:source=peer", 1e6,
+            "viewer_refusals:reason=no_capacity", 0.0));
+
+    private final Map<String, Double> levels = new HashMap<>(Map.of(
+            "scheduler_boxes", 20.0,
+            "origin_cap_bytes_per_second", 1e6,
+            "ledger_lag_seconds", 0.0,
+            "viewer_decision_seconds:percentile=p99", 0.005));
+
+    private final Set<String> dead = new HashSet<>();
+
+    @BeforeAll
+    static void start() throws Exception {
+        tab = new Tab(scratch);
+        tab.open("about:blank");
+        tab.setWidth(390);
+    }
+
+    @AfterAll
+    static void stop() {
+        tab.close();
+    }
+
+    @Test
+    void aHealthyEvening() throws Exception {
+        show();
+
+        assertThat(header()).isEqualTo("good: Viewers are being served");
+        assertThat(tiles()).containsExactly("100", "90%", "25%", "0", "5 ms", "0 ms");
+        assertThat(supply()).isEqualTo("good: enough");
+        assertThat(tab.text("#alarms")).isEmpty();
+    }
+
+    @Test
+    void anIdleCluster() throws Exception {
+        goQuiet();
+        show();
+
+        assertThat(header()).isEqualTo("Nobody is asking for video");
+        assertThat(tiles()).containsExactly("0", "–", "0%", "–", "–", "0 ms");
+    }
+
+    @Test
+    void bothSchedulersDead() throws Exception {
+        goQuiet();
+        dead.addAll(List.of("scheduler-north-0", "scheduler-north-1"));
+        show();
+
+        assertThat(header()).isEqualTo("bad: Viewers in north cannot start: no scheduler answers");
+        assertThat(tiles()).containsExactly("–", "–", "0%", "–", "–", "0 ms");
+        assertThat(tab.text("#alarms")).isEqualTo("2 of 9 servers need attention");
+    }
+
+    @Test
+    void oneLedgerReplicaDead() throws Exception {
+        dead.add("ledger-2");
+        show();
+
+        assertThat(header()).isEqualTo("warn: Viewers are being served, but servers need attention");
+        assertThat(tiles()).endsWith("0 ms");
+    }
+
+    @Test
+    void twoLedgerReplicasDeadAndTheThirdStillThinksItLeads() throws Exception {
+        dead.addAll(List.of("ledger-1", "ledger-2"));
+        show();
+
+        assertThat(header()).startsWith("warn");
+        assertThat(tiles()).endsWith("bad: Stopped");
+        assertThat(tab.text("#alarms")).contains("The ledger has stopped");
+    }
+
+    @Test
+    void someRequestsRefused() throws Exception {
+        rates.put("viewer_refusals:reason=no_capacity", 0.5);
+        show();
+
+        assertThat(header()).isEqualTo("bad: 25% of sampled requests are refused");
+        assertThat(tiles()).contains("bad: 25,000");
+    }
+
+    @Test
+    void everyRequestRefused() throws Exception {
+        rates.putAll(Map.of("viewer_refusals:reason=no_capacity", 1.5, "viewer_bytes:source=peer", 0.0));
+        show();
+
+        assertThat(header()).isEqualTo("bad: Every sampled request is refused");
+        assertThat(tiles()).contains("bad: 100,000");
+    }
+
+    @Test
+    void everyBoxDead() throws Exception {
+        loseBoxes();
+        show();
+
+        assertThat(header()).startsWith("bad: Viewers in north have no boxes");
+        assertThat(tiles()).startsWith("100", "0%");
+        assertThat(supply()).isEqualTo("bad: no boxes");
+    }
+
+    @Test
+    void uploadsOff() throws Exception {
+        loseBoxes();
+        levels.put("scheduler_uploads_off", 1.0);
+        show();
+
+        assertThat(header()).startsWith("warn: Uploads are off");
+        assertThat(tab.text("#tiles")).contains("with uploads off");
+        assertThat(supply()).isEqualTo("warn: uploads off");
+    }
+
+    @Test
+    void noBoxesAndNoOrigin() throws Exception {
+        loseBoxes();
+        dead.add("origin-0");
+        show();
+
+        assertThat(header()).isEqualTo("bad: Viewers have no source: no box and no origin");
+        assertThat(tiles()).startsWith("100", "0%", "–");
+    }
+
+    @Test
+    void aShortageWithSlowDecisions() throws Exception {
+        levels.putAll(Map.of("scheduler_shortage", 1.0, "viewer_decision_seconds:percentile=p99", 0.051));
+        rates.put("origin_egress_bytes", 950_000.0);
+        show();
+
+        assertThat(header()).isEqualTo("warn: Some viewers in north get a lower bit rate");
+        assertThat(tiles()).contains("warn: 95%", "warn: 51 ms");
+    }
+
+    private void goQuiet() {
+        rates.replaceAll((_, _) -> 0.0);
+        levels.put("viewer_decision_seconds:percentile=p99", 0.0);
+    }
+
+    private void loseBoxes() {
+        levels.put("scheduler_boxes", 0.0);
+        rates.put("scheduler_leases", 0.0);
+    }
+
+    /** Also checks that every verdict and alarm is on the first screen. */
+    private void show() throws Exception {
+        History history = new History(SPEC, List.of(HOME));
+        for (int second = 1; second <= 3; second += 2) {
+            Map<URI, ServerStatus> answers = new HashMap<>(Map.of(HOME, status("home|viewer", second, false)));
+            for (Server server : SPEC.servers()) {
+                if (!dead.contains(server.name())) {
+                    boolean leads = server.role().isReplicated() && server.index() == 0;
+                    answers.put(server.metricsUri(), status(server.role().label(), second, leads));
+                }
+            }
+            history.add(second * 1_000L, second * 1_000_000_000L, answers);
+        }
+        try (Listener listener = Listener.plain(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+            Dashboard.serve(history, listener, "/");
+            tab.visit("http://127.0.0.1:" + listener.port() + "/");
+            tab.awaitText("#servers", "control-2");
+            // The listener is about to go, and the page must not find that out before it has been read.
+            tab.evaluate("fetch = () => new Promise(() => {})");
+        }
+        assertThat(tab.evaluate("""
+                [...document.querySelectorAll('.pill, .stat')]
+                  .filter((each) => each.getBoundingClientRect().right > 390 || each.getBoundingClientRect().bottom > 844)
+                  .map((each) => each.innerText).join()""")).isEmpty();
+    }
+
+    private ServerStatus status(String prefixes, int second, boolean leads) {
+        Map<String, Double> values = new HashMap<>(levels);
+        rates.forEach((key, rate) -> values.put(key, rate * second));
+        List<Sample> samples = new ArrayList<>(List.of(
+                new Sample("replica_leader", Map.of(), leads ? 1 : 0),
+                new Sample("home_info", Map.of("region", "north"), 1)));
+        values.forEach((key, value) -> {
+            String[] parts = key.split("[:=]", -1);
+            if (key.matches("(" + prefixes + ")_.*")) {
+                samples.add(new Sample(parts[0], parts.length == 1 ? Map.of() : Map.of(parts[1], parts[2]), value));
+            }
+        });
+        return new ServerStatus(List.of(), samples);
+    }
+
+    private static String header() throws InterruptedException {
+        return toned("#health").getFirst();
+    }
+
+    private static String supply() throws InterruptedException {
+        return toned("#regions .pill").getFirst();
+    }
+
+    private static List<String> tiles() throws InterruptedException {
+        return toned("#tiles .value");
+    }
+
+    /** Each element's text, after its colour if it has one. */
+    private static List<String> toned(String selector) throws InterruptedException {
+        return tab.evaluate("[...document.querySelectorAll('" + selector + "')]"
+                        + ".map((each) => [each.classList[1], each.innerText].filter(Boolean).join(': ')).join('\\n')")
+                .lines()
+                .toList();
+    }
+}
