@@ -135,6 +135,15 @@ class DashboardPageTest {
     }
 
     @Test
+    void requestsThatHaveNotEnded() throws Exception {
+        rates.put("viewer_bytes:source=peer", 0.0);
+        show();
+
+        assertThat(header()).startsWith("warn: Sampled viewers are waiting");
+        assertThat(tiles()).containsSequence("25%", "–");
+    }
+
+    @Test
     void everyBoxDead() throws Exception {
         loseBoxes();
         show();

@@ -54,6 +54,8 @@ class PlayerPageTest {
             assertThat(tab.text("#trouble")).contains("no box or share of central is free");
             assertThat(tab.text("#totals")).containsPattern("From peers\\s+–");
 
+            // It would also try a segment for half a minute.
+            tab.evaluate("Hls.DefaultConfig.fragLoadPolicy.default.errorRetry.maxNumRetry = 0");
             source = "peer";
             tab.awaitText("#totals", "From peers\\s+100%");
             assertThat(tab.evaluate("String(document.querySelector('#trouble').hidden)"))
@@ -62,6 +64,7 @@ class PlayerPageTest {
             source = REFUSE;
             tab.evaluate("document.querySelector('video').playbackRate = 8");
             tab.awaitText("#arrivals", "\\.m4s\\s+refused: no capacity");
+            tab.awaitText("#arrivals tbody", "^master.m3u8\\s+refused");
 
             source = "central";
             tab.awaitText("#totals", "(?s)From peers\\s+0%.*Refused\\s+0\\s");

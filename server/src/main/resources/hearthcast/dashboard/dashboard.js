@@ -43,15 +43,17 @@ const decisionMs = (f, percentile) => 1e3 * f[`viewer_decision_seconds.${percent
 function drawTiles(all, f) {
   const capUsed = all.origin_egress_bytes / all.origin_cap_bytes_per_second;
   const p99 = decisionMs(f, "p99");
+  const cap = all.origin_cap_bytes_per_second === undefined ? "no origin answers"
+    : `of ${number(mbps(all.origin_cap_bytes_per_second))} Mbps`;
   const lending = f.scheduler_boxes === undefined ? "no scheduler answers"
     : f.scheduler_uploads_off > 0 ? "with uploads off" : `with ${number(f.scheduler_boxes)} boxes lending`;
   const tile = (label, value, note, tone) => stat(label, value, { note, tone: tone || "", className: "card" });
   $("#tiles").replaceChildren(
     tile("Requests a second", number(f.scheduler_asks_first), lending),
     tile("Leases on peers", percent(peerShare(f)), "the rest are on central"),
-    tile("Cap in use", percent(capUsed), `of ${number(mbps(all.origin_cap_bytes_per_second))} Mbps`, capUsed > 0.9 && "warn"),
+    tile("Cap in use", percent(capUsed), cap, capUsed > 0.9 && "warn"),
     tile("Refused per 100,000", number(refusedShare(f) * 1e5), "in the sampled homes", refusedShare(f) > 0 && "bad"),
-    tile("Decision time, p99", number(p99, " ms"), `last 10 s; the budget is ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
+    tile("Decision time, p99", number(p99, " ms"), `last 10 s; budget ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
     all.ledger_groups_stopped > 0
       ? tile("Ledger lag", "Stopped", "too few replicas to commit", "bad")
       : tile("Ledger lag", number(lagMs(all), " ms"), `${number(all.ledger_receipts_credited)} receipts/s`, lagMs(all) > 1e3 && "warn"));

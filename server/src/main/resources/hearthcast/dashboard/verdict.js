@@ -10,7 +10,8 @@ const total = (f, metric) =>
 /** Of the sampled homes' requests. A request is counted when it starts and a refusal when it ends, so the two can differ. */
 export function refusedShare(f) {
   const refused = total(f, "viewer_refusals");
-  return refused > 0 && total(f, "viewer_bytes") === 0 ? 1 : Math.min(1, refused / f.home_requests);
+  if (total(f, "viewer_bytes") === 0) return refused > 0 ? 1 : NaN;
+  return Math.min(1, refused / f.home_requests);
 }
 
 /** A tone and a few words. */
@@ -41,6 +42,7 @@ function alarms(view, { all, regions }) {
       [unmet, "bad", `Some viewers in ${unmet} find no source`],
       [boxless, "bad", `Viewers in ${boxless} have no boxes, and depend on central or other regions`],
       [all.scheduler_uploads_off > 0, "warn", "Uploads are off: viewers get only what central can send"],
+      [all.home_requests > 0 && Number.isNaN(refused), "warn", "Sampled viewers are waiting, and have got nothing yet"],
       [lowered, "warn", `Some viewers in ${lowered} get a lower bit rate`]),
     unfelt: raised(
       [all.ledger_groups_stopped > 0, "bad", "The ledger has stopped: boxes are not being credited"],

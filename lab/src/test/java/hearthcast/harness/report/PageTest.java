@@ -45,7 +45,7 @@ class PageTest {
 
             assertThat(out.toString()).contains("slots not applicable, credit not applicable");
             assertThat(tab.text(".promises"))
-                    .containsPattern("(?s)Verified\\s+Kept.*Slots\\s+not applicable.*Credit\\s+not applicable");
+                    .containsPattern("(?s)Verified\\s+Kept.*Slots\\s+Not Applicable.*Credit\\s+Not Applicable");
             assertThat(tab.text("ol").lines())
                     .containsExactly(
                             "At 5 s: 20% of the boxes in east go offline over 2 s, each for 4.5 s",
