@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -32,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The published segments, on the origin's disk. Thread-safe; every call blocks.
+ * The published segments, or links to them, on the origin's disk. Thread-safe; every call blocks.
  *
  * <p>A key is written once. Boxes may already hold its bytes, and two editions under one key would make honest boxes
  * look corrupt to a viewer that mixes them. That outlasts a purge, since a box that missed it still has the old bytes.
@@ -45,6 +46,7 @@ final class OriginStore implements AutoCloseable {
     private static final Duration RECENT = Duration.ofMinutes(1);
 
     private final SegmentFiles files;
+    private final LinkFiles links;
 
     /** An empty file for each title that was purged. */
     private final Path tombstones;
@@ -53,6 +55,8 @@ final class OriginStore implements AutoCloseable {
     private final IntPredicate purgedByControl;
     private final Thread sweeper;
     private final List<Object> locks = Stream.generate(Object::new).limit(LOCKS).toList();
+    private final List<Object> titleLocks =
+            Stream.generate(Object::new).limit(LOCKS).toList();
 
     /** Files that failed their check. They stay until they are replaced, since their other chunks may be the only ones. */
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
@@ -62,6 +66,7 @@ final class OriginStore implements AutoCloseable {
 
     OriginStore(Path folder, Verifier verifier, IntPredicate purgedByControl) throws IOException {
         this.files = new SegmentFiles(folder, verifier);
+        this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
         this.verifier = verifier;
         this.purgedByControl = purgedByControl;
@@ -74,7 +79,7 @@ final class OriginStore implements AutoCloseable {
         for (Segment segment : segments) {
             long key = SegmentCodec.key(segment);
             if (!verifier.isGenuine(key, segment)) {
-                throw new BadInput("segment " + SegmentKey.format(key) + " is not signed with this cluster's key");
+                throw unsigned(key);
             }
             refuseIfPurged(SegmentKey.title(key));
         }
@@ -85,12 +90,83 @@ final class OriginStore implements AutoCloseable {
                 if (stored == null) {
                     files.write(key, segment);
                 } else if (!Manifest.stateTheSame(stored.manifest(), segment.manifest())) {
-                    throw new BadInput("segment " + SegmentKey.format(key) + " is already published with other bytes");
+                    throw taken(key);
                 }
                 damaged.remove(key);
             }
             refuseIfPurged(SegmentKey.title(key));
         }
+    }
+
+    /** Stores links from a publisher, in place of those that state the same. Returns them as other origins should get them. */
+    Links publish(Links sent) throws IOException {
+        synchronized (titleLock(sent.title())) {
+            long stamp = Math.max(permit(sent.title()).stamp() + 1, System.currentTimeMillis());
+            Links stamped =
+                    new Links(sent.title(), new Links.Permit(sent.permit().access(), stamp), sent.links());
+            put(stamped);
+            return stamped;
+        }
+    }
+
+    /** Stores links from another origin. If their permit is the older, they only fill gaps. */
+    void put(Links sent) throws IOException {
+        for (Link link : sent.links()) {
+            if (SegmentKey.title(link.key()) != sent.title() || verifier.verify(link.manifest(), link.key()) == null) {
+                throw unsigned(link.key());
+            }
+        }
+        if (sent.links().isEmpty()) {
+            return;
+        }
+        refuseIfPurged(sent.title());
+        synchronized (titleLock(sent.title())) {
+            Map<Long, Link> stored =
+                    links.read(sent.links().stream().map(Link::key).toList());
+            for (Link link : sent.links()) {
+                Link old = stored.get(link.key());
+                if (old != null && !Manifest.stateTheSame(old.manifest(), link.manifest())) {
+                    throw taken(link.key());
+                }
+            }
+            boolean newer = sent.permit().stamp() >= permit(sent.title()).stamp();
+            if (newer) {
+                links.write(sent.title(), sent.permit());
+            }
+            links.write(sent.links().stream()
+                    .filter(link -> newer || !stored.containsKey(link.key()))
+                    .toList());
+        }
+        refuseIfPurged(sent.title());
+    }
+
+    /** The links that it has for these keys of one title. */
+    Links links(int title, List<Long> keys) throws IOException {
+        synchronized (titleLock(title)) {
+            Links.Permit permit = links.permit(title);
+            List<Long> own =
+                    keys.stream().filter(key -> SegmentKey.title(key) == title).toList();
+            return permit == null
+                    ? new Links(title, Links.Permit.NONE, List.of())
+                    : new Links(title, permit, List.copyOf(links.read(own).values()));
+        }
+    }
+
+    NavigableSet<Long> linked(int title) throws IOException {
+        synchronized (titleLock(title)) {
+            return links.keys(title);
+        }
+    }
+
+    /** Reading them all also rids the disk of any that are damaged. */
+    List<Link> allLinks(int title) throws IOException {
+        List<Link> all = new ArrayList<>();
+        for (long block : links.blocks(title)) {
+            synchronized (titleLock(title)) {
+                all.addAll(links.readBlock(block).values());
+            }
+        }
+        return all;
     }
 
     /** Null if it is missing or damaged. */
@@ -128,6 +204,7 @@ final class OriginStore implements AutoCloseable {
     /** The keys that this origin holds of a title, less those known to be damaged. */
     NavigableSet<Long> stock(int title) throws IOException {
         NavigableSet<Long> keys = files(title);
+        keys.addAll(linked(title));
         damaged(title).forEach(keys::remove);
         return keys;
     }
@@ -147,11 +224,14 @@ final class OriginStore implements AutoCloseable {
     /** The signed manifests of the title's stock. Their signatures are not checked. */
     List<byte[]> manifests(int title) throws IOException {
         List<byte[]> manifests = new ArrayList<>();
-        for (long key : stock(title)) {
-            byte[] signed = files.manifest(key);
+        for (long key : files(title)) {
+            byte[] signed = damaged.contains(key) ? null : files.manifest(key);
             if (signed != null) {
                 manifests.add(signed);
             }
+        }
+        if (!linked(title).isEmpty()) {
+            allLinks(title).forEach(link -> manifests.add(link.manifest()));
         }
         return manifests;
     }
@@ -168,6 +248,12 @@ final class OriginStore implements AutoCloseable {
                     && Manifest.stateTheSame(stored.manifest(), signed)
                     && !Arrays.equals(stored.manifest(), signed)) {
                 files.write(claim.segment(), new Segment(signed, stored.content()));
+            }
+        }
+        synchronized (titleLock(SegmentKey.title(claim.segment()))) {
+            Link link = links.read(List.of(claim.segment())).get(claim.segment());
+            if (link != null && Manifest.stateTheSame(link.manifest(), signed)) {
+                links.write(List.of(new Link(signed, link.location())));
             }
         }
     }
@@ -212,11 +298,13 @@ final class OriginStore implements AutoCloseable {
         sweeper.interrupt();
     }
 
-    private synchronized void erase(int title) throws IOException {
-        // A full disk has no room for the tombstone until the segments have gone.
-        files.emptyTitle(title);
-        DurableFiles.write(tombstone(title));
-        files.deleteTitle(title);
+    private void erase(int title) throws IOException {
+        synchronized (titleLock(title)) {
+            // A full disk has no room for the tombstone until the segments have gone.
+            files.emptyTitle(title);
+            DurableFiles.write(tombstone(title));
+            files.deleteTitle(title);
+        }
         damaged(title).clear();
         floors.keySet().removeIf(rendition -> SegmentKey.title(SegmentKey.inRendition(rendition, 0)) == title);
     }
@@ -235,6 +323,22 @@ final class OriginStore implements AutoCloseable {
 
     private Object lock(long key) {
         return locks.get(Math.floorMod(key, LOCKS));
+    }
+
+    private Object titleLock(int title) {
+        return titleLocks.get(title % LOCKS);
+    }
+
+    private Links.Permit permit(int title) throws IOException {
+        return Objects.requireNonNullElse(links.permit(title), Links.Permit.NONE);
+    }
+
+    private static BadInput unsigned(long key) {
+        return new BadInput("segment " + SegmentKey.format(key) + " is not signed with this cluster's key");
+    }
+
+    private static BadInput taken(long key) {
+        return new BadInput("segment " + SegmentKey.format(key) + " is already published with other bytes");
     }
 
     private Path tombstone(int title) {
