@@ -107,8 +107,24 @@ groups:
         expr: increase(hearthcast_origin_segments_missing_total[10m]) > 10
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot read segments that are in the catalogue."
-          runbook: docs/operations.md#an-origin-has-lost-segments
+          summary: "{{ $labels.instance }} turns viewers away from segments that it can get nowhere."
+          runbook: docs/origins.md#repair
+
+      - alert: HearthcastOriginBehind
+        expr: hearthcast_origin_segments_lacking > 0 unless delta(hearthcast_origin_segments_lacking[10m]) < 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} segments, and is not catching up."
+          runbook: docs/origins.md#repair
+
+      - alert: HearthcastSourceFailing
+        expr: hearthcast_origin_source_titles_failing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read {{ $value }} in-place titles: their source is down or has changed."
+          runbook: docs/origins.md#when-a-source-fails
 
       - alert: HearthcastDirectoryStale
         expr: hearthcast_directory_unchecked_seconds{job="hearthcast"} > 120

@@ -46,3 +46,19 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="HearthcastRegionHasNoScheduler", region="south"}', value: 1}
+
+  - name: a source that stays broken pages, and an origin that is catching up raises nothing
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_origin_source_titles_failing{instance="origin-0"}', values: 0 1 0x20 2x30}
+      - {series: 'hearthcast_origin_segments_lacking{instance="origin-0"}', values: 9000-100x50}
+      - {series: 'hearthcast_origin_segments_lacking{instance="origin-1"}', values: 7x50}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HearthcastSourceFailing", instance="origin-0"}', value: 1}
+          - {labels: '{alertname="HearthcastOriginBehind", instance="origin-1"}', value: 1}

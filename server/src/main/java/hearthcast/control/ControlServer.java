@@ -89,6 +89,7 @@ public final class ControlServer implements AutoCloseable {
         log = new ControlLog(started);
         supply = new Supply(() -> started.health().isServing());
         lookups = new Lookups(log);
+        resources.add(new Housekeeper(cluster, log, () -> listing));
         recall = resources.add(new Recall(cluster, log));
     }
 

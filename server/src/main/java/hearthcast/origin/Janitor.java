@@ -15,10 +15,12 @@ final class Janitor {
     static final Duration STRAYS_KEPT = Duration.ofDays(7);
 
     private final OriginStore store;
+    private final SourceCache cache;
     private Map<Integer, Long> straySinceNs = Map.of();
     private volatile long sweptVersion;
 
-    Janitor(OriginStore store) {
+    Janitor(OriginStore store, SourceCache cache) {
+        this.cache = cache;
         this.store = store;
     }
 
@@ -46,6 +48,7 @@ final class Janitor {
         straySinceNs = strays;
         store.purge(
                 title -> listing.isPurged(title) || nowNs - strays.getOrDefault(title, nowNs) >= STRAYS_KEPT.toNanos());
+        cache.purge(title -> listing.catalog().title(title) == null);
         sweptVersion = listing.version();
     }
 

@@ -10,6 +10,7 @@ import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
 import hearthcast.media.SegmentCodec;
 import hearthcast.process.Pause;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -98,6 +99,13 @@ public final class OriginClient implements AutoCloseable {
             done += onAny(origin -> upload(origin, body, held -> progress.accept(before + held)));
             from = until;
         }
+    }
+
+    /** Stores links of one title, in place of any that state the same. The access replaces the title's. */
+    public void link(int title, SourceAccess access, List<Link> links) throws IOException {
+        byte[] json = Json.MAPPER.writeValueAsBytes(new Links(title, new Links.Permit(access, 0), links));
+        onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS, json));
+        progressNs = System.nanoTime();
     }
 
     /** Repeats an attempt for as long as a broken line or a restart may take, and says why it waits. */

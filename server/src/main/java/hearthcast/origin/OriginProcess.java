@@ -43,6 +43,8 @@ import org.slf4j.LoggerFactory;
 
 /** An origin: takes segments from the publisher, and serves them under leases through its share of the cap. */
 public final class OriginProcess implements AutoCloseable {
+    public static final int DEFAULT_CACHE_GB = 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(OriginProcess.class);
 
     /** The limiter saves up about 10 ms of its rate, so the pacer must come by well within that. */
@@ -73,6 +75,8 @@ public final class OriginProcess implements AutoCloseable {
     private final EgressLimiter limiter;
     private final Origin origin;
     private final Repair repair;
+    private final SourceCache cache;
+    private final Sources sources;
     private final ReadThrough reads;
     private final Janitor janitor;
     private final PartialUploads partials =
@@ -84,7 +88,8 @@ public final class OriginProcess implements AutoCloseable {
     private Set<Integer> liveTitles = Set.of();
     private Consumer<Exchange> uploads = Exchange::reset;
 
-    private OriginProcess(Resources resources, ClusterDir cluster, Server me, Path dataDir, Hooks hooks)
+    private OriginProcess(
+            Resources resources, ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
             throws IOException {
         this.resources = resources;
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
@@ -98,8 +103,10 @@ public final class OriginProcess implements AutoCloseable {
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
         Peers peers = new Peers(watch);
         repair = new Repair(store, directory::catalog, peers, this::announceIfLive);
-        reads = resources.add(new ReadThrough(store, verifier, peers, repair));
-        janitor = new Janitor(store);
+        cache = new SourceCache(dataDir.resolve("cache"), verifier, cacheBytes);
+        sources = new Sources(store, peers, directory::listing);
+        reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair));
+        janitor = new Janitor(store, cache);
 
         Endpoint endpoint = Endpoint.bind(
                 loop, Addresses.of(me.listenAt(me.port())), MAX_CONNECTIONS, exchange -> uploads.accept(exchange));
@@ -127,7 +134,13 @@ public final class OriginProcess implements AutoCloseable {
 
     /** Blocks until it has a directory. */
     public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, Hooks hooks) throws IOException {
-        return Resources.opening(resources -> new OriginProcess(resources, cluster, me, dataDir, hooks));
+        return start(cluster, me, dataDir, DEFAULT_CACHE_GB * 1_000_000_000L, hooks);
+    }
+
+    /** {@code cacheBytes} is the disk for segments of in-place titles. */
+    public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
+            throws IOException {
+        return Resources.opening(resources -> new OriginProcess(resources, cluster, me, dataDir, cacheBytes, hooks));
     }
 
     /** Tells the schedulers of a live title's new segment. From any thread. */
@@ -162,6 +175,8 @@ public final class OriginProcess implements AutoCloseable {
             return SWEEP_EVERY;
         }));
         chores.repeat("catch up with live titles", repair::catchUpLive);
+        chores.repeat("try failing sources again", sources::retry);
+        chores.repeat("sample a source", sources::sample);
         chores.repeat("scrub the store", new Scrub(store, directory::catalog, repair));
         checked.completeOnTimeout(false, FIRST_CHECK.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
@@ -220,6 +235,8 @@ public final class OriginProcess implements AutoCloseable {
         metrics.gauge(
                 "origin_lending", "0 while it is too far behind the others to take requests.", () -> lending ? 1 : 0);
         metrics.gauge("origin_swept_version", "The directory whose purges are all done.", janitor::sweptVersion);
+        metrics.gauge("origin_cache_bytes", "Disk that segments of in-place titles take.", cache::usedBytes);
+        sources.report(admin);
         admin.health("segments", repair::problem);
         LoopWatch.report(loop, "origin", admin);
     }

@@ -7,6 +7,7 @@ import hearthcast.admin.Handler;
 import hearthcast.admin.Listener;
 import hearthcast.admin.Reply;
 import hearthcast.admin.Request;
+import hearthcast.cluster.Json;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
@@ -33,6 +34,8 @@ final class OriginRoutes {
     static final String NEWEST = "/origin/newest";
     static final String STOCK = "/origin/stock";
     static final String COPIES = "/origin/copies";
+    static final String LINKS = "/origin/links";
+    static final String LINK_COPIES = "/origin/link-copies";
     static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
 
     /** An answer with copies ends with the segment that passes this size. */
@@ -82,6 +85,9 @@ final class OriginRoutes {
         admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
         admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
         admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
+        admin.route("PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinks));
+        admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinkCopies));
+        admin.route("POST", LINK_COPIES, Access.SERVER, small, on(routes, OriginRoutes::linkCopies));
         admin.route("GET", STANDING, Access.SERVER, small, on(routes, (self, _) -> self.standing()));
         admin.route(
                 "GET",
@@ -117,6 +123,26 @@ final class OriginRoutes {
     private Reply putCopies(Request request) throws IOException {
         store(request.body()).forEach(onStored::accept);
         return Reply.empty();
+    }
+
+    private Reply putLinks(Request request) throws IOException {
+        Links sent = request.json(Links.class);
+        if (sent.title() < 0 || sent.title() >= SegmentKey.MAX_TITLES) {
+            throw new BadInput("there is no title id " + sent.title());
+        }
+        Links stored = store.publish(sent);
+        uploading.touch(stored.title());
+        peers.share(LINK_COPIES, Json.MAPPER.writeValueAsBytes(stored), PATIENCE);
+        return Reply.empty();
+    }
+
+    private Reply putLinkCopies(Request request) throws IOException {
+        store.put(request.json(Links.class));
+        return Reply.empty();
+    }
+
+    private Reply linkCopies(Request request) throws IOException {
+        return Reply.json(store.links(Arguments.title(request), List.of(request.json(Long[].class))));
     }
 
     /** Stores first, so that what this origin refuses goes no further. */

@@ -76,6 +76,12 @@ final class Peers {
         return copies(watch, peer, keys);
     }
 
+    /** The links that the peer has for these keys, unverified. */
+    Links links(Server peer, int title, List<Long> keys) throws IOException {
+        String path = OriginRoutes.LINK_COPIES + "?title=" + title;
+        return Json.MAPPER.readValue(watch.call(peer, "POST", path, Json.MAPPER.writeValueAsBytes(keys)), Links.class);
+    }
+
     static List<Segment> copies(OriginWatch watch, Server origin, List<Long> keys) throws IOException {
         List<Segment> segments = SegmentCodec.decode(
                 watch.call(origin, "POST", OriginRoutes.COPIES, Json.MAPPER.writeValueAsBytes(keys)));

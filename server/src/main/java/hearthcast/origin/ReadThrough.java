@@ -25,14 +25,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What viewers are served from: the disk, and for what that lacks, another origin. Requests for one segment share one
+ * What viewers are served from: the disk, and for what that lacks, the service's store or another origin. Requests for one segment share one
  * search, and one that found nothing answers for the next requests too. Thread-safe.
  */
 final class ReadThrough implements SegmentStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
     private static final int READERS = 8;
     private static final int MAX_QUEUED_READS = 8_192;
-    private static final int MAX_SEARCHES = 64;
+    private static final int MAX_SEARCHES = 128;
 
     /** A viewer is turned away after this, while it still has time to ask elsewhere. The search goes on. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -40,6 +40,8 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private static final Duration FAILURE_HOLDS = Duration.ofSeconds(1);
 
     private final OriginStore store;
+    private final SourceCache cache;
+    private final Sources sources;
     private final Verifier verifier;
     private final Peers peers;
     private final Repair repair;
@@ -48,8 +50,10 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private final Semaphore room = new Semaphore(MAX_SEARCHES);
     private final LongAdder failedReads = new LongAdder();
 
-    ReadThrough(OriginStore store, Verifier verifier, Peers peers, Repair repair) {
+    ReadThrough(OriginStore store, SourceCache cache, Sources sources, Verifier verifier, Peers peers, Repair repair) {
         this.store = store;
+        this.cache = cache;
+        this.sources = sources;
         this.verifier = verifier;
         this.peers = peers;
         this.repair = repair;
@@ -68,7 +72,8 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     @Override
     public Reader reader(long key, int first, int end) {
-        Supplier<@Nullable Stretch> cursor = store.cursor(key, first, end);
+        Supplier<@Nullable Stretch> cached = cache.cursor(key, first, end);
+        Supplier<@Nullable Stretch> cursor = cached != null ? cached : store.cursor(key, first, end);
         return new Reader() {
             private volatile int next = first;
 
@@ -135,12 +140,19 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     /** Tells of the segment before it stores it, so that neither a slow disk nor a full one holds the viewer up. */
     private void find(long key, Consumer<Segment> found) throws IOException {
-        Segment segment = store.read(key);
+        Segment segment = cache.read(key);
+        segment = segment != null ? segment : store.read(key);
         if (segment != null) {
             found.accept(segment);
             return;
         }
         if (store.isTrimmed(key)) {
+            return;
+        }
+        segment = sources.isInPlace(SegmentKey.title(key)) ? sources.read(key) : null;
+        if (segment != null) {
+            found.accept(segment);
+            cache.put(key, segment);
             return;
         }
         try {

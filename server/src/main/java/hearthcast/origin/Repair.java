@@ -210,13 +210,25 @@ final class Repair {
                 .toList();
         while (!wanted.isEmpty() && catalog.get().title(title.id()) != null) {
             List<Long> asked = wanted.subList(0, Math.min(wanted.size(), KEYS_PER_CALL));
-            List<Segment> copies = peers.copies(peer, asked);
-            accept(copies);
             obstacle = null;
-            copies.forEach(segment -> held.add(SegmentCodec.key(segment)));
+            Links links = peers.links(peer, title.id(), asked);
+            store.put(links);
+            repaired.add(links.links().size());
+            links.links().forEach(link -> held.add(link.key()));
+            fetchCopies(peer, asked.stream().filter(key -> !held.contains(key)).toList(), held);
             count(title, held);
-            int last = copies.isEmpty() ? -1 : asked.indexOf(SegmentCodec.key(copies.getLast()));
-            wanted = wanted.subList(last < 0 ? asked.size() : last + 1, wanted.size());
+            wanted = wanted.subList(asked.size(), wanted.size());
+        }
+    }
+
+    private void fetchCopies(Server peer, List<Long> keys, Set<Long> held) throws IOException {
+        List<Long> left = keys;
+        while (!left.isEmpty()) {
+            List<Segment> copies = peers.copies(peer, left);
+            accept(copies);
+            copies.forEach(segment -> held.add(SegmentCodec.key(segment)));
+            int last = copies.isEmpty() ? -1 : left.indexOf(SegmentCodec.key(copies.getLast()));
+            left = left.subList(last < 0 ? left.size() : last + 1, left.size());
         }
     }
 

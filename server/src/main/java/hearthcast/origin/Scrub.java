@@ -18,6 +18,7 @@ final class Scrub implements Chores.Round {
     /** What a seek costs, in bytes that could have been read meanwhile. */
     private static final int BYTES_PER_FILE = 64 << 10;
 
+    private static final int BYTES_PER_LINK = 2 << 10;
     private static final Duration REST = Duration.ofMinutes(1);
 
     private final OriginStore store;
@@ -41,11 +42,15 @@ final class Scrub implements Chores.Round {
                 if (segment == null) {
                     repair.suspect(title.id());
                 }
-                long bytes = BYTES_PER_FILE + (segment == null ? 0L : segment.content().length);
-                Thread.sleep(Duration.ofSeconds(bytes).dividedBy(BYTES_PER_S));
+                pay(segment == null ? 0 : segment.content().length);
             }
+            pay((long) store.allLinks(title.id()).size() * BYTES_PER_LINK);
             repair.suspect(title.id());
         }
         return REST;
+    }
+
+    private static void pay(long readBytes) throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(BYTES_PER_FILE + readBytes).dividedBy(BYTES_PER_S));
     }
 }

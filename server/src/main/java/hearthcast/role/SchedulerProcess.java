@@ -7,10 +7,12 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Server;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.scheduler.Shard;
+import hearthcast.directory.BusyTitles;
 import hearthcast.directory.DirectorySync;
 import hearthcast.process.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -40,6 +42,7 @@ public final class SchedulerProcess implements AutoCloseable {
             long box = request.number("id");
             return explain(shard -> shard.explainBox(box));
         });
+        admin.route("GET", BusyTitles.PATH, Access.SERVER, _ -> playedTitles());
         DirectorySync directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
         int region = cluster.spec().regionIndex(me.region());
         for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
@@ -65,6 +68,12 @@ public final class SchedulerProcess implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    private Reply playedTitles() {
+        BitSet played = new BitSet();
+        shards.forEach(shard -> shard.ask(Shard::pollPlayedTitles).ifPresent(titles -> played.or((BitSet) titles)));
+        return Reply.json(played.stream().toArray());
     }
 
     private Reply explain(Function<Shard, Object> question) {

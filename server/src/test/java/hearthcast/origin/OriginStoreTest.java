@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.control.TestCluster;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.media.Location;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -46,6 +49,30 @@ class OriginStoreTest {
             assertThat(store.newest(1)).isEmpty();
             store.put(List.of(segment(SegmentKey.of(2, 0, 0), 200)));
             assertThat(store.newest(2)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aFlippedBitAnywhereInAFileOfLinksNeverGivesAnotherLinkAndCanBeMended() throws Exception {
+        long key = SegmentKey.of(1, 2, 65);
+        Link link = new Link(segment(key, 100).manifest(), new Location(URI.create("http://store.example/a.ts"), 7));
+        Links sent = new Links(1, new Links.Permit(SourceAccess.NONE, 1), List.of(link));
+        Path file = folder.resolve("1/links/2-1");
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            store.put(sent);
+            byte[] sound = Files.readAllBytes(file);
+            for (int at = 0; at < sound.length; at += 7) {
+                byte[] rotten = sound.clone();
+                rotten[at] ^= 4;
+                Files.write(file, rotten);
+                List<Link> read = store.allLinks(1);
+                assertThat(read)
+                        .allSatisfy(one ->
+                                assertThat(one).usingRecursiveComparison().isEqualTo(link));
+                assertThat(store.stock(1)).hasSameSizeAs(read);
+            }
+            store.put(sent);
+            assertThat(store.stock(1)).containsExactly(key);
         }
     }
 

@@ -8,6 +8,7 @@ import hearthcast.core.Tuning;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.ServerLink;
@@ -23,6 +24,7 @@ import hearthcast.wire.ReportDecoder;
 import hearthcast.wire.ShareDecoder;
 import hearthcast.wire.StaleEncoder;
 import hearthcast.wire.StockDecoder;
+import java.util.BitSet;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class Shard implements Node {
     private final Placer placer;
     private final LookAhead lookAhead;
     private final AskGuard guard;
+    private final BitSet played = new BitSet();
     private final Wish wish = new Wish();
 
     private final AskDecoder ask = new AskDecoder();
@@ -243,6 +246,9 @@ public final class Shard implements Node {
         context.count(ShardCounter.ASKS);
         boolean parks = message.purpose() == Purpose.FOLLOW;
         Wish read = (parks ? new Wish() : wish).read(message, context.link, context.nowUs, context.tuning.maxLeaseUs());
+        if (message.purpose() == Purpose.PLAY || message.purpose() == Purpose.STARTUP) {
+            played.set(SegmentKey.title(message.segment()));
+        }
         AskDecoder.ReviewsDecoder reviews = message.reviews();
         for (int left = Sizes.MAX_REVIEWS; left > 0 && reviews.hasNext(); left--) {
             onFreed(reputation.onReview(reviews.next().review()));
@@ -252,6 +258,13 @@ public final class Shard implements Node {
         } else {
             placer.place(read);
         }
+    }
+
+    /** The ids of the titles that viewers have asked for since the last call. */
+    public BitSet pollPlayedTitles() {
+        BitSet polled = (BitSet) played.clone();
+        played.clear();
+        return polled;
     }
 
     private void onFreed(@Nullable Lender box) {
