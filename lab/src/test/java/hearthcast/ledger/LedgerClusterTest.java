@@ -2,8 +2,14 @@ package hearthcast.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.admin.AdminClient;
+import hearthcast.admin.Survey;
 import hearthcast.cli.Main;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterFile;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.NewCluster;
+import hearthcast.cluster.Replicas;
 import hearthcast.control.TestCluster;
 import hearthcast.core.Address;
 import hearthcast.core.auth.HomeId;
@@ -22,13 +28,18 @@ import hearthcast.wire.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +51,9 @@ class LedgerClusterTest {
     private static final long BEN = HomeId.of(1, 0, 2);
     private static final String HEADER = "box,receipts,bytes";
 
+    /** Written by version 0.2.0's demo, with the exports that it printed. The receipts were unsettled when the replicas stopped. */
+    private static final Path OLD = Path.of("lab/src/test/resources/ledger-0.2.0");
+
     @TempDir
     Path dir;
 
@@ -49,6 +63,7 @@ class LedgerClusterTest {
     private TestCluster control;
     private ClusterDir cluster;
     private LoopEnv env;
+    private volatile Keyring keys;
     private long batches;
 
     @AfterEach
@@ -124,13 +139,132 @@ class LedgerClusterTest {
         assertThat(ledger("periods")).hasSize(5);
     }
 
-    private void start(int groups) throws IOException {
-        control = new TestCluster(
+    @Test
+    void noRestoreMistypedCloseOrNewGroupPaysTwiceOrHidesCredit() throws Exception {
+        ClusterSpec grown = TestCluster.builder().ledgerGroups(2).build();
+        start(NewCluster.init(
                 dir.resolve("cluster"),
-                TestCluster.builder().ledgerGroups(groups).build());
+                new ClusterSpec(
+                        grown.capBytesPerS(),
+                        grown.regions(),
+                        grown.origins(),
+                        grown.ledgerGroup(0),
+                        grown.controls())));
+        credit(ANN, 0);
+        String backup = dir.resolve("ledger.backup").toString();
+        ledger("backup", backup);
+        credit(ANN, 1);
+        ledger("close", "2027-01");
+        List<String> january = List.of(HEADER, ANN + ",2,2000");
+
+        Files.writeString(cluster.specFile(), ClusterFile.write(grown));
+        control.control().apply(grown);
+        cluster = ClusterDir.open(cluster.path());
+        grown.ledgerGroup(1).forEach(server -> Replicas.create(server, cluster.dataDir(server)));
+        startLedger();
+        credit(BEN, 0);
+        Files.delete(cluster.payoutsDir().resolve("2027-01.zip"));
+        assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
+        ledger("close", "2027-01");
+        assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
+
+        stopLedger();
+        assertThat(ledger("restore", backup))
+                .contains("Restored ledger-2")
+                .anyMatch(line -> line.startsWith("Left ledger-3"));
+        startLedger();
+        credit(ANN, 1);
+        credit(ANN, 2);
+        ledger("close", "2027-02");
+        ledger("close", "2027-O3");
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
+        assertThat(ledger("export", "--period", "2027-02", "--split"))
+                .containsExactly(HEADER + ",viewer_bytes,copy_bytes", ANN + ",1,1000,1000,0", BEN + ",1,1000,0,1000");
+        assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
+    }
+
+    @Test
+    void whatVersion020StoredOpensWholeAndItsReceiptsOutlastTheirKeysRetirement() throws Exception {
+        ClusterDir made =
+                NewCluster.init(dir.resolve("cluster"), TestCluster.builder().build());
+        Files.copy(
+                OLD.resolve("throwaway-master.key"),
+                made.path().resolve("keys/master.key"),
+                StandardCopyOption.REPLACE_EXISTING);
+        try (FileSystem zip = FileSystems.newFileSystem(OLD.resolve("replicas.zip"))) {
+            for (var server : made.spec().ledgers()) {
+                copyFolder(zip.getPath(server.name()), Replicas.dir(made.dataDir(server)));
+            }
+        }
+        start(made);
+        assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total.csv"));
+
+        control.control().prepareEpoch();
+        control.control().useEpoch(1, 0);
+        awaitLedger(control.control().retireEpochs(false));
+        for (int box = 0; box < 4; box++) {
+            try (FileReceiptStore store =
+                    FileReceiptStore.open(Files.copy(OLD.resolve("receipts-" + box), dir.resolve("r" + box)))) {
+                for (Receipt receipt : store.load()) {
+                    assertThat(submit(receipt, cluster.initialKeyring())).isEqualTo(Verdict.CREDITED);
+                }
+            }
+        }
+        assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total-with-receipts.csv"));
+        awaitLedger(control.control().retireEpochs(true));
+        keys = control.control().listing().keyring();
+        assertThat(submit(receipt(ANN, 0), keys)).isEqualTo(Verdict.EXPIRED);
+
+        ledger("close", "2027-01");
+        ledger("close", "2027-02");
+        assertOldPeriods();
+
+        stopLedger();
+        IoUtil.delete(cluster.payoutsDir().toFile(), false);
+        ledger("restore", OLD.resolve("backup.zip").toString());
+        startLedger();
+        assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total.csv"));
+        assertOldPeriods();
+        assertThat(refusal("close", "2027-03")).contains("ledger reconcile");
+        assertThat(refusal("reconcile")).contains("either --paid");
+        ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02");
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
+        assertThat(refusal("export", "--period", "2027-01")).contains("2027-01.zip is missing");
+        assertThat(refusal("reconcile", "--paid", "2027-04")).contains("no restore is waiting");
+    }
+
+    private void assertOldPeriods() throws IOException {
+        for (String period : List.of("2026-11", "2026-12")) {
+            assertThat(ledger("export", "--period", period)).containsExactlyInAnyOrderElementsOf(old(period + ".csv"));
+        }
+    }
+
+    private static List<String> old(String name) throws IOException {
+        return Files.readAllLines(OLD.resolve(name));
+    }
+
+    private static void copyFolder(Path from, Path to) throws IOException {
+        IoUtil.delete(to.toFile(), false);
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path).toString()));
+            }
+        }
+    }
+
+    private void start(int groups) throws IOException {
+        start(NewCluster.init(
+                dir.resolve("cluster"),
+                TestCluster.builder().ledgerGroups(groups).build()));
+    }
+
+    private void start(ClusterDir made) throws IOException {
+        control = new TestCluster(made);
         cluster = control.dir();
         startLedger();
-        Keyring keys = cluster.initialKeyring();
+        keys = cluster.initialKeyring();
         DatagramSocket socket = DatagramSocket.bind(loop, Address.of(127 << 24 | 1, 0));
         env = new LoopEnv(loop, socket::send);
         loop.run(() -> socket.receive((datagram, length, _) -> {
@@ -144,8 +278,11 @@ class LedgerClusterTest {
 
     private void startLedger() throws IOException {
         for (var server : cluster.spec().ledgers()) {
-            running.put(
-                    server.index(), LedgerServer.start(cluster, server.index(), cluster.dataDir(server), List.of()));
+            if (!running.containsKey(server.index())) {
+                running.put(
+                        server.index(),
+                        LedgerServer.start(cluster, server.index(), cluster.dataDir(server), List.of()));
+            }
         }
     }
 
@@ -154,22 +291,41 @@ class LedgerClusterTest {
         running.clear();
     }
 
-    /** Sends one receipt to every replica until it is acknowledged. */
     private void credit(long box, int number) throws Exception {
-        Keyring keys = cluster.initialKeyring();
+        assertThat(submit(receipt(box, number), keys)).isEqualTo(Verdict.CREDITED);
+    }
+
+    /** Of one run in the first epoch. Ben's are for copies. */
+    private Receipt receipt(long box, int number) {
         Mac mac = new Mac();
-        mac.useMasterKey(keys, 0);
-        long mint = mac.mint(box, 1, number, 9, Worth.of(1_000, Chunks.COUNT));
-        mac.useHomeKey(keys, 0, 9);
-        List<Receipt> receipt = List.of(new Receipt(box, 1, number, 9, 0, 1_000, mint, mac.proof(mint, 1_000)));
+        mac.useMasterKey(cluster.initialKeyring(), 0);
+        long mint = mac.mintRun(box, 1, 0, 9, Worth.of(1_000, Chunks.COUNT), 16, box == BEN);
+        mac.useHomeKey(cluster.initialKeyring(), 0, 9);
+        return new Receipt(box, 1, number, 9, 0, 1_000, mint, mac.proof(mint, number, 1_000), Receipt.OF_RUN);
+    }
+
+    /** Sends one receipt to every replica until it is answered. */
+    private Verdict submit(Receipt receipt, Keyring boxKeys) throws Exception {
         long batch = batches++;
-        TestCluster.eventually("acknowledged", () -> {
-            for (var server : cluster.spec().ledgerGroup(HomeId.ledgerGroup(box))) {
-                loop.run(() -> new Submitter().send(env, server.address(), keys.credentials(box), batch, receipt));
+        TestCluster.eventually("answered", () -> {
+            for (var server : cluster.spec().ledgerGroup(HomeId.ledgerGroup(receipt.box()))) {
+                loop.run(() -> new Submitter()
+                        .send(env, server.address(), boxKeys.credentials(receipt.box()), batch, List.of(receipt)));
             }
             return verdicts.containsKey(batch);
         });
-        assertThat(verdicts.get(batch)).isEqualTo(Verdict.CREDITED);
+        return verdicts.get(batch);
+    }
+
+    private void awaitLedger(long version) throws Exception {
+        try (AdminClient admin = AdminClient.operator(cluster)) {
+            TestCluster.eventually(
+                    "the ledger has the keys",
+                    () -> Survey.of(admin, cluster.spec().ledgers(), Duration.ofSeconds(5)).answers().values().stream()
+                                    .filter(status -> status.sum("directory_version") >= version)
+                                    .count()
+                            == ClusterSpec.REPLICAS);
+        }
     }
 
     private List<String> ledger(String... args) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +55,11 @@ abstract class RestoreCommand implements Runnable {
     /** Returns where the earlier data went. */
     abstract List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException;
 
+    /** The replicas of which the file says nothing, and that keep their data. */
+    Set<Server> spared(Map<Server, Path> dataDirs) {
+        return Set.of();
+    }
+
     @Override
     public final void run() {
         if (data != null && index == null) {
@@ -67,22 +73,35 @@ abstract class RestoreCommand implements Runnable {
                 : List.of(opened.spec().server(role, "", index));
         Map<Server, Path> dataDirs = new LinkedHashMap<>();
         replicas.forEach(replica -> dataDirs.put(replica, data == null ? opened.dataDir(replica) : data));
+        dataDirs.keySet().removeAll(spared(dataDirs));
         PrintWriter out = command.commandLine().getOut();
         try {
             restore(opened, dataDirs).forEach(earlier -> out.println("Kept the earlier data in " + earlier));
         } catch (IOException e) {
             throw new BadInput("cannot restore " + file + ": " + e, e);
         }
-        replicas.forEach(replica -> out.println("Restored " + replica.name()));
+        replicas.forEach(replica -> out.println(
+                dataDirs.containsKey(replica)
+                        ? "Restored " + replica.name()
+                        : "Left " + replica.name() + " as it is: its group is newer than the backup"));
         out.println("This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
     }
 
     @Command(
             name = "restore",
-            description = {"Puts a stopped ledger back as it was at a backup. Credit given since then is lost.", HOW})
+            description = {
+                "Puts a stopped ledger back as it was at a backup. Credit given since then is lost.",
+                "A group that was added since keeps its data.",
+                HOW
+            })
     static final class OfLedger extends RestoreCommand {
         OfLedger() {
             super(Role.LEDGER);
+        }
+
+        @Override
+        Set<Server> spared(Map<Server, Path> dataDirs) {
+            return Restore.spared(file, dataDirs);
         }
 
         @Override

@@ -14,6 +14,8 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the {@link Periods}, the
@@ -57,6 +59,21 @@ final class AccountsFormat {
 
     /** An empty stream is the ledger of a group that has just been founded. */
     static Accounts read(InputStream stream) throws IOException {
+        return read(stream, Accounts::restore);
+    }
+
+    /** If these accounts know a period that {@code earlier} does not, tells it which leases they had credited. */
+    static Accounts passOnLeases(InputStream stream, Accounts earlier) throws IOException {
+        Periods known = earlier.periods();
+        read(stream, (later, chunk) -> {
+            if (later.periods().hasMoreThan(known)) {
+                earlier.rememberLeases(chunk);
+            }
+        });
+        return earlier;
+    }
+
+    private static Accounts read(InputStream stream, BiConsumer<Accounts, long[]> chunks) throws IOException {
         DataInputStream in = new DataInputStream(stream);
         byte[] magic = in.readNBytes(Integer.BYTES);
         if (magic.length == 0) {
@@ -75,7 +92,10 @@ final class AccountsFormat {
             BalanceStream.read(in, doubtful::add);
         }
         Accounts accounts = new Accounts(periods, doubtful);
-        readAccounts(in, version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES, accounts);
+        readAccounts(
+                in,
+                version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES,
+                chunk -> chunks.accept(accounts, chunk));
         return accounts;
     }
 
@@ -91,7 +111,7 @@ final class AccountsFormat {
         return new Periods(closed, forgotten, version > 1 && in.readBoolean());
     }
 
-    private static void readAccounts(DataInputStream in, int words, Accounts accounts) throws IOException {
+    private static void readAccounts(DataInputStream in, int words, Consumer<long[]> chunks) throws IOException {
         byte[] bytes = new byte[READ_ACCOUNTS * words * Long.BYTES];
         for (int left = in.readInt(); left > 0; left -= READ_ACCOUNTS) {
             int records = Math.min(left, READ_ACCOUNTS);
@@ -102,7 +122,7 @@ final class AccountsFormat {
             for (int record = 0; record < records; record++) {
                 stored.get(chunk, record * Account.WORDS, words);
             }
-            accounts.restore(chunk);
+            chunks.accept(chunk);
         }
     }
 }

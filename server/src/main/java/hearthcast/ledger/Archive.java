@@ -2,7 +2,6 @@ package hearthcast.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.cluster.Draft;
-import hearthcast.cluster.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -56,7 +55,7 @@ enum Archive {
 
     /** The file appears complete or not at all. */
     void write(Path file, Source source) throws IOException {
-        Path folder = DurableFiles.requireNew(file);
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Path scratch = Files.createTempDirectory(folder, Draft.PREFIX);
         try (Draft draft = Draft.ownerOnly(file)) {
             SortedMap<Integer, Path> groups = source.fetch(scratch);

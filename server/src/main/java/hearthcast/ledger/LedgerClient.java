@@ -83,7 +83,7 @@ public final class LedgerClient implements AutoCloseable {
         return periods;
     }
 
-    /** Writes every group's whole state to a file, which appears complete or not at all. */
+    /** Writes every group's whole state to a file, in place of any other. It appears complete or not at all. */
     public void backup(Path file) throws IOException {
         Archive.BACKUP.write(file, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
     }

@@ -24,6 +24,11 @@ final class PayoutFiles {
         return folder.resolve(name + SUFFIX);
     }
 
+    /** A backup from just after the latest close. */
+    Path backup() {
+        return folder.resolve("latest.backup");
+    }
+
     boolean has(String name) {
         return Files.exists(file(name));
     }

@@ -55,6 +55,7 @@ public final class Payouts {
             ledger.closePeriod(0, name, groups.size());
             finish(name);
         }
+        ledger.backup(files.backup());
     }
 
     /** Lets restored groups learn from the saved periods that they are behind. Returns each group's periods. */

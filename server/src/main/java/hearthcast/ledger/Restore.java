@@ -10,21 +10,33 @@ import hearthcast.core.ledger.Accounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Founds ledger replicas anew from a backup. */
 public final class Restore {
     private Restore() {}
 
+    /** The replicas of groups that were added after the backup and still have data here. Restoring them would only lose it. */
+    public static Set<Server> spared(Path backup, Map<Server, Path> dataDirs) {
+        List<Integer> saved = Archive.BACKUP.groups(backup);
+        Set<Integer> groups = dataDirs.entrySet().stream()
+                .filter(replica -> Files.exists(Replicas.dir(replica.getValue()).resolve("snapshot")))
+                .map(replica -> group(replica.getKey()))
+                .filter(group -> !saved.contains(group))
+                .collect(Collectors.toSet());
+        return dataDirs.keySet().stream()
+                .filter(replica -> groups.contains(group(replica)))
+                .collect(Collectors.toSet());
+    }
+
     /**
-     * Nothing is replaced until the backup has been verified. A group that was added after the backup keeps its data, and
-     * starts empty if it has none.
+     * Nothing is replaced until the backup has been verified. A group that it lacks starts empty.
      *
-     * @param dataDirs the replicas to restore on this host; those that keep their data are removed
+     * @param dataDirs the replicas to restore on this host
      * @return where the earlier data went
      */
     public static List<Path> from(Path backup, ClusterDir cluster, Map<Server, Path> dataDirs) throws IOException {
@@ -33,19 +45,18 @@ public final class Restore {
             throw new BadInput(backup + " holds " + groups.size() + " ledger groups, but the cluster has "
                     + cluster.spec().ledgerGroups());
         }
-        Set<Integer> spared = new HashSet<>();
-        dataDirs.forEach((replica, dataDir) -> {
-            if (!groups.contains(group(replica))
-                    && Files.exists(Replicas.dir(dataDir).resolve("snapshot"))) {
-                spared.add(group(replica));
-            }
-        });
-        dataDirs.keySet().removeIf(replica -> spared.contains(group(replica)));
         checkStopped(cluster, dataDirs.keySet());
+        // Only when all are restored here, since replicas must start alike and other hosts may lack the file.
+        Path latest = new PayoutFiles(cluster).backup();
+        boolean isAllHere = dataDirs.size() >= ClusterSpec.REPLICAS;
+        List<Integer> paidGroups = isAllHere && Files.exists(latest) ? Archive.BACKUP.verify(latest) : List.of();
         return Refounding.found(dataDirs, replica -> {
-            Accounts accounts = groups.contains(group(replica))
-                    ? Archive.BACKUP.read(backup, group(replica), AccountsFormat::read)
-                    : new Accounts();
+            int group = group(replica);
+            Accounts accounts =
+                    groups.contains(group) ? Archive.BACKUP.read(backup, group, AccountsFormat::read) : new Accounts();
+            if (paidGroups.contains(group)) {
+                Archive.BACKUP.read(latest, group, later -> AccountsFormat.passOnLeases(later, accounts));
+            }
             return new SharedAccounts(accounts.doubted());
         });
     }

@@ -45,7 +45,11 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public TestCluster(Path folder, ClusterSpec spec) throws IOException {
-        dir = NewCluster.init(folder, spec);
+        this(NewCluster.init(folder, spec));
+    }
+
+    public TestCluster(ClusterDir made) throws IOException {
+        dir = made;
         control = new ControlClient(dir, PATIENCE);
         startControl();
         control.listing();

@@ -84,6 +84,15 @@ public final class Account {
         words[at + BOX] = box;
     }
 
+    void rememberAs(Account other) {
+        if (isAccount()) {
+            System.arraycopy(other.words, other.at + CREDITED, words, at + CREDITED, Credited.WORDS);
+            words[at + CREDITED_TOPS] = other.words[other.at + CREDITED_TOPS];
+        } else {
+            System.arraycopy(other.words, other.at, words, at, WORDS);
+        }
+    }
+
     void credit(int bytes, boolean isCopy, int period) {
         advanceTo(period);
         words[at + RECEIPTS]++;

@@ -43,6 +43,15 @@ public final class Accounts {
         }
     }
 
+    /** For accounts from a backup: takes a later state's memory of leases, so that none that it paid is credited again. */
+    public void rememberLeases(long[] laterChunk) {
+        Account later = new Account();
+        for (int record = 0; record < laterChunk.length / Account.WORDS; record++) {
+            later.wrap(laterChunk, record);
+            table.at(table.findOrOpen(later.box())).rememberAs(later);
+        }
+    }
+
     /** For accounts from a backup. No period closes until an {@link Entry#reconciling} entry says what was paid since. */
     public Accounts doubted() {
         periods = periods.doubted();

@@ -21,9 +21,10 @@ final class Backlog {
 
     private record Held(Receipt receipt, long sinceUs) {}
 
-    private static final Comparator<Held> LEASE_ORDER = Comparator.<Held>comparingLong(
-                    held -> held.receipt().term())
-            .thenComparingInt(held -> held.receipt().number());
+    static final Comparator<Receipt> LEASE_ORDER =
+            Comparator.comparingLong(Receipt::term).thenComparingInt(Receipt::number);
+
+    private static final Comparator<Held> ORDER = Comparator.comparing(Held::receipt, LEASE_ORDER);
 
     private final List<Held> held = new ArrayList<>();
 
@@ -34,7 +35,7 @@ final class Backlog {
     /** False if a receipt for this lease is already here. */
     boolean add(Receipt receipt, long sinceUs) {
         Held entry = new Held(receipt, sinceUs);
-        int at = Collections.binarySearch(held, entry, LEASE_ORDER);
+        int at = Collections.binarySearch(held, entry, ORDER);
         if (at < 0) {
             held.add(-at - 1, entry);
         }
@@ -42,7 +43,7 @@ final class Backlog {
     }
 
     void remove(Receipt receipt) {
-        held.remove(Collections.binarySearch(held, new Held(receipt, 0), LEASE_ORDER));
+        held.remove(Collections.binarySearch(held, new Held(receipt, 0), ORDER));
     }
 
     long oldestSinceUs() {

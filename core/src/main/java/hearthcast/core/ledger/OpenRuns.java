@@ -4,6 +4,7 @@ import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The runs that may still bring a box receipts. Sending a receipt moves the ledger's memory up to its grant, so it must
@@ -28,24 +29,18 @@ final class OpenRuns {
 
     private final List<Open> open = new ArrayList<>(0);
 
-    /** The latest term with a run, and its highest grant of which a receipt was sent. */
-    private long term;
+    /** For each start of the box, a receipt of the highest grant that was sent. */
+    private final List<Receipt> furthest = new ArrayList<>(1);
 
-    private int sentGrant;
-
-    /** Whether a ledger that has been sent the second lease has forgotten the first's grant. */
-    private static boolean isForgotten(long term, int grant, long sentTerm, int sentGrant) {
-        return term == sentTerm
-                ? sentGrant - grant >= Credited.GRANTS
-                : term < sentTerm && TermIds.start(term) == TermIds.start(sentTerm);
+    /** Whether a ledger that has been sent this receipt has forgotten the grant. */
+    private static boolean isForgotten(long term, int grant, Receipt sent) {
+        return term == sent.term()
+                ? Run.grant(sent.number()) - grant >= Credited.GRANTS
+                : term < sent.term() && TermIds.start(term) == TermIds.start(sent.term());
     }
 
-    boolean expect(long inTerm, int grant, long untilUs, long nowUs) {
-        if (inTerm != term) {
-            term = inTerm;
-            sentGrant = 0;
-        }
-        if (isForgotten(term, grant, term, sentGrant)) {
+    boolean expect(long term, int grant, long untilUs, long nowUs) {
+        if (furthest.stream().anyMatch(sent -> isForgotten(term, grant, sent))) {
             return false;
         }
         expire(nowUs);
@@ -58,8 +53,8 @@ final class OpenRuns {
         return true;
     }
 
-    void end(long inTerm, int grant, long nowUs) {
-        open.stream().filter(run -> run.is(inTerm, grant)).forEach(run -> run.untilUs = Math.min(run.untilUs, nowUs));
+    void end(long term, int grant, long nowUs) {
+        open.stream().filter(run -> run.is(term, grant)).forEach(run -> run.untilUs = Math.min(run.untilUs, nowUs));
     }
 
     /** A run's last proof may come a little after its end, and then has to ripen. */
@@ -68,8 +63,7 @@ final class OpenRuns {
     }
 
     boolean holdBack(Receipt receipt) {
-        int grant = Run.grant(receipt.number());
-        return open.stream().anyMatch(run -> isForgotten(run.term, run.grant, receipt.term(), grant));
+        return open.stream().anyMatch(run -> isForgotten(run.term, run.grant, receipt));
     }
 
     /** Whether a later lease of its run has been sent, so that the ledger would take this one for a repeat. */
@@ -81,8 +75,10 @@ final class OpenRuns {
     void onSent(Receipt receipt) {
         int grant = Run.grant(receipt.number());
         open.stream().filter(run -> run.is(receipt.term(), grant)).forEach(run -> run.lastSent = receipt.number());
-        if (receipt.term() == term) {
-            sentGrant = Math.max(sentGrant, grant);
+        Predicate<Receipt> ofSameStart = sent -> TermIds.start(sent.term()) == TermIds.start(receipt.term());
+        furthest.removeIf(ofSameStart.and(sent -> Backlog.LEASE_ORDER.compare(sent, receipt) < 0));
+        if (furthest.stream().noneMatch(ofSameStart)) {
+            furthest.add(receipt);
         }
     }
 }

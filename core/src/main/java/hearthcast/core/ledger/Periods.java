@@ -1,6 +1,8 @@
 package hearthcast.core.ledger;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +41,11 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
         return find(name) >= 0 || forgotten.contains(name);
     }
 
+    public boolean hasMoreThan(Periods other) {
+        Set<String> others = other.names().collect(Collectors.toSet());
+        return !names().allMatch(others::contains);
+    }
+
     public boolean isKept(int period) {
         return period >= 0 && period >= open() - KEPT;
     }
@@ -49,6 +56,10 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
             return this;
         }
         return new Periods(Stream.concat(closed.stream(), Stream.of(period)).toList(), forgotten, false);
+    }
+
+    private Stream<String> names() {
+        return Stream.concat(closed.stream().map(Closed::name), forgotten.stream());
     }
 
     Periods doubted() {

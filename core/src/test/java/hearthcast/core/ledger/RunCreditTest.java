@@ -34,6 +34,9 @@ class RunCreditTest {
                 faulty.run(12 * SECOND);
                 term = honest.outbox.terms().next(0);
             }
+            if (faulty.random.nextInt(60) == 0) {
+                term = honest.outbox.terms().next(0);
+            }
             playRun(faulty, honest, term, grant, earned);
             faulty.run(faulty.random.nextLong(2 * SECOND));
         }
@@ -63,6 +66,12 @@ class RunCreditTest {
         box.outbox.add(ofRun(1, Credited.GRANTS, 0, 16, false));
         world.run(30 * SECOND);
         assertThat(box.verdicts).hasSize(1);
+
+        assertThat(box.outbox.mayLease(2, 0, 120 * SECOND)).isTrue();
+        assertThat(box.outbox.mayLease(1, 0, 120 * SECOND)).isFalse();
+        box.outbox.add(ofRun(2, 0, 0, 16, false));
+        world.run(120 * SECOND);
+        assertThat(box.outbox.mayLease(1, Credited.GRANTS + 1, 300 * SECOND)).isFalse();
     }
 
     @Test
