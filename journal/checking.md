@@ -21,6 +21,18 @@ without reading the files again. Segment hashes are compared by a 64-bit digest,
 **Own CSV reader.** The rest of the program uses Jackson. Here a file is cut into blocks at line ends and fields stay bytes, which
 lets all cores work on one large file with no string for each field. The price is that a quoted field cannot span lines.
 
+We later raced both our reader and our writer against Jackson's streaming CSV: five million `asks` rows (270 MB), one thread
+of a shared AMD EPYC, the median CPU time of seven runs after two to warm up. Both writers gave the same bytes.
+
+| For each row | Ours | Jackson 3.3 |
+|---|---|---|
+| Read | 85 ns, 54 bytes allocated | 202 ns, 392 bytes |
+| Write | 83 ns, none | 99 ns, none |
+
+The reader stays, at 2.4 times the speed on one core. The writer did not earn its 16 ns, and is now Jackson's. That race had
+no hashes or lease ids, which now cost a string each: `sim` of `town-blackout` wrote the same record in 20.5 and 20.0
+CPU-seconds, against 19.5 and 18.9 before.
+
 **Missing rows.** Row counts sealed into each file were rejected: they would make a record fail after harmless
 splitting, merging or sorting. A buffering writer says instead that it opened and that it closed, and the kinds vouch
 for each other: an end needs its ask, a credit its lease, bytes played from the origin their egress.

@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -34,10 +35,10 @@ class PlayerPageTest {
     Path scratch;
 
     @Test
-    void itGivesTheReasonForAShortageRecoversAndTellsThePresent() throws Exception {
+    void itGivesTheReasonForAShortageRecoversAndPlaysWhatIsTyped() throws Exception {
         try (var zip = new ZipInputStream(new ByteArrayInputStream(Bundled.bytes("/hearthcast/demo/sample.zip")))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                sample.put("/sample/" + entry.getName(), zip.readAllBytes());
+                sample.put(entry.getName(), zip.readAllBytes());
             }
         }
         HttpServer site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -45,17 +46,19 @@ class PlayerPageTest {
         byte[] link = Json.MAPPER.writeValueAsBytes(Map.of("url", origin + "/sample/master.m3u8"));
         site.createContext("/sample.json", exchange -> send(exchange, 200, link));
         site.createContext("/sample/", this::gateway);
+        site.createContext("/ep#1/", this::gateway);
         site.createContext("/", PlayerPageTest::asset);
         site.start();
         try (Tab tab = new Tab(scratch)) {
             tab.open(origin + "/index.html");
+            tab.awaitText("#arrivals", "refused");
+            // Or hls.js would try a segment for half a minute before it gave up.
+            tab.evaluate("Hls.DefaultConfig.fragLoadPolicy.default.errorRetry.maxNumRetry = 0");
             // hls.js gives up on a playlist after two tries, so a third is the page's doing.
             tab.awaitText("#arrivals", "(?s)(master.m3u8\\s+refused: no capacity.*){3}");
             assertThat(tab.text("#trouble")).contains("no box or share of central is free");
             assertThat(tab.text("#totals")).containsPattern("From peers\\s+–");
 
-            // It would also try a segment for half a minute.
-            tab.evaluate("Hls.DefaultConfig.fragLoadPolicy.default.errorRetry.maxNumRetry = 0");
             source = "peer";
             tab.awaitText("#totals", "From peers\\s+100%");
             assertThat(tab.evaluate("String(document.querySelector('#trouble').hidden)"))
@@ -68,6 +71,15 @@ class PlayerPageTest {
 
             source = "central";
             tab.awaitText("#totals", "(?s)From peers\\s+0%.*Refused\\s+0\\s");
+
+            Map<String, String> typed = Map.of("peer", "ep#1/master.m3u8", "mixed", origin + "/ep%231/master.m3u8");
+            for (String each : typed.keySet()) {
+                tab.visit("about:blank");
+                tab.awaitText("body", "^$");
+                source = each;
+                tab.visit(origin + "/index.html?play=" + URLEncoder.encode(typed.get(each), UTF_8));
+                tab.awaitText("#arrivals", each);
+            }
         } finally {
             site.stop(0);
         }
@@ -82,7 +94,8 @@ class PlayerPageTest {
             send(
                     exchange,
                     200,
-                    Objects.requireNonNull(sample.get(exchange.getRequestURI().getPath())));
+                    Objects.requireNonNull(
+                            sample.get(exchange.getRequestURI().getPath().split("/", 3)[2])));
         }
     }
 

@@ -14,18 +14,11 @@ import java.util.Map;
 public final class CsvRecorder implements Recorder {
     private static final int BUFFER_BYTES = 1 << 16;
     private static final int REMEMBERED_MANIFESTS = 1 << 18;
-    private static final byte[] EMPTY = {};
-    private static final byte[] PLAYED = RowWriter.encode("played");
-    private static final byte[] REFUSED = RowWriter.encode("refused");
-    private static final byte[][] REASONS = Kind.words(Refusal.values());
-    private static final byte[][] STATES = Kind.words(ReceiptState.values());
-    private static final byte[][] TIMINGS = Kind.words(Timing.values());
-    private static final byte[][] MEASURES = Kind.words(Measure.values());
+    private static final Measure[] MEASURES = Measure.values();
 
     private final String writer;
     private final Run run;
     private final boolean durable;
-    private final byte[][] regions;
     private final Map<Kind, RowWriter> files = new EnumMap<>(Kind.class);
     private final Tally measures = new Tally(MEASURES.length);
     private final long[] recentManifests = new long[REMEMBERED_MANIFESTS];
@@ -37,7 +30,6 @@ public final class CsvRecorder implements Recorder {
         this.writer = writer;
         this.run = run;
         this.durable = durable;
-        this.regions = run.regions().stream().map(RowWriter::encode).toArray(byte[][]::new);
         try {
             Files.createDirectories(folder);
         } catch (IOException e) {
@@ -80,7 +72,11 @@ public final class CsvRecorder implements Recorder {
     @Override
     public void box(long box, int region, String boxClass) {
         if (run.samples(box)) {
-            row(Kind.BOXES).number(box).word(regions[region]).text(boxClass).end();
+            row(Kind.BOXES)
+                    .number(box)
+                    .text(run.regions().get(region))
+                    .text(boxClass)
+                    .end();
         }
     }
 
@@ -114,7 +110,8 @@ public final class CsvRecorder implements Recorder {
     @Override
     public void ask(
             long request, long viewer, int region, int title, int segment, int kbps, long atUs, long deadlineUs) {
-        RowWriter row = row(Kind.ASKS).number(request).number(viewer).word(regions[region]);
+        RowWriter row =
+                row(Kind.ASKS).number(request).number(viewer).text(run.regions().get(region));
         row.number(title)
                 .number(segment)
                 .number(kbps)
@@ -126,13 +123,13 @@ public final class CsvRecorder implements Recorder {
     @Override
     public void played(long request, long atUs, int kbps, byte[] sha256) {
         RowWriter row = row(Kind.ENDS).number(request).number(atUs);
-        row.word(PLAYED).number(kbps).hex(sha256).word(EMPTY).end();
+        row.text("played").number(kbps).hex(sha256).text("").end();
     }
 
     @Override
     public void refused(long request, long atUs, Refusal reason) {
         RowWriter row = row(Kind.ENDS).number(request).number(atUs);
-        row.word(REFUSED).number(0).word(EMPTY).word(REASONS[reason.ordinal()]).end();
+        row.text("refused").number(0).text("").word(reason).end();
     }
 
     @Override
@@ -154,10 +151,7 @@ public final class CsvRecorder implements Recorder {
     public void receipt(long box, long term, int number, long bytes, ReceiptState state, long atUs) {
         if (run.samples(box)) {
             RowWriter row = row(Kind.RECEIPTS).lease(box, term, number).number(box);
-            row.number(bytes * run.shrink())
-                    .word(STATES[state.ordinal()])
-                    .number(atUs)
-                    .end();
+            row.number(bytes * run.shrink()).word(state).number(atUs).end();
         }
     }
 
@@ -189,11 +183,7 @@ public final class CsvRecorder implements Recorder {
 
     @Override
     public void timing(Timing timing, long atUs, long durationUs) {
-        row(Kind.TIMINGS)
-                .word(TIMINGS[timing.ordinal()])
-                .number(atUs)
-                .number(durationUs)
-                .end();
+        row(Kind.TIMINGS).word(timing).number(atUs).number(durationUs).end();
     }
 
     @Override
@@ -226,7 +216,7 @@ public final class CsvRecorder implements Recorder {
     private void writeMeasure(int region, int second, int measure, long amount) {
         row(Kind.MEASURES)
                 .word(MEASURES[measure])
-                .word(regions[region])
+                .text(run.regions().get(region))
                 .number(second)
                 .number(amount)
                 .end();
@@ -236,7 +226,7 @@ public final class CsvRecorder implements Recorder {
         RowWriter file = files.get(kind);
         if (file == null) {
             Path path = folder.resolve(Kind.word(kind) + "-" + writer + ".csv");
-            file = new RowWriter(path, kind.header(), durable || kind == Kind.WRITERS ? 0 : BUFFER_BYTES);
+            file = new RowWriter(path, kind.columns(), durable || kind == Kind.WRITERS ? 0 : BUFFER_BYTES);
             files.put(kind, file);
         }
         return file;

@@ -1,5 +1,6 @@
 package hearthcast.harness.record;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,9 @@ public enum Kind {
     }
 
     public static byte[][] words(Enum<?>[] constants) {
-        return Arrays.stream(constants).map(Kind::word).map(RowWriter::encode).toArray(byte[][]::new);
+        return Arrays.stream(constants)
+                .map(Kind::word)
+                .map(word -> word.getBytes(StandardCharsets.UTF_8))
+                .toArray(byte[][]::new);
     }
 }

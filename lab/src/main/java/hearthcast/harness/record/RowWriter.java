@@ -1,84 +1,78 @@
 package hearthcast.harness.record;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.agrona.ExpandableArrayBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.dataformat.csv.CsvFactory;
+import tools.jackson.dataformat.csv.CsvWriteFeature;
 
-/** Appends whole rows to one new CSV file, without allocating for numbers. */
+/** Appends rows to one new CSV file. Only whole rows reach it, so a process that is killed leaves none torn. */
 final class RowWriter implements AutoCloseable {
-    private static final byte[] HEX = "0123456789abcdef".getBytes(UTF_8);
+    private static final CsvFactory CSV = CsvFactory.builder()
+            .enable(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING)
+            .build();
 
     // A stream and not a channel, which an interrupt would close.
     private final FileOutputStream file;
-    private final ExpandableArrayBuffer rows = new ExpandableArrayBuffer();
+    private final ByteArrayOutputStream rows = new ByteArrayOutputStream();
+    private final JsonGenerator csv = CSV.createGenerator(ObjectWriteContext.empty(), rows);
     private final int bufferBytes;
-    private int length;
 
     /** With {@code bufferBytes} 0, each row reaches the operating system before {@link #end} returns. */
-    RowWriter(Path path, String header, int bufferBytes) {
+    RowWriter(Path path, List<String> columns, int bufferBytes) {
         this.bufferBytes = bufferBytes;
         try {
             file = new FileOutputStream(Files.createFile(path).toFile());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        word(header.getBytes(UTF_8)).end();
+        columns.forEach(this::text);
+        end();
         flush();
     }
 
     RowWriter number(long value) {
-        length += rows.putLongAscii(length, value);
-        return endField(',');
+        field().writeNumber(value);
+        return this;
     }
 
     RowWriter lease(long box, long term, int number) {
-        length += rows.putLongAscii(length, box);
-        endField('.');
-        length += rows.putLongAscii(length, term);
-        return endField('.').number(number);
+        return text(box + "." + term + "." + number);
     }
 
     RowWriter hex(byte[] bytes) {
-        for (byte each : bytes) {
-            rows.putByte(length++, HEX[each >> 4 & 0xf]);
-            rows.putByte(length++, HEX[each & 0xf]);
-        }
-        return endField(',');
+        return text(HexFormat.of().formatHex(bytes));
     }
 
-    RowWriter word(byte[] encoded) {
-        rows.putBytes(length, encoded);
-        length += encoded.length;
-        return endField(',');
+    RowWriter word(Enum<?> constant) {
+        return text(Kind.word(constant));
     }
 
+    /** On one line, as {@link CsvFile} needs. */
     RowWriter text(String text) {
-        return word(encode(text));
-    }
-
-    /** One field on one line, quoted if need be. */
-    static byte[] encode(String text) {
-        String line = text.replace('\n', ' ').replace('\r', ' ');
-        boolean plain = line.indexOf(',') < 0 && line.indexOf('"') < 0;
-        return (plain ? line : '"' + line.replace("\"", "\"\"") + '"').getBytes(UTF_8);
+        field().writeString(text.replace('\n', ' ').replace('\r', ' '));
+        return this;
     }
 
     void end() {
-        rows.putByte(length - 1, (byte) '\n');
-        if (length > bufferBytes) {
+        csv.writeEndArray();
+        if (rows.size() >= bufferBytes) {
             flush();
         }
     }
 
     void flush() {
+        csv.flush();
         try {
-            file.write(rows.byteArray(), 0, length);
-            length = 0;
+            rows.writeTo(file);
+            rows.reset();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -86,15 +80,15 @@ final class RowWriter implements AutoCloseable {
 
     @Override
     public void close() {
-        try (file) {
+        try (file;
+                csv) {
             flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private RowWriter endField(char separator) {
-        rows.putByte(length++, (byte) separator);
-        return this;
+    private JsonGenerator field() {
+        return csv.streamWriteContext().inArray() ? csv : csv.writeStartArray();
     }
 }
