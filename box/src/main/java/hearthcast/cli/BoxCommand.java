@@ -44,8 +44,8 @@ final class BoxCommand implements Callable<Integer> {
     @Option(
             names = "--listen",
             paramLabel = "HOST:PORT",
-            description = "For UDP and uploads; port 0 is any. Default: ${DEFAULT-VALUE}.")
-    String listen = "127.0.0.1:0";
+            description = "The one UDP socket, for servers and peers. Default: any port, on all addresses.")
+    String listen = "[::]:0";
 
     @Option(names = "--gateway", paramLabel = "HOST:PORT", description = "Serves HLS to players here. Default: off.")
     @Nullable

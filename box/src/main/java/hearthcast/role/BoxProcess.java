@@ -5,6 +5,7 @@ import hearthcast.admin.AdminServer;
 import hearthcast.client.HomeHost;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Json;
 import hearthcast.core.Address;
@@ -130,10 +131,11 @@ public final class BoxProcess implements AutoCloseable {
 
     /** Datagrams from a loopback address go nowhere else, and fail silently. */
     private static void checkReachable(long listen, JoinFile join) {
-        if (Addresses.isLoopback(listen)
-                && !Addresses.isLoopback(Addresses.towards(join.controls().getFirst()))) {
+        if (Addresses.toSocket(listen).getAddress().isLoopbackAddress()
+                && Hosts.lookUp(join.controls().getFirst().getHost()).stream()
+                        .anyMatch(control -> !control.isLoopbackAddress())) {
             throw new BadInput("the cluster is on other machines, which cannot reach " + Address.format(listen)
-                    + "; give --listen an address that they can, such as 0.0.0.0:7700");
+                    + "; leave --listen out");
         }
     }
 

@@ -16,6 +16,7 @@ import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.directory.HomeDirectory;
+import hearthcast.directory.RoutedSocket;
 import hearthcast.media.Verifier;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.DatagramSocket;
@@ -62,7 +63,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     private final Loop loop;
-    private final DatagramSocket socket;
+    private final RoutedSocket socket;
     private final JoinFile join;
     private final Path dataDir;
     private final Credentials enrolled;
@@ -86,12 +87,12 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     public HomeHost(Loop loop, DatagramSocket socket, JoinFile join, @Nullable String region, Path dataDir)
             throws IOException {
         this.loop = loop;
-        this.socket = socket;
         this.join = join;
         this.dataDir = dataDir;
         this.transport = new VerifyingTransport(new HttpDialer(loop), Verifier.of(join.manifestPublicKey()));
         this.enrolled = Enrolment.credentials(join, region, dataDir);
         this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir);
+        this.socket = new RoutedSocket(socket, directory);
     }
 
     public void start(Extras with) {
@@ -227,7 +228,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     private void startCore(Credentials me) {
-        LoopEnv env = new LoopEnv(loop, socket::send);
+        LoopEnv env = new LoopEnv(loop, socket, socket::ownAddresses);
         Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, Witness.NONE, extras.box());
         core = new Core(home, env);
         retiring = false;

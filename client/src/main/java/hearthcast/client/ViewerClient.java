@@ -28,8 +28,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         resources.add(FolderLock.take(dataDir));
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
         Loop loop = resources.add(new Loop("hearthcast-viewer", failure::complete));
-        DatagramSocket socket =
-                DatagramSocket.bind(loop, Addresses.towards(join.controls().getFirst()));
+        DatagramSocket socket = DatagramSocket.bind(loop, Addresses.ANY);
         host = resources.add(new HomeHost(loop, socket, join, region, dataDir));
         var _ = failure.thenAccept(problem -> {
             host.abandon(problem);

@@ -6,12 +6,14 @@ import java.util.stream.Stream;
 /**
  * An IP address and port in one long, so that the placement path allocates nothing. Zero is "none".
  *
- * <p>An IPv4 address is held whole. An IPv6 host is a handle into a table of this process, so a message must carry
+ * <p>An IPv4 address is held whole, as is one in 2001:db8::/96, where simulated homes live. Any other IPv6 host is a handle into a table of this process, so a message must carry
  * {@link #high} and {@link #low}, never the long. Equal addresses have equal longs. Thread-safe.
  */
 public final class Address {
     private static final int PORT_BITS = 16;
     private static final long IPV6 = 1L << (Ipv6Hosts.ID_BITS + PORT_BITS);
+    private static final long DOCUMENTATION = IPV6 << 1;
+    private static final long DOCUMENTATION_HIGH = 0x2001_0db8_0000_0000L;
     private static final long IPV4_MAPPED = 0xffffL << Integer.SIZE;
 
     private static final Ipv6Hosts[] HOSTS =
@@ -94,11 +96,17 @@ public final class Address {
         if (high == 0 && (low & -1L << Integer.SIZE) == IPV4_MAPPED) {
             return of((int) low, port);
         }
+        if (high == DOCUMENTATION_HIGH && low >>> Integer.SIZE == 0) {
+            return DOCUMENTATION | of((int) low, port);
+        }
         Ipv6Hosts.Host host = new Ipv6Hosts.Host(high, low);
         return IPV6 | HOSTS[host.stripe()].id(host, standing) << PORT_BITS | port;
     }
 
     private static Ipv6Hosts.Host host(long address) {
+        if (address >= DOCUMENTATION) {
+            return new Ipv6Hosts.Host(DOCUMENTATION_HIGH, Integer.toUnsignedLong(ipv4(address)));
+        }
         long id = (address - IPV6) >>> PORT_BITS;
         return HOSTS[(int) (id % HOSTS.length)].host(id);
     }

@@ -15,7 +15,7 @@ import java.util.Map;
  * they have long been idle; when there is no room for more, newcomers stay in the queue.
  */
 final class Ipv6Hosts {
-    static final int ID_BITS = 46;
+    static final int ID_BITS = 45;
     static final int STRIPES = 16;
     static final int MOST_STRANGERS = 256;
     static final long IDLE_US = 600_000_000;

@@ -10,6 +10,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import hearthcast.directory.DirectorySync;
+import hearthcast.directory.RoutedSocket;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Verifier;
 import hearthcast.net.Addresses;
@@ -113,7 +114,10 @@ public final class OriginProcess implements AutoCloseable {
         limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
         origin = loop.call(() -> {
             Origin core = Hosted.start(
-                    loop, endpoint.socket(), hooks.wiring(), env -> new Origin(env, directory, directory, limiter));
+                    loop,
+                    new RoutedSocket(endpoint.socket(), directory),
+                    hooks.wiring(),
+                    env -> new Origin(env, directory, directory, limiter));
             core.lend(false);
             return core;
         });

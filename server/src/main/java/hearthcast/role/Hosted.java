@@ -15,7 +15,7 @@ public final class Hosted {
 
     /** Call on the loop. */
     public static <N extends Node> N start(Loop loop, DatagramSocket socket, Wiring wiring, Function<Env, N> make) {
-        LoopEnv env = new LoopEnv(loop, socket::send);
+        LoopEnv env = new LoopEnv(loop, socket);
         List<N> made = new ArrayList<>();
         Node wired = wiring.wire(loop, env, given -> {
             made.add(make.apply(given));

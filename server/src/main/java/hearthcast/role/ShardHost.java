@@ -5,6 +5,7 @@ import hearthcast.cluster.Server;
 import hearthcast.core.Tuning;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.directory.DirectorySync;
+import hearthcast.directory.RoutedSocket;
 import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
@@ -77,7 +78,10 @@ final class ShardHost implements AutoCloseable {
             shard.moveTo(place);
         } else {
             shard = Hosted.start(
-                    loop, socket, wiring, env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
+                    loop,
+                    new RoutedSocket(socket, directory),
+                    wiring,
+                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
             socket.dedicate(READ_EVERY_US);
             admin.metrics().counters("scheduler", shard.counters(), Set.of(), "shard", Integer.toString(local));
         }

@@ -1,71 +1,63 @@
 package hearthcast.net;
 
-import hearthcast.BadInput;
 import hearthcast.core.Address;
-import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.StandardProtocolFamily;
-import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
 
 /** Converts between the cores' packed addresses and the JDK's. */
 public final class Addresses {
+    /** Any free port on all of this host's addresses, IPv4 and IPv6. */
+    public static final long ANY = 0;
+
     /** Any free port on 127.0.0.1. */
     public static final long LOOPBACK = Address.of(0x7f000001, 0);
 
     private Addresses() {}
 
-    /** Reads {@code host:port}, looking the host up if it is a name. */
-    public static long parse(String text) {
-        int colon = text.lastIndexOf(':');
-        String port = text.substring(colon + 1);
-        if (colon <= 0 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > 0xffff) {
-            throw new BadInput("'" + text + "' is not host:port");
-        }
-        try {
-            for (InetAddress host : InetAddress.getAllByName(text.substring(0, colon))) {
-                if (host instanceof Inet4Address) {
-                    return of(new InetSocketAddress(host, Integer.parseInt(port)));
-                }
-            }
-        } catch (UnknownHostException e) {
-            throw new BadInput("the host in '" + text + "' is unknown", e);
-        }
-        throw new BadInput("'" + text + "' has no IPv4 address");
-    }
-
+    /** For a server's address or this host's. Both {@code 0.0.0.0} and {@code ::} give a port of {@link #ANY}. */
     public static long of(InetSocketAddress address) {
-        if (!(address.getAddress() instanceof Inet4Address host)) {
-            throw new BadInput(address + " is not an IPv4 address");
-        }
-        return Address.of(ByteBuffer.wrap(host.getAddress()).getInt(), address.getPort());
+        return address.getAddress().isAnyLocalAddress()
+                ? Address.withPort(ANY, address.getPort())
+                : pack(address, Address::ofLasting);
     }
 
-    public static boolean isLoopback(long address) {
-        return toSocket(address).getAddress().isLoopbackAddress();
+    static long ofSender(InetSocketAddress address) {
+        return pack(address, Address::ofSender);
     }
 
-    /** Any free port on the local address from which this server is reached. Sends nothing. */
-    public static long towards(URI server) {
-        try (DatagramChannel probe = DatagramChannel.open(StandardProtocolFamily.INET)) {
-            probe.connect(toSocket(parse(server.getAuthority())));
-            return Address.of(Address.ipv4(of((InetSocketAddress) probe.getLocalAddress())), 0);
-        } catch (IOException e) {
-            throw new BadInput("this machine has no route to " + server.getAuthority(), e);
-        }
+    public static boolean isAny(long address) {
+        return Address.sameHost(address, ANY);
+    }
+
+    /** The kernel would deliver to this host itself what is sent to no host, or to one that was forgotten. */
+    static boolean isNone(long destination) {
+        return Address.low(destination) == 0 && Address.high(destination) == 0;
     }
 
     public static InetSocketAddress toSocket(long address) {
-        byte[] host =
-                ByteBuffer.allocate(Integer.BYTES).putInt(Address.ipv4(address)).array();
+        ByteBuffer host = Address.isIpv6(address)
+                ? ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(Address.high(address))
+                        .putLong(Address.low(address))
+                : ByteBuffer.allocate(Integer.BYTES).putInt(Address.ipv4(address));
         try {
-            return new InetSocketAddress(InetAddress.getByAddress(host), Address.port(address));
+            return new InetSocketAddress(InetAddress.getByAddress(host.array()), Address.port(address));
         } catch (UnknownHostException e) {
-            throw new IllegalStateException("four bytes always make an address", e);
+            throw new IllegalStateException("4 or 16 bytes always make an address", e);
         }
+    }
+
+    private interface Ipv6Form {
+        long of(long high, long low, int port);
+    }
+
+    private static long pack(InetSocketAddress address, Ipv6Form form) {
+        ByteBuffer host = ByteBuffer.wrap(address.getAddress().getAddress());
+        return address.getAddress() instanceof Inet4Address
+                ? Address.of(host.getInt(), address.getPort())
+                : form.of(host.getLong(), host.getLong(), address.getPort());
     }
 }

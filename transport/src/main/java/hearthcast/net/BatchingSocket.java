@@ -17,15 +17,13 @@ final class BatchingSocket implements DatagramSocket {
     /** Bounds a turn, so that timers and TCP are served under a flood. */
     private static final int DATAGRAMS_PER_TURN = 512;
 
-    /** From linux/in.h. A datagram that may never be split needs no fragment id, which all threads draw from one table. */
-    private static final int IPPROTO_IP = 0;
-
-    private static final int IP_MTU_DISCOVER = 10;
-    private static final int IP_PMTUDISC_DO = 2;
+    /** Through the home's router, to die at the next. */
+    private static final int NEAR_HOPS = 2;
 
     private final Loop loop;
     private final Socket socket;
-    private final long address;
+    private final NativeUdp udp;
+    private final SideSocket side;
 
     private final MessageVector in = new MessageVector();
     private final MessageVector out = new MessageVector();
@@ -46,27 +44,15 @@ final class BatchingSocket implements DatagramSocket {
     /** Call on the loop. */
     BatchingSocket(Loop loop, long wanted, boolean shared) throws IOException {
         this.loop = loop;
-        int fd = Libc.udpSocket();
-        if (fd < 0) {
-            throw new IOException("no socket could be opened");
-        }
-        socket = new Socket(fd);
-        try {
-            socket.setReceiveBufferSize(BUFFER_BYTES);
-            socket.setSendBufferSize(BUFFER_BYTES);
-            socket.setReusePort(shared);
-            socket.bind(Addresses.toSocket(wanted));
-        } catch (IOException e) {
-            socket.close();
-            throw e;
-        }
-        address = Addresses.of(socket.localAddress());
+        udp = NativeUdp.bind(wanted, shared);
+        socket = udp.socket();
+        side = new SideSocket(loop, udp.address());
         watch();
     }
 
     @Override
     public long address() {
-        return address;
+        return udp.address();
     }
 
     @Override
@@ -83,7 +69,7 @@ final class BatchingSocket implements DatagramSocket {
     public void dedicate(int everyUs) {
         readEveryUs = everyUs;
         try {
-            socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+            udp.forbidFragments();
         } catch (IOException e) {
             loop.fail(e);
         }
@@ -91,6 +77,9 @@ final class BatchingSocket implements DatagramSocket {
 
     @Override
     public void send(long to, DirectBuffer datagram, int length) {
+        if (Addresses.isNone(to)) {
+            return;
+        }
         out.put(queued++, to, datagram, length);
         if (queued == MessageVector.CAPACITY) {
             flush();
@@ -98,6 +87,27 @@ final class BatchingSocket implements DatagramSocket {
             flushAsked = true;
             loop.enqueue(flushAtEndOfTurn);
         }
+    }
+
+    @Override
+    public void sendNear(long to, DirectBuffer datagram, int length) {
+        if (!socket.isOpen()) {
+            return;
+        }
+        try {
+            flush();
+            udp.limitHops(NEAR_HOPS);
+            send(to, datagram, length);
+            flush();
+            udp.limitHops(NativeUdp.DEFAULT_HOPS);
+        } catch (IOException e) {
+            loop.fail(e);
+        }
+    }
+
+    @Override
+    public void sendAside(long to, DirectBuffer datagram, int length) {
+        side.send(to, datagram, length);
     }
 
     @Override
@@ -110,6 +120,7 @@ final class BatchingSocket implements DatagramSocket {
     private void release() {
         flush();
         unwatch();
+        side.close();
         try {
             socket.close();
         } catch (IOException e) {

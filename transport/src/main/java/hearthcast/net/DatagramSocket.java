@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** A UDP socket on a loop, whose thread alone may send. A datagram that the kernel will not take is dropped. */
-public interface DatagramSocket extends AutoCloseable {
+public interface DatagramSocket extends Sender, AutoCloseable {
     /** Asked of the kernel for each direction. Linux grants at most {@code net.core.rmem_max} and {@code wmem_max}. */
     int BUFFER_BYTES = 32 << 20;
 
@@ -19,13 +19,7 @@ public interface DatagramSocket extends AutoCloseable {
         void onDatagram(DirectBuffer datagram, int length, long from);
     }
 
-    /** Puts datagrams out. */
-    @FunctionalInterface
-    interface Sender {
-        void send(long to, DirectBuffer datagram, int length);
-    }
-
-    /** Binds from any thread. Port 0 takes a free one. Datagrams are dropped until {@link #receive} is called. */
+    /** Binds from any thread. Port 0 takes a free one; see also {@link Addresses#ANY}. Datagrams are dropped until {@link #receive} is called. */
     static DatagramSocket bind(Loop loop, long address) {
         return open(loop, address, false);
     }
@@ -61,9 +55,6 @@ public interface DatagramSocket extends AutoCloseable {
      * network card moderates its interrupts. The caller must close it, as the loop may not.
      */
     default void dedicate(int readEveryUs) {}
-
-    /** Copies the datagram, which leaves no later than the end of the loop's turn. */
-    void send(long to, DirectBuffer datagram, int length);
 
     /** From any thread. */
     @Override

@@ -13,7 +13,8 @@ import org.agrona.BufferUtil;
 /** The system calls of 64-bit Linux that Netty lacks or allocates around. Pointers are passed as longs. */
 final class Libc {
     private static final long SIOCOUTQNSD = 0x894B;
-    private static final int AF_INET = 2;
+    static final short AF_INET = 2;
+    static final short AF_INET6 = 10;
     private static final int SOCK_DGRAM_NONBLOCK_CLOEXEC = 2 | 0x800 | 0x80000;
 
     private static final MethodHandle SOCKET =
@@ -32,10 +33,10 @@ final class Libc {
 
     private Libc() {}
 
-    /** A non-blocking IPv4 datagram socket, or -1. */
-    static int udpSocket() {
+    /** A non-blocking datagram socket, or -1. */
+    static int udpSocket(boolean ipv6) {
         try {
-            return (int) SOCKET.invokeExact(AF_INET, SOCK_DGRAM_NONBLOCK_CLOEXEC, 0);
+            return (int) SOCKET.invokeExact((int) (ipv6 ? AF_INET6 : AF_INET), SOCK_DGRAM_NONBLOCK_CLOEXEC, 0);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -1,5 +1,6 @@
 package hearthcast.net;
 
+import hearthcast.core.Address;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -31,6 +32,10 @@ public final class Loop implements Executor, AutoCloseable {
     /** {@code EX_SOFTWARE} in sysexits.h. */
     public static final int EXIT_BROKEN_INVARIANT = 70;
 
+    /** Keeps the table of IPv6 hosts within about a tenth of the heap. */
+    private static final int HEAP_BYTES_PER_IPV6_HOST = 2_000;
+
+    private static final long FORGET_EVERY_US = 60_000_000;
     private static final long STARTED_NS = System.nanoTime();
 
     private final boolean epoll;
@@ -65,6 +70,7 @@ public final class Loop implements Executor, AutoCloseable {
                 new DefaultThreadFactory(name, true),
                 epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         this.thread = group.next();
+        execute(this::forgetIdleHosts);
     }
 
     /** The process's monotonic clock, the same on all loops. */
@@ -133,6 +139,11 @@ public final class Loop implements Executor, AutoCloseable {
         if (!isCurrent()) {
             stopped.awaitUninterruptibly();
         }
+    }
+
+    private void forgetIdleHosts() {
+        Address.forgetIdle(nowUs(), (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_IPV6_HOST));
+        after(FORGET_EVERY_US, this::forgetIdleHosts);
     }
 
     /** For tasks that guard themselves. Allocates nothing. */

@@ -3,7 +3,9 @@ package hearthcast.net;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,8 @@ public final class LoopEnv implements Env {
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final Loop loop;
-    private final DatagramSocket.Sender sender;
+    private final Sender sender;
+    private final Supplier<List<Long>> own;
     private final RandomGenerator random = new SplittableRandom(SEEDS.nextLong());
     private final Runnable wake = this::wake;
 
@@ -24,7 +27,12 @@ public final class LoopEnv implements Env {
     private Loop.Timer urgentTimer = Loop.Timer.NONE;
     private long urgentAtUs = NEVER;
 
-    public LoopEnv(Loop loop, DatagramSocket.Sender sender) {
+    public LoopEnv(Loop loop, Sender sender) {
+        this(loop, sender, List::of);
+    }
+
+    public LoopEnv(Loop loop, Sender sender, Supplier<List<Long>> own) {
+        this.own = own;
         this.loop = loop;
         this.sender = sender;
     }
@@ -57,6 +65,21 @@ public final class LoopEnv implements Env {
     @Override
     public void send(long address, DirectBuffer datagram, int length) {
         sender.send(address, datagram, length);
+    }
+
+    @Override
+    public void sendNear(long address, DirectBuffer datagram, int length) {
+        sender.sendNear(address, datagram, length);
+    }
+
+    @Override
+    public void sendAside(long address, DirectBuffer datagram, int length) {
+        sender.sendAside(address, datagram, length);
+    }
+
+    @Override
+    public List<Long> ownAddresses() {
+        return own.get();
     }
 
     @Override

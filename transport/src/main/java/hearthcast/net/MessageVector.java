@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, {@code sockaddr_in} and payload. */
+/** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, socket address and payload. */
 final class MessageVector {
     static final int CAPACITY = Batch.CAPACITY;
 
@@ -27,11 +27,13 @@ final class MessageVector {
     private static final int SIN_FAMILY = 16;
     private static final int SIN_PORT = 18;
     private static final int SIN_ADDR = 20;
-    private static final int PAYLOAD = 32;
+    private static final int SIN6_FLOWINFO = 20;
+    private static final int SIN6_HIGH = 24;
+    private static final int SIN6_LOW = 32;
+    private static final int PAYLOAD = 48;
     private static final int SLOT_BYTES = PAYLOAD + PAYLOAD_BYTES;
 
-    private static final short AF_INET = 2;
-    private static final int SOCKADDR_IN_BYTES = 16;
+    private static final int SOCKADDR_IN6_BYTES = 28;
 
     private final UnsafeBuffer memory =
             new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
@@ -42,16 +44,15 @@ final class MessageVector {
         for (int i = 0; i < CAPACITY; i++) {
             int header = i * HEADER_BYTES;
             memory.putLong(header + MSG_NAME, base + slot(i) + SIN_FAMILY);
-            memory.putInt(header + MSG_NAMELEN, SOCKADDR_IN_BYTES);
+            memory.putInt(header + MSG_NAMELEN, SOCKADDR_IN6_BYTES);
             memory.putLong(header + MSG_IOV, base + slot(i));
             memory.putLong(header + MSG_IOVLEN, 1);
             memory.putLong(slot(i) + IOV_BASE, base + slot(i) + PAYLOAD);
             memory.putLong(slot(i) + IOV_LEN, PAYLOAD_BYTES);
-            memory.putShort(slot(i) + SIN_FAMILY, AF_INET);
         }
     }
 
-    /** Reads one batch from the socket, and returns its size. */
+    /** Reads one batch from the socket, and returns its size. An instance reads sockets of one family. */
     int receive(int fd) {
         return Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
     }
@@ -89,11 +90,17 @@ final class MessageVector {
     }
 
     private long peer(int index) {
-        return Address.of(
-                memory.getInt(slot(index) + SIN_ADDR, ByteOrder.BIG_ENDIAN),
-                Short.toUnsignedInt(memory.getShort(slot(index) + SIN_PORT, ByteOrder.BIG_ENDIAN)));
+        int slot = slot(index);
+        int port = Short.toUnsignedInt(memory.getShort(slot + SIN_PORT, ByteOrder.BIG_ENDIAN));
+        return memory.getShort(slot + SIN_FAMILY) == Libc.AF_INET
+                ? Address.of(memory.getInt(slot + SIN_ADDR, ByteOrder.BIG_ENDIAN), port)
+                : Address.ofSender(
+                        memory.getLong(slot + SIN6_HIGH, ByteOrder.BIG_ENDIAN),
+                        memory.getLong(slot + SIN6_LOW, ByteOrder.BIG_ENDIAN),
+                        port);
     }
 
+    /** Linux lets a socket of both families take an IPv4 address as it is. */
     void put(int index, long to, DirectBuffer datagram, int length) {
         if (length > PAYLOAD_BYTES) {
             throw new IllegalArgumentException("a datagram of " + length + " bytes");
@@ -101,7 +108,15 @@ final class MessageVector {
         int slot = slot(index);
         memory.putLong(slot + IOV_LEN, length);
         memory.putShort(slot + SIN_PORT, (short) Address.port(to), ByteOrder.BIG_ENDIAN);
-        memory.putInt(slot + SIN_ADDR, Address.ipv4(to), ByteOrder.BIG_ENDIAN);
+        if (Address.isIpv6(to)) {
+            memory.putShort(slot + SIN_FAMILY, Libc.AF_INET6);
+            memory.putInt(slot + SIN6_FLOWINFO, 0);
+            memory.putLong(slot + SIN6_HIGH, Address.high(to), ByteOrder.BIG_ENDIAN);
+            memory.putLong(slot + SIN6_LOW, Address.low(to), ByteOrder.BIG_ENDIAN);
+        } else {
+            memory.putShort(slot + SIN_FAMILY, Libc.AF_INET);
+            memory.putInt(slot + SIN_ADDR, Address.ipv4(to), ByteOrder.BIG_ENDIAN);
+        }
         memory.putBytes(slot + PAYLOAD, datagram, 0, length);
     }
 

@@ -100,16 +100,10 @@ public final class PolledSockets implements AutoCloseable {
     }
 
     private void bind(int index, long wanted) throws IOException {
-        int fd = Libc.udpSocket();
-        if (fd < 0) {
-            throw new IOException("no socket could be opened");
-        }
-        Socket socket = new Socket(fd);
-        sockets.add(socket);
-        socket.setReceiveBufferSize(DatagramSocket.BUFFER_BYTES);
-        socket.bind(Addresses.toSocket(wanted));
-        addresses[index] = Addresses.of(socket.localAddress());
-        watched.putInt(index * POLLFD_BYTES, fd);
+        NativeUdp udp = NativeUdp.bind(wanted, false);
+        sockets.add(udp.socket());
+        addresses[index] = udp.address();
+        watched.putInt(index * POLLFD_BYTES, udp.socket().intValue());
         watched.putShort(index * POLLFD_BYTES + EVENTS, POLLIN);
     }
 

@@ -7,11 +7,11 @@ import io.netty.channel.nio.NioSelectableChannelIoHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.UnsupportedAddressTypeException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -28,6 +28,7 @@ final class PortableSocket implements DatagramSocket {
     private final Loop loop;
     private final DatagramChannel channel;
     private final long address;
+    private final SideSocket side;
     private final IoRegistration registration;
     private final ByteBuffer in = ByteBuffer.allocateDirect(Outbound.MAX_BYTES + 1);
     private final ByteBuffer out = ByteBuffer.allocateDirect(Outbound.MAX_BYTES);
@@ -38,7 +39,7 @@ final class PortableSocket implements DatagramSocket {
     /** Call on the loop. */
     PortableSocket(Loop loop, long wanted, boolean shared) throws IOException {
         this.loop = loop;
-        channel = DatagramChannel.open(StandardProtocolFamily.INET);
+        channel = DatagramChannel.open();
         try {
             channel.configureBlocking(false);
             channel.setOption(StandardSocketOptions.SO_RCVBUF, PORTABLE_BUFFER_BYTES);
@@ -52,6 +53,7 @@ final class PortableSocket implements DatagramSocket {
             throw e;
         }
         address = Addresses.of((InetSocketAddress) channel.getLocalAddress());
+        side = new SideSocket(loop, address);
         var readiness = new NioSelectableChannelIoHandle<>(channel) {
             @Override
             protected void handle(DatagramChannel ready, SelectionKey key) {
@@ -74,18 +76,29 @@ final class PortableSocket implements DatagramSocket {
 
     @Override
     public void send(long to, DirectBuffer datagram, int length) {
+        if (Addresses.isNone(to)) {
+            return;
+        }
         datagram.getBytes(0, out.clear(), length);
         try {
             channel.send(out.flip(), Addresses.toSocket(to));
-        } catch (IOException e) {
+        } catch (IOException | UnsupportedAddressTypeException e) {
             LOG.debug("a datagram was not sent", e);
         }
     }
 
     @Override
+    public void sendAside(long to, DirectBuffer datagram, int length) {
+        side.send(to, datagram, length);
+    }
+
+    @Override
     public void close() {
         if (channel.isOpen()) {
-            loop.run(registration::cancel);
+            loop.run(() -> {
+                registration.cancel();
+                side.close();
+            });
             try {
                 channel.close();
             } catch (IOException e) {
@@ -101,7 +114,7 @@ final class PortableSocket implements DatagramSocket {
                     i++) {
                 if (in.position() <= Outbound.MAX_BYTES) {
                     view.wrap(in, 0, in.position());
-                    receiver.onDatagram(view, in.position(), Addresses.of(from));
+                    receiver.onDatagram(view, in.position(), Addresses.ofSender(from));
                 }
             }
         } catch (IOException e) {

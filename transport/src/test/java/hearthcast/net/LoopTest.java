@@ -2,13 +2,17 @@ package hearthcast.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.BadInput;
+import hearthcast.core.Address;
 import hearthcast.core.Node;
 import hearthcast.core.wire.Outbound;
 import hearthcast.media.TestSegments;
 import io.netty.channel.epoll.Epoll;
 import java.net.DatagramPacket;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -65,6 +69,34 @@ class LoopTest {
             assertThat(Rig.next(received)).isEmpty();
             assertThat(Rig.next(received)).isEqualTo(Arrays.copyOf(noise, Outbound.MAX_BYTES));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSocketOnAllAddressesAnswersBothFamiliesAlsoFromItsSidePort(boolean epoll) throws Exception {
+        assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "this host has no IPv6");
+        try (Loop loop = new Loop("test", failures::add, epoll && Epoll.isAvailable())) {
+            DatagramSocket echo = DatagramSocket.bind(loop, Addresses.ANY);
+            loop.run(() -> echo.receive((datagram, length, from) -> {
+                if (datagram.getByte(0) == 0) {
+                    echo.sendNear(from, datagram, length);
+                } else {
+                    echo.sendAside(from, datagram, length);
+                }
+            }));
+            for (long host : new long[] {Addresses.LOOPBACK, Address.of(0, 1, 0)}) {
+                DatagramSocket client = DatagramSocket.bind(loop, host);
+                long to = Address.withPort(host, Address.port(echo.address()));
+                BlockingQueue<Long> senders = new LinkedBlockingQueue<>();
+                loop.run(() -> client.receive((_, _, from) -> senders.add(from)));
+
+                loop.run(() -> client.send(to, new UnsafeBuffer(new byte[] {0}), 1));
+                assertThat(Rig.next(senders)).isEqualTo(to);
+                loop.run(() -> client.send(to, new UnsafeBuffer(new byte[] {1}), 1));
+                assertThat(Rig.next(senders)).isNotEqualTo(to).matches(from -> Address.sameHost(from, to));
+            }
+        }
+        assertThat(failures).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hearthcast.harness.fleet;
 
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.Sha256;
 import hearthcast.core.Counters;
 import hearthcast.core.Home;
@@ -88,7 +89,7 @@ final class Lane implements ViewerDriver.Stage {
         Arrays.stream(homes)
                 .filter(home -> home < world.boxes())
                 .forEach(box -> boxes.add(new FleetBox(this, box, disks.apply(box))));
-        long address = Addresses.parse(plan.host() + ":" + plan.lanePort(number));
+        long address = Addresses.of(Hosts.resolve(plan.host(), plan.lanePort(number)));
         endpoint = Endpoint.bind(loop, address, MAX_CONNECTIONS, this::onExchange);
     }
 

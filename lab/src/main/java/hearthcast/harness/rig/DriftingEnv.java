@@ -1,7 +1,7 @@
 package hearthcast.harness.rig;
 
 import hearthcast.core.Env;
-import hearthcast.net.DatagramSocket;
+import hearthcast.net.Sender;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -14,9 +14,9 @@ public final class DriftingEnv implements Env {
     private final Env real;
     private final double rate;
     private final long offsetUs;
-    private final DatagramSocket.Sender sender;
+    private final Sender sender;
 
-    public DriftingEnv(Env real, double driftPpm, DatagramSocket.Sender sender) {
+    public DriftingEnv(Env real, double driftPpm, Sender sender) {
         this.real = real;
         this.rate = 1 + driftPpm / 1e6;
         this.offsetUs = real.random().nextLong(LARGEST_OFFSET_US);
@@ -41,6 +41,16 @@ public final class DriftingEnv implements Env {
     @Override
     public void send(long address, DirectBuffer datagram, int length) {
         sender.send(address, datagram, length);
+    }
+
+    @Override
+    public void sendNear(long address, DirectBuffer datagram, int length) {
+        sender.sendNear(address, datagram, length);
+    }
+
+    @Override
+    public void sendAside(long address, DirectBuffer datagram, int length) {
+        sender.sendAside(address, datagram, length);
     }
 
     @Override

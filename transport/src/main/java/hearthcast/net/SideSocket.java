@@ -1,0 +1,31 @@
+package hearthcast.net;
+
+import hearthcast.core.Address;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A second port beside a socket's own, opened when it is first used. Nothing sent to it is heard. */
+final class SideSocket implements AutoCloseable {
+    private final Loop loop;
+    private final long beside;
+    private @Nullable DatagramSocket socket;
+
+    SideSocket(Loop loop, long beside) {
+        this.loop = loop;
+        this.beside = beside;
+    }
+
+    void send(long to, DirectBuffer datagram, int length) {
+        if (socket == null) {
+            socket = DatagramSocket.bind(loop, Address.withPort(beside, 0));
+        }
+        socket.send(to, datagram, length);
+    }
+
+    @Override
+    public void close() {
+        if (socket != null) {
+            socket.close();
+        }
+    }
+}
