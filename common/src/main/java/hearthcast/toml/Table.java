@@ -208,6 +208,23 @@ public final class Table {
         return Math.round(number(key, least, FASTEST_MBPS) * 125_000);
     }
 
+    /** One number of megabits a second, or a list of at least one, as bytes a second. */
+    public List<Long> mbpsList(String key, double least) {
+        JsonNode value = required(key);
+        if (!value.isArray()) {
+            return List.of(mbps(key, least));
+        }
+        if (value.isEmpty()
+                || !value.valueStream()
+                        .allMatch(item ->
+                                item.isNumber() && item.doubleValue() >= least && item.doubleValue() <= FASTEST_MBPS)) {
+            throw mustBe(key, "a number or a list of numbers from " + plain(least) + " to " + plain(FASTEST_MBPS));
+        }
+        return value.valueStream()
+                .map(item -> Math.round(item.doubleValue() * 125_000))
+                .toList();
+    }
+
     public BadInput mustBe(String key, String expected) {
         String shown = required(key).toString();
         return problem(

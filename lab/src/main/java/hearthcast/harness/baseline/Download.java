@@ -36,6 +36,7 @@ final class Download implements Transfer.Listener {
     private final Tactics tactics;
     private final Requester requester;
     private final boolean mayDowngrade;
+    private final long startedUs;
     private final long endUs;
 
     private long segment;
@@ -70,6 +71,7 @@ final class Download implements Transfer.Listener {
         this.rungsDown = rungsDown;
         this.mayDowngrade = mayDowngrade;
         this.requester = requester;
+        this.startedUs = env.nowUs();
         this.endUs = env.nowUs() + timeUs - MARGIN_US;
         this.assembly = player.transport.assemble(segment);
         this.ringPlace = env.random().nextInt(2);
@@ -84,7 +86,7 @@ final class Download implements Transfer.Listener {
             askNumber = 0;
             if (!decided) {
                 decided = true;
-                requester.onDecision();
+                player.witness.decided(env.nowUs() - startedUs);
             }
             tracker = from;
             list = new PeerList(words, tactics.fastestFirst(), env.random());
@@ -290,6 +292,9 @@ final class Download implements Transfer.Listener {
     }
 
     private void finish() {
+        if (!decided) {
+            player.witness.undecided();
+        }
         askNumber = 0;
         player.onDone(this, rungsDown, clean);
     }

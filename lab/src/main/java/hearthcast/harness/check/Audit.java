@@ -77,6 +77,9 @@ public final class Audit {
         }
 
         @Override
+        public void home(long home, String nat, boolean ipv6) {}
+
+        @Override
         public void slots(long box, long atUs, int slots) {
             if (run.samples(box)) {
                 evidence.slots(box, atUs, slots);
@@ -108,7 +111,8 @@ public final class Audit {
                 long request, long viewer, int region, int title, int segment, int kbps, long atUs, long deadlineUs) {
             evidence.ask(
                     request,
-                    new RequestRule.Ask(viewer, region, content(title, segment), kbps, atUs, deadlineUs),
+                    new RequestRule.Ask(
+                            viewer, region, content(title, segment), Math.max(kbps, run.topKbps()), atUs, deadlineUs),
                     score);
         }
 
@@ -123,9 +127,9 @@ public final class Audit {
         }
 
         @Override
-        public void lease(long box, long term, int number, long fromUs, long untilUs) {
+        public void lease(long box, long term, int number, long holder, long fromUs, long untilUs) {
             if (run.samples(box)) {
-                evidence.lease(Ids.lease(box, term, number), box, fromUs, untilUs);
+                evidence.lease(Ids.lease(box, term, number), box, holder, fromUs, untilUs);
             }
         }
 

@@ -86,7 +86,7 @@ public final class Checker {
             case BOXES, SLOTS, LEASES -> List.of(Promise.SLOTS);
             case RECEIPTS, LEDGER -> List.of(Promise.CREDIT);
             case EGRESS -> List.of(Promise.CAP);
-            case CLOCKS, FAULTS, SPENT, WRITERS, MEASURES, TIMINGS, NOTES -> List.of();
+            case CLOCKS, HOMES, FAULTS, SPENT, WRITERS, MEASURES, TIMINGS, NOTES -> List.of();
         };
     }
 }

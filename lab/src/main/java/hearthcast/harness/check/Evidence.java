@@ -115,10 +115,10 @@ final class Evidence {
         }
     }
 
-    void lease(long lease, long box, long fromUs, long untilUs) {
+    void lease(long lease, long box, long holder, long fromUs, long untilUs) {
         SlotRule rule = slots.of(box);
         synchronized (rule) {
-            rule.lease(lease, box, fromUs, untilUs);
+            rule.lease(lease, box, holder, fromUs, untilUs);
         }
     }
 

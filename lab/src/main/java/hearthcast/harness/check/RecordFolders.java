@@ -85,7 +85,8 @@ final class RecordFolders {
                     report.path("leased").asBoolean(true),
                     Math.max(
                             1,
-                            report.path("checked").path("boxes_sampled_one_in").asInt(1)));
+                            report.path("checked").path("boxes_sampled_one_in").asInt(1)),
+                    report.path("top_kbps").asInt(0));
         } catch (JacksonException e) {
             throw new BadInput(file + ": not JSON", e);
         }

@@ -44,6 +44,8 @@ final class RecordReader {
     private static final byte[][] TIMING_WORDS = Kind.words(TIMINGS);
     private static final byte[][] MEASURE_WORDS = Kind.words(MEASURES);
     private static final long LISTED = 1;
+    /** Records from version 0.2.0 lack it. */
+    private static final Set<String> OPTIONAL_COLUMNS = Set.of("holder");
 
     final Evidence evidence;
 
@@ -59,7 +61,11 @@ final class RecordReader {
     private final Set<Path> egressFolders = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean clockStated = new AtomicBoolean();
 
+    private final Map<Long, Integer> topKbpsByTitle = new ConcurrentHashMap<>();
+    private final int topKbps;
+
     RecordReader(Run run) {
+        topKbps = run.topKbps();
         evidence = new Evidence(run, new Naming(requests::text, boxes::text, leases::text));
         findings = evidence.findings;
     }
@@ -68,7 +74,7 @@ final class RecordReader {
         record Block(Path path, CsvFile file, int index) {}
         List<Block> blocks = new ArrayList<>();
         for (Path path : paths) {
-            CsvFile file = new CsvFile(path, kind.columns());
+            CsvFile file = new CsvFile(path, kind.columns(), OPTIONAL_COLUMNS);
             IntStream.range(0, file.blocks()).forEach(index -> blocks.add(new Block(path, file, index)));
         }
         blocks.parallelStream().forEach(block -> {
@@ -106,6 +112,7 @@ final class RecordReader {
                 case CLOCKS -> this::clock;
                 case BOXES -> this::box;
                 case SLOTS -> row -> evidence.slots(listedBox(row, 0, Promise.SLOTS), time(row, 1), amount(row, 2));
+                case HOMES -> _ -> {};
                 case MANIFEST -> this::manifest;
                 case FAULTS -> this::fault;
                 case ASKS -> this::ask;
@@ -144,6 +151,9 @@ final class RecordReader {
             if (row.isEmpty(3)) {
                 throw row.bad(3, "empty");
             }
+            if (topKbps == 0) {
+                topKbpsByTitle.merge(id(row, 0), kbps(row, 2), Math::max);
+            }
             long content = content(row, 0, 1);
             long digest = hash(row, 3);
             Long2LongHashMap hashes = manifest.of(content);
@@ -168,8 +178,14 @@ final class RecordReader {
         }
 
         private void ask(Row row) {
+            int top = topKbps > 0 ? topKbps : topKbpsByTitle.getOrDefault(id(row, 3), 0);
             RequestRule.Ask ask = new RequestRule.Ask(
-                    id(row, 1), region(row, 2), content(row, 3, 4), kbps(row, 5), time(row, 6), time(row, 7));
+                    id(row, 1),
+                    region(row, 2),
+                    content(row, 3, 4),
+                    Math.max(top, kbps(row, 5)),
+                    time(row, 6),
+                    time(row, 7));
             evidence.ask(requests.add(row, 0), ask, score);
         }
 
@@ -185,9 +201,9 @@ final class RecordReader {
             long box = listedBox(row, 1, Promise.SLOTS);
             long lease = leases.add(row, 0, box);
             if (leases.note(lease) != box) {
-                findings.add(Promise.SLOTS, time(row, 2), () -> "lease " + row.text(0) + " is on two boxes");
+                findings.add(Promise.SLOTS, time(row, 3), () -> "lease " + row.text(0) + " is on two boxes");
             }
-            evidence.lease(lease, box, time(row, 2), time(row, 3));
+            evidence.lease(lease, box, row.has(2) ? id(row, 2) : 0, time(row, 3), time(row, 4));
         }
 
         private void spent(Row row) {

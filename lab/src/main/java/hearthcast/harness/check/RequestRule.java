@@ -21,7 +21,7 @@ final class RequestRule {
     private final Long2ObjectHashMap<Ask> open = new Long2ObjectHashMap<>();
     private final List<Overdue> overdue = new ArrayList<>();
 
-    /** The content stands for the title and the segment's number together. */
+    /** The content stands for the title and the segment's number together, and {@code kbps} is its top rung. */
     record Ask(long viewer, int region, long content, int kbps, long atUs, long deadlineUs) {}
 
     /** Kept until the end, when it is known whose viewers were dead or frozen. */

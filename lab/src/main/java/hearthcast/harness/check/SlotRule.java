@@ -2,6 +2,7 @@ package hearthcast.harness.check;
 
 import static hearthcast.harness.report.Findings.seconds;
 
+import hearthcast.harness.record.Ids;
 import hearthcast.harness.report.Findings;
 import hearthcast.harness.report.Promise;
 import java.util.ArrayList;
@@ -16,7 +17,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 /**
  * Promise 3 for a share of the boxes. Rows come in any order, and are judged up to a time before which none is missing.
  *
- * <p>A lease counts from its start up to, not including, its end or the moment the box spent it. Every time stamp may
+ * <p>A lease counts from its start up to, not including, its end or the moment the box spent it. One holder's
+ * rows for a lease count as one span; the same lease at another holder takes another slot. Every time stamp may
  * be off by the clock error, so each lease is shortened by that at both ends, a rise in slots counts that much earlier
  * and a fall that much later. What is left is a violation on any true clock.
  */
@@ -43,13 +45,13 @@ final class SlotRule {
         box(box, atUs).changes.add(new Change(atUs, slots));
     }
 
-    void lease(long lease, long box, long fromUs, long untilUs) {
+    void lease(long lease, long box, long holder, long fromUs, long untilUs) {
         leases++;
-        box(box, fromUs).leases.add(lease, fromUs, untilUs);
+        box(box, fromUs).leases.add(lease, holder, fromUs, untilUs);
     }
 
     void spent(long lease, long box, long atUs) {
-        box(box, atUs).spent.add(lease, atUs, atUs);
+        box(box, atUs).spent.add(lease, 0, atUs, atUs);
     }
 
     long leases() {
@@ -59,6 +61,7 @@ final class SlotRule {
     /** Judges every moment before {@code untilUs}, and forgets what has ended by then. */
     void judge(long untilUs, long errorUs) {
         boxes.forEachLong((id, box) -> {
+            leases -= box.leases.mergeRepeats();
             applySpent(box);
             if (box.leases.size > 0) {
                 sweep(id, box, untilUs, errorUs);
@@ -158,37 +161,65 @@ final class SlotRule {
         final Spans spent = new Spans();
     }
 
-    /** Triples of lease, start and end, packed into one array. */
+    /** Lease, start, end and holder, packed into one array. */
     private static final class Spans {
         private static final long[] NONE = {};
 
+        private static final int WORDS = 4;
         private long[] values = NONE;
         int size;
 
-        void add(long lease, long fromUs, long untilUs) {
-            if (3 * size == values.length) {
-                values = Arrays.copyOf(values, 3 * (size + size / 2 + 4));
+        void add(long lease, long holder, long fromUs, long untilUs) {
+            if (WORDS * size == values.length) {
+                values = Arrays.copyOf(values, WORDS * (size + size / 2 + 4));
             }
-            values[3 * size] = lease;
-            values[3 * size + 1] = fromUs;
-            values[3 * size + 2] = untilUs;
+            values[WORDS * size] = lease;
+            values[WORDS * size + 1] = fromUs;
+            values[WORDS * size + 2] = untilUs;
+            values[WORDS * size + 3] = holder;
             size++;
         }
 
         long lease(int i) {
-            return values[3 * i];
+            return values[WORDS * i];
         }
 
         long fromUs(int i) {
-            return values[3 * i + 1];
+            return values[WORDS * i + 1];
         }
 
         long untilUs(int i) {
-            return values[3 * i + 2];
+            return values[WORDS * i + 2];
+        }
+
+        long holder(int i) {
+            return values[WORDS * i + 3];
         }
 
         void endBy(int i, long atUs) {
-            values[3 * i + 2] = Math.min(untilUs(i), atUs);
+            values[WORDS * i + 2] = Math.min(untilUs(i), atUs);
+        }
+
+        /** Returns how many rows went into earlier ones. */
+        int mergeRepeats() {
+            int before = size;
+            if (before < 2) {
+                return 0;
+            }
+            Long2LongHashMap places = new Long2LongHashMap(2 * before, 0.65f, -1);
+            size = 0;
+            for (int i = 0; i < before; i++) {
+                long key = Ids.mix(Ids.mix(lease(i)) + holder(i));
+                int place = (int) places.get(key);
+                if (place < 0) {
+                    places.put(key, size);
+                    add(lease(i), holder(i), fromUs(i), untilUs(i));
+                } else {
+                    values[WORDS * place + 1] = Math.min(fromUs(place), fromUs(i));
+                    values[WORDS * place + 2] = Math.max(untilUs(place), untilUs(i));
+                }
+            }
+            return before - size;
         }
 
         void dropEndedBy(long atUs) {
@@ -196,7 +227,7 @@ final class SlotRule {
             size = 0;
             for (int i = 0; i < before; i++) {
                 if (untilUs(i) >= atUs) {
-                    add(lease(i), fromUs(i), untilUs(i));
+                    add(lease(i), holder(i), fromUs(i), untilUs(i));
                 }
             }
         }

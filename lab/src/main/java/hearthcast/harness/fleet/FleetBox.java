@@ -33,7 +33,7 @@ final class FleetBox {
         World world = lane.world();
         Recorder recorder = lane.recorder();
         long id = world.id(home);
-        recorder.box(id, world.region(home), world.boxClass(home).name());
+        world.describe(home, recorder);
         recorder.slots(id, atUs, world.offer(home).slots());
         for (BoxLife.Hit hit : life.hits()) {
             recorder.fault(

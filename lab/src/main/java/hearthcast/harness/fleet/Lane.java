@@ -178,6 +178,11 @@ final class Lane implements ViewerDriver.Stage {
     }
 
     @Override
+    public void urgentlyAt(long atUs, Runnable task) {
+        loop.urgentlyAt(atUs + loopAheadUs, task);
+    }
+
+    @Override
     public byte[] hash(Segment played) {
         return Sha256.of(played.content());
     }

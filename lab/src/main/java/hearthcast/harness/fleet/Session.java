@@ -67,7 +67,7 @@ final class Session implements Node {
         credentials = lane.fleet().keyring().credentials(world.id(home));
         loopEnv = new LoopEnv(lane.loop(), this::send);
         env = new DriftingEnv(loopEnv, world.driftPpm(home), this::send);
-        downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS());
+        downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS(home));
         Dialer dialer = (address, ticket, first, end, to) -> new ShapedCall(this, address, ticket, first, end, to);
         Transport transport = box == null
                 ? lane.waste().meter(region, dialer)

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -34,6 +35,11 @@ public final class CsvFile {
 
     /** Reads the header, which must name all of {@code columns}. */
     public CsvFile(Path path, List<String> columns) {
+        this(path, columns, Set.of());
+    }
+
+    /** The header may lack the {@code optional} ones. */
+    public CsvFile(Path path, List<String> columns, Set<String> optional) {
         this.path = path;
         this.columns = columns;
         if (!Files.isRegularFile(path)) {
@@ -58,8 +64,9 @@ public final class CsvFile {
         List<String> found = IntStream.range(0, fields)
                 .mapToObj(field -> header.field(field).toLowerCase(Locale.ROOT))
                 .toList();
-        this.fieldOfColumn =
-                columns.stream().mapToInt(name -> find(name, found)).toArray();
+        this.fieldOfColumn = columns.stream()
+                .mapToInt(name -> optional.contains(name) && !found.contains(name) ? -1 : find(name, found))
+                .toArray();
     }
 
     public int blocks() {

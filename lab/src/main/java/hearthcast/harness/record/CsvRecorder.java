@@ -81,6 +81,13 @@ public final class CsvRecorder implements Recorder {
     }
 
     @Override
+    public void home(long home, String nat, boolean ipv6) {
+        if (run.samples(home)) {
+            row(Kind.HOMES).number(home).text(nat).number(ipv6 ? 1 : 0).end();
+        }
+    }
+
+    @Override
     public void slots(long box, long atUs, int slots) {
         if (run.samples(box)) {
             row(Kind.SLOTS).number(box).number(atUs).number(slots).end();
@@ -133,10 +140,10 @@ public final class CsvRecorder implements Recorder {
     }
 
     @Override
-    public void lease(long box, long term, int number, long fromUs, long untilUs) {
+    public void lease(long box, long term, int number, long holder, long fromUs, long untilUs) {
         if (run.samples(box)) {
             RowWriter row = row(Kind.LEASES).lease(box, term, number).number(box);
-            row.number(fromUs).number(untilUs).end();
+            row.number(holder).number(fromUs).number(untilUs).end();
         }
     }
 

@@ -9,12 +9,14 @@ import java.util.Locale;
 public enum Kind {
     CLOCKS("host,error_us"),
     BOXES("box,region,class"),
+    /** Optional: every home's router, where there are any. */
+    HOMES("home,nat,ipv6"),
     SLOTS("box,at_us,slots"),
     MANIFEST("title,segment,kbps,sha256"),
     FAULTS("event,node,from_us,until_us"),
     ASKS("request,viewer,region,title,segment,kbps,at_us,deadline_us"),
     ENDS("request,at_us,outcome,kbps,sha256,reason"),
-    LEASES("lease,box,from_us,until_us"),
+    LEASES("lease,box,holder,from_us,until_us"),
     SPENT("lease,at_us"),
     RECEIPTS("lease,box,bytes,state,at_us"),
     LEDGER("box,receipts,bytes"),

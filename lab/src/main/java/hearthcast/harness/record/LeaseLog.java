@@ -41,7 +41,7 @@ public final class LeaseLog implements AutoCloseable {
             Held held = byArrival.removeFirst();
             Ticket ticket = held.ticket;
             byKey.remove(key(ticket));
-            recorder.lease(ticket.box(), ticket.term(), ticket.number(), held.fromUs, held.untilUs);
+            recorder.lease(ticket.box(), ticket.term(), ticket.number(), ticket.holder(), held.fromUs, held.untilUs);
         }
     }
 

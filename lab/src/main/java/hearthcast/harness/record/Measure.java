@@ -14,7 +14,15 @@ public enum Measure {
     /** Leases on a box that was already gone. */
     DEAD_GRANTS,
     /** Each part of the fleet adds its number once in every second. */
-    BOXES_ONLINE;
+    BOXES_ONLINE,
+    /** All that schedulers read and sent. */
+    SCHEDULER_DATAGRAMS,
+    /** Those that would have had to wait too long for a scheduler at its limit. */
+    SCHEDULER_DATAGRAMS_DROPPED,
+    /** Transfers that a viewer began beyond what it may read ahead. None is served. */
+    FETCHES_NOT_ALLOWED,
+    /** Uploads that a source took on without having the chunks. None is served. */
+    UPLOADS_NOT_HELD;
 
     public boolean isBytes() {
         return ordinal() <= COPIED_BYTES.ordinal();

@@ -14,6 +14,8 @@ public interface Recorder extends AutoCloseable {
 
     void box(long box, int region, String boxClass);
 
+    void home(long home, String nat, boolean ipv6);
+
     /** The number of slots that the box advertises from now on. */
     void slots(long box, long atUs, int slots);
 
@@ -31,7 +33,7 @@ public interface Recorder extends AutoCloseable {
     void refused(long request, long atUs, Refusal reason);
 
     /** A lease that has ended for its holder. {@link LeaseLog} works out when. */
-    void lease(long box, long term, int number, long fromUs, long untilUs);
+    void lease(long box, long term, int number, long holder, long fromUs, long untilUs);
 
     /** The box ended this lease's upload and will honour the lease no more. */
     void spent(long box, long term, int number, long atUs);

@@ -32,6 +32,11 @@ public final class Row {
         return bytes;
     }
 
+    /** Whether the file has this optional column. */
+    public boolean has(int column) {
+        return fieldOfColumn[column] >= 0;
+    }
+
     public int start(int column) {
         return starts[fieldOfColumn[column]];
     }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param regions their names, in the order that region numbers refer to
  * @param leased whether the policy uses leases and receipts at all
  * @param sampleOneIn slots, leases, receipts and balances are recorded for one box in this many
+ * @param topKbps the top rung of every title, or 0 if unknown
  */
 public record Run(
         String mode,
@@ -22,7 +23,8 @@ public record Run(
         long durationUs,
         List<String> regions,
         boolean leased,
-        int sampleOneIn) {
+        int sampleOneIn,
+        int topKbps) {
     public Run {
         regions = List.copyOf(regions);
         if (shrink < 1 || sampleOneIn < 1) {
@@ -46,7 +48,8 @@ public record Run(
                 durationUs,
                 regions,
                 leased,
-                sampleOneIn);
+                sampleOneIn,
+                topKbps);
     }
 
     /** Every host draws the same sample, and it is unrelated to a box's shard or class. */

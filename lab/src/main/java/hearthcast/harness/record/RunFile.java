@@ -3,6 +3,7 @@ package hearthcast.harness.record;
 import hearthcast.BadInput;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A {@link Run} as it is stored beside the rows, in {@code run-*.json}. */
@@ -16,7 +17,10 @@ public record RunFile(int version, Run run) {
 
     public static Run read(Path file) {
         try {
-            RunFile stored = JsonMapper.shared().readValue(file, RunFile.class);
+            RunFile stored = JsonMapper.shared()
+                    .readerFor(RunFile.class)
+                    .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                    .readValue(file);
             if (stored == null || stored.version() != VERSION || stored.run() == null) {
                 throw new BadInput(file + ": not a run description of version " + VERSION);
             }

@@ -2,7 +2,7 @@ package hearthcast.harness.record;
 
 /** A duration whose percentiles go into the report. */
 public enum Timing {
-    /** From a request's first ask to the first answer; the whole time allowed if none came. */
+    /** From the first ask for a segment or run to the first answer that grants or refuses; the whole time allowed if none came. */
     DECISION,
     /** From the first request after a change of title to its segment; the whole time allowed if it was refused. */
     FIRST_SEGMENT,

@@ -7,6 +7,7 @@ import hearthcast.harness.record.Timing;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
@@ -49,6 +50,7 @@ final class Figures {
         json.put("mode", run.mode()).put("policy", run.policy()).put("shrink", run.shrink());
         json.put("cap_mbps", run.capMbps()).put("warmup_s", run.warmupUs() / 1e6);
         json.put("duration_s", run.durationUs() / 1e6).put("leased", run.leased());
+        json.put("top_kbps", run.topKbps() == 0 ? null : run.topKbps());
         context.notApplied().forEach(json.putArray("not_applied")::add);
         ObjectNode promises = json.putObject("promises");
         for (Promise promise : Promise.values()) {
@@ -85,6 +87,7 @@ final class Figures {
     private void putCosts() {
         long played = measured(Measure.PLAYED_BYTES);
         json.put("central_share", ratio((double) score.scoredSum(Score.EGRESS_BYTES), played));
+        json.put("central_played_share", ratio((double) measured(Measure.PLAYED_CENTRAL_BYTES), played));
         json.put("cross_region_share", ratio((double) measured(Measure.CROSS_REGION_BYTES), played));
         json.put("copy_share", ratio((double) measured(Measure.COPIED_BYTES), played));
         json.put("waste_share", ratio((double) measured(Measure.WASTED_BYTES), played));
@@ -93,6 +96,25 @@ final class Figures {
         long requests = measuresRecorded ? score.scored(Score.REQUESTS) : 0;
         json.put("asks_per_request", ratio((double) measured(Measure.ASKS), requests));
         json.put("dead_grants_per_100k", ratio(measured(Measure.DEAD_GRANTS) * PER_100K, requests));
+        json.put("peak_asks_per_request", requests == 0 ? null : ratio(peakAsks(), 1));
+        long datagrams = measured(Measure.SCHEDULER_DATAGRAMS);
+        json.put("scheduler_datagrams_per_request", ratio((double) datagrams, datagrams == 0 ? 0 : requests));
+        for (Measure count :
+                List.of(Measure.SCHEDULER_DATAGRAMS_DROPPED, Measure.FETCHES_NOT_ALLOWED, Measure.UPLOADS_NOT_HELD)) {
+            json.put(Kind.word(count), score.total(count));
+        }
+    }
+
+    private double peakAsks() {
+        double peak = 0;
+        for (int second = score.firstScoredSecond(), end = score.askingSeconds(); second < end; second++) {
+            for (int region = 0; region < context.regions().size(); region++) {
+                long requests = score.sum(region, Score.REQUESTS, second, second + 1);
+                long asks = score.sum(region, Score.column(Measure.ASKS), second, second + 1);
+                peak = requests == 0 ? peak : Math.max(peak, (double) asks / (double) requests);
+            }
+        }
+        return peak;
     }
 
     private void putTiming(String key, Timing timing, double usPerUnit) {

@@ -3,6 +3,7 @@ package hearthcast.harness.report;
 import hearthcast.BadInput;
 import hearthcast.cluster.Draft;
 import hearthcast.harness.record.Kind;
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.Run;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,11 @@ public final class Report {
     public String summary() {
         List<String> lines = new ArrayList<>(violations());
         context.notApplied().forEach(text -> lines.add("not applied: " + text));
+        for (Measure breach : List.of(Measure.FETCHES_NOT_ALLOWED, Measure.UPLOADS_NOT_HELD)) {
+            if (score.total(breach) > 0) {
+                lines.add(Kind.word(breach).replace('_', ' ') + ": " + score.total(breach));
+            }
+        }
         List<String> verdicts = Arrays.stream(Promise.values())
                 .map(promise -> Kind.word(promise)
                         + (!kept(promise) ? " BROKEN" : promise.appliesTo(run) ? " kept" : " not applicable"))

@@ -55,14 +55,49 @@ public record Scenario(
             List<Integer> ladderKbps,
             double zipf,
             double popularityDrift,
-            boolean warm) {
+            boolean warm,
+            int newTitles) {
+        /** No new title is among so many of the most popular. */
+        public static final int ESTABLISHED_RANKS = 100;
+
         public int segmentBytes(int track) {
             return Math.toIntExact((long) ladderKbps.get(track) * segmentUs / 8_000);
         }
     }
 
     /** The {@code [viewers]} table. */
-    public record Audience(int deadlineUs, long meanWatchUs, long downlinkBytesPerS) {}
+    public record Audience(
+            int deadlineUs, long meanWatchUs, List<Long> downlinksBytesPerS, int readAheadUs, Player player) {}
+
+    public enum Player {
+        /** Asks at the top rung, and may be given a lower one in mid-request. */
+        LIBRARY,
+        /** Asks at the rung that was advised, and is played at that rung or refused. */
+        HLS
+    }
+
+    /** A kind of router. */
+    public enum Nat {
+        CONE,
+        RESTRICTED,
+        PORT_RESTRICTED,
+        SYMMETRIC,
+        OPEN
+    }
+
+    /**
+     * The {@code [network.nat]} table, and {@code ipv6_share}.
+     *
+     * @param shares in the order of {@link Nat}, but for open homes, which are the rest
+     * @param meanRebindUs may be {@link Event#NEVER}
+     */
+    public record Routers(List<Double> shares, long timeoutUs, long meanRebindUs, double ipv6Share) {
+        public static final Routers NONE = new Routers(List.of(0.0, 0.0, 0.0, 0.0), 30_000_000, Event.NEVER, 0);
+
+        public boolean exist() {
+            return ipv6Share > 0 || shares.stream().anyMatch(share -> share > 0);
+        }
+    }
 
     /**
      * The {@code [network]} table.
@@ -76,10 +111,19 @@ public record Scenario(
             long crossRegionBytesPerS,
             double loss,
             double unreachableShare,
-            double clockDriftPpm) {}
+            double clockDriftPpm,
+            Routers routers) {}
 
-    /** One {@code [[region]]}. */
-    public record Area(String name, int boxes, int viewers, int schedulers) {}
+    /**
+     * One {@code [[region]]}.
+     *
+     * @param schedulerDatagramsPerS infinite if unlimited
+     */
+    public record Area(String name, int boxes, int viewers, int schedulers, double schedulerDatagramsPerS) {
+        public boolean limitsDatagrams() {
+            return Double.isFinite(schedulerDatagramsPerS);
+        }
+    }
 
     /** One {@code [[box_class]]}. */
     public record BoxClass(
@@ -95,5 +139,7 @@ public record Scenario(
             double stallRate,
             double truncateRate,
             double corruptRate,
-            double replayRate) {}
+            double replayRate,
+            double busyShare,
+            double meanBusyS) {}
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Turns TOML into a {@link Scenario}. */
 final class ScenarioReader {
@@ -22,6 +23,8 @@ final class ScenarioReader {
     private static final int MOST_SCHEDULERS = 256;
     private static final int MOST_SEGMENT_BYTES = 1 << 30;
     private static final double LONGEST_RUN_S = 7 * 86_400;
+    private static final double LONGEST_READ_AHEAD_S = 1_800;
+    private static final String ROUTER_KINDS = "cone restricted port_restricted symmetric";
     private static final double LEAST_MBPS = 0.001;
     private static final double SHARE_TOLERANCE = 1e-3;
 
@@ -70,7 +73,7 @@ final class ScenarioReader {
     }
 
     private static Library library(Table table) {
-        table.allowing("titles segments_per_title segment_s ladder_kbps zipf popularity_drift cache");
+        table.allowing("titles segments_per_title segment_s ladder_kbps zipf popularity_drift cache new_titles");
         int segmentUs = (int) table.seconds("segment_s", 0.01, 600);
         List<Integer> ladder = table.wholes("ladder_kbps", 1, 1_000_000);
         for (int rung = 1; rung < ladder.size(); rung++) {
@@ -84,27 +87,36 @@ final class ScenarioReader {
         if ((long) ladder.getFirst() * segmentUs / 8_000 > MOST_SEGMENT_BYTES) {
             throw table.problem("ladder_kbps", "and segment_s make a segment of over 1 GiB");
         }
+        int titles = table.whole("titles", 1, SegmentKey.MAX_TITLES / 2);
+        int newTitles = table.has("new_titles") ? table.whole("new_titles", 0, titles) : 0;
+        if (newTitles > Math.max(0, titles - Library.ESTABLISHED_RANKS)) {
+            throw table.mustBe(
+                    "new_titles", "at most the number of titles outside the top " + Library.ESTABLISHED_RANKS);
+        }
         return new Library(
-                table.whole("titles", 1, SegmentKey.MAX_TITLES / 2),
+                titles,
                 table.whole("segments_per_title", 1, 10_000_000),
                 segmentUs,
                 ladder,
                 table.number("zipf", 0, 100),
                 table.shareOrZero("popularity_drift"),
-                table.choice("cache", List.of("warm", "cold")) == 0);
+                table.choice("cache", List.of("warm", "cold")) == 0,
+                newTitles);
     }
 
     private static Audience audience(Table table) {
-        table.allowing("deadline_ms mean_watch_s downlink_mbps");
+        table.allowing("deadline_ms mean_watch_s downlink_mbps read_ahead_s player");
         return new Audience(
                 (int) Math.round(table.number("deadline_ms", 1, 600_000) * 1e3),
                 table.seconds("mean_watch_s", 0.001, 1e9),
-                table.has("downlink_mbps") ? table.mbps("downlink_mbps", LEAST_MBPS) : 50 * 125_000);
+                table.has("downlink_mbps") ? table.mbpsList("downlink_mbps", LEAST_MBPS) : List.of(50 * 125_000L),
+                table.has("read_ahead_s") ? (int) table.seconds("read_ahead_s", 0, LONGEST_READ_AHEAD_S) : 0,
+                table.has("player") ? table.choice("player", Scenario.Player.class) : Scenario.Player.LIBRARY);
     }
 
     private static Network network(Table table) {
         table.allowing("peer_rtt_ms scheduler_rtt_ms cross_region_rtt_ms cross_region_mbps loss unreachable_share"
-                + " clock_drift_ppm");
+                + " clock_drift_ppm nat ipv6_share");
         return new Network(
                 roundTripUs(table, "peer_rtt_ms"),
                 roundTripUs(table, "scheduler_rtt_ms"),
@@ -112,7 +124,23 @@ final class ScenarioReader {
                 table.has("cross_region_mbps") ? table.mbps("cross_region_mbps", 0) : Long.MAX_VALUE,
                 table.shareOrZero("loss"),
                 table.shareOrZero("unreachable_share"),
-                table.number("clock_drift_ppm", 0, 500_000, 0));
+                table.number("clock_drift_ppm", 0, 500_000, 0),
+                routers(table));
+    }
+
+    private static Scenario.Routers routers(Table network) {
+        Table nat = network.table("nat").allowing(ROUTER_KINDS + " timeout_s mean_rebind_s");
+        List<Double> shares =
+                Stream.of(ROUTER_KINDS.split(" ")).map(nat::shareOrZero).toList();
+        double total = shares.stream().mapToDouble(Double::doubleValue).sum();
+        if (total > 1 + 1e-9) {
+            throw network.problem("nat", "shares add up to " + (float) total + ", over 1");
+        }
+        return new Scenario.Routers(
+                shares,
+                nat.has("timeout_s") ? nat.seconds("timeout_s", 0.1, 1e6) : Scenario.Routers.NONE.timeoutUs(),
+                nat.has("mean_rebind_s") ? nat.seconds("mean_rebind_s", 0.1, 1e11) : Event.NEVER,
+                network.shareOrZero("ipv6_share"));
     }
 
     private static int roundTripUs(Table table, String key) {
@@ -123,12 +151,13 @@ final class ScenarioReader {
         List<Area> regions = new ArrayList<>();
         Set<String> names = new HashSet<>();
         for (Table table : root.tables("region")) {
-            table.allowing("name boxes viewers schedulers");
+            table.allowing("name boxes viewers schedulers scheduler_datagrams_per_s");
             regions.add(new Area(
                     uniqueName(table, names),
                     table.whole("boxes", 0, MOST_HOMES),
                     table.whole("viewers", 0, MOST_HOMES),
-                    table.whole("schedulers", 1, MOST_SCHEDULERS)));
+                    table.whole("schedulers", 1, MOST_SCHEDULERS),
+                    table.number("scheduler_datagrams_per_s", 1, 1e12, Double.POSITIVE_INFINITY)));
         }
         if (regions.isEmpty() || regions.size() > MOST_REGIONS) {
             throw root.problem("region", "must appear from 1 to " + MOST_REGIONS + " times, as [[region]]");
@@ -153,7 +182,7 @@ final class ScenarioReader {
 
     private static BoxClass boxClass(Table table, Set<String> names) {
         table.allowing("name share uplink_mbps slots cache_gb mean_online_s online_shape mean_offline_s"
-                + " real_uplink_share stall_rate truncate_rate corrupt_rate replay_rate");
+                + " real_uplink_share stall_rate truncate_rate corrupt_rate replay_rate busy_share mean_busy_s");
         BoxClass read = new BoxClass(
                 uniqueName(table, names),
                 table.share("share"),
@@ -167,7 +196,12 @@ final class ScenarioReader {
                 table.shareOrZero("stall_rate"),
                 table.shareOrZero("truncate_rate"),
                 table.shareOrZero("corrupt_rate"),
-                table.shareOrZero("replay_rate"));
+                table.shareOrZero("replay_rate"),
+                table.shareOrZero("busy_share"),
+                table.number("mean_busy_s", 0, 1e9, 0));
+        if (read.busyShare() > 0 && read.meanBusyS() < 0.1) {
+            throw table.problem("mean_busy_s", "must be at least 0.1 where busy_share is above 0");
+        }
         if (read.stallRate() + read.truncateRate() + read.corruptRate() > 1 + 1e-9) {
             throw table.problem("stall_rate", "plus truncate_rate plus corrupt_rate is over 1");
         }

@@ -40,6 +40,11 @@ final class Desk implements ViewerDriver.Stage {
     }
 
     @Override
+    public void urgentlyAt(long atUs, Runnable task) {
+        lane.at(atUs, task);
+    }
+
+    @Override
     public byte[] hash(Segment played) {
         return played.manifest();
     }

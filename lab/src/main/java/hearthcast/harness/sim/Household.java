@@ -6,14 +6,18 @@ import hearthcast.core.auth.Receipt;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.ledger.Submitter;
+import hearthcast.core.transfer.Transport;
 import hearthcast.harness.sim.net.Incarnation;
 import hearthcast.harness.sim.net.Machine;
+import hearthcast.harness.sim.net.Tokens;
 import hearthcast.harness.world.BoxLife;
 import hearthcast.harness.world.BoxLife.State;
 import hearthcast.harness.world.CounterSums;
 import hearthcast.harness.world.HomeWitness;
+import hearthcast.harness.world.TokenCache;
 import hearthcast.harness.world.ViewerDriver;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +58,7 @@ final class Household extends HomeWitness implements Runnable {
     void add(BoxLife.Hit hit) {
         List<BoxLife.Hit> hits = new ArrayList<>(life().hits());
         hits.add(hit);
-        studio.lives[machine.number()] = new BoxLife(life().absences(), hits);
+        studio.lives[machine.number()] = new BoxLife(life().absences(), hits, life().busy());
     }
 
     /** The box's disk is copied at one time and put back at another, at which it must be offline. */
@@ -86,11 +90,9 @@ final class Household extends HomeWitness implements Runnable {
                             hit.span().fromUs(),
                             hit.span().untilUs());
         }
+        studio.world.describe(machine.number(), desk.lane.recorder());
         if (driver == null) {
             int box = machine.number();
-            desk.lane
-                    .recorder()
-                    .box(id, HomeId.region(id), studio.world.boxClass(box).name());
             desk.lane.recorder().slots(id, nowUs(), studio.world.offer(box).slots());
             desk.lane.at(firstStartUs(box), this::follow);
         } else if (driver.dueUs() != Long.MAX_VALUE) {
@@ -115,8 +117,13 @@ final class Household extends HomeWitness implements Runnable {
         }
     }
 
-    boolean has(long segment) {
-        return disk != null && disk.cache().has(segment);
+    boolean has(long segment, int first, int end) {
+        if (disk == null || disk.cache().has(segment)) {
+            return disk != null;
+        }
+        TokenCache.Relayed relayed = disk.cache().relayed(segment, first, end);
+        return relayed != null
+                && Arrays.equals(relayed.part().manifest(), Tokens.part(segment, relayed.first(), relayed.end()));
     }
 
     List<Receipt> unsettledReceipts() {
@@ -191,8 +198,14 @@ final class Household extends HomeWitness implements Runnable {
         Home.Box box = disk == null
                 ? null
                 : new Home.Box(studio.world.offer(machine.number()), disk.cache(), disk.history(), disk.receipts());
+        Transport transport = studio.transfers.transport(started);
         core = studio.policy.home(
-                started, studio.keys.credentials(id()), directory, studio.transfers.transport(started), this, box);
+                started,
+                studio.keys.credentials(id()),
+                directory,
+                driver == null ? transport : driver.watch(transport),
+                this,
+                box);
         started.start(core.node(), box == null ? null : core.source());
     }
 

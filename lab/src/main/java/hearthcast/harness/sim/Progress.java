@@ -44,9 +44,7 @@ final class Progress {
     }
 
     void onEnd() {
-        if (counters) {
-            print(" total", simulation.counters());
-        }
+        print(" total", simulation.counters());
         Lanes.Work work = simulation.studio().lanes.work();
         log.printf(
                 Locale.ROOT,
@@ -55,9 +53,6 @@ final class Progress {
                 work.datagrams(),
                 work.transfers(),
                 (System.nanoTime() - startedNs) / 1e9);
-        if (work.uploadsNotInStock() > 0) {
-            log.println(work.uploadsNotInStock() + " uploads were accepted for segments that the source did not have");
-        }
         log.flush();
     }
 

@@ -48,7 +48,8 @@ final class RandomScenario {
                 List.of(4000, 2000, 1000, 400).subList(0, random.nextInt(1, 5)),
                 random.nextDouble(1.3),
                 random.nextDouble(0.5),
-                random.nextInt(5) > 0);
+                random.nextInt(5) > 0,
+                0);
     }
 
     static Scenario draw(long seed) {
@@ -75,7 +76,12 @@ final class RandomScenario {
                 0,
                 Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)),
                 library,
-                new Audience(oneOf(3_000_000, 4_000_000, 4_000_000, 6_000_000), 40_000_000, oneOf(25, 50, 100) * MBPS),
+                new Audience(
+                        oneOf(3_000_000, 4_000_000, 4_000_000, 6_000_000),
+                        40_000_000,
+                        List.of(oneOf(25, 50, 100) * MBPS),
+                        0,
+                        Scenario.Player.LIBRARY),
                 new Scenario.Network(
                         random.nextInt(60_000),
                         random.nextInt(20_000),
@@ -83,7 +89,8 @@ final class RandomScenario {
                         oneOf(Long.MAX_VALUE, 0L, 30 * MBPS),
                         oneOf(0.0, 0.001, 0.01),
                         oneOf(0.0, 0.0, 0.05),
-                        oneOf(0, 100, Tuning.MAX_DRIFT_PPM, Tuning.MAX_DRIFT_PPM)),
+                        oneOf(0, 100, Tuning.MAX_DRIFT_PPM, Tuning.MAX_DRIFT_PPM),
+                        Scenario.Routers.NONE),
                 regions,
                 List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
                 Stream.generate(this::event)
@@ -94,7 +101,12 @@ final class RandomScenario {
     private Area area(int number) {
         int viewers = random.nextInt(4, 16);
         int schedulers = random.nextInt(1, 5);
-        return new Area("r" + number, 3 * viewers + 6 * schedulers + random.nextInt(20), viewers, schedulers);
+        return new Area(
+                "r" + number,
+                3 * viewers + 6 * schedulers + random.nextInt(20),
+                viewers,
+                schedulers,
+                Double.POSITIVE_INFINITY);
     }
 
     private BoxClass boxClass(String name, double share, double worstRate) {
@@ -115,7 +127,9 @@ final class RandomScenario {
                 random.nextDouble(worstRate),
                 random.nextDouble(worstRate),
                 random.nextDouble(worstRate),
-                random.nextDouble(0.3));
+                random.nextDouble(0.3),
+                0,
+                0);
     }
 
     private Event event() {

@@ -1,5 +1,6 @@
 package hearthcast.harness.sim;
 
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.report.Report;
 import hearthcast.harness.report.Score;
 import hearthcast.harness.scenario.Scenario;
@@ -94,6 +95,9 @@ public record RandomTrial(long seed, long requests, List<String> problems) {
         if (downgraded > TOLERATED_REQUESTS + TOLERATED_DOWNGRADED_SHARE * (double) requests) {
             problems.add("the top rung did not return: " + downgraded + " of " + requests + " requests downgraded from "
                     + fromS + " s");
+        }
+        if (score.total(Measure.FETCHES_NOT_ALLOWED) > 0) {
+            problems.add("viewers fetched beyond what they may read ahead");
         }
         if (!drained) {
             problems.add("receipts were still unanswered " + Scenario.DRAIN_US / 1_000_000 + " s after viewing ended");

@@ -129,10 +129,16 @@ final class Servers implements Directory {
     private Region addRegion(int region, Area area) {
         int processes = area.schedulers();
         int shardsEach = Layout.shardsPerScheduler(area);
-        List<Machine> ring = Stream.generate(() -> studio.network.addServer(
-                        studio.lane(studio.layout.laneOfShard(shards++)), Machine.Kind.SERVER, region))
-                .limit((long) processes * shardsEach)
-                .toList();
+        List<Machine> ring = new ArrayList<>();
+        for (int place = 0; place < processes * shardsEach; place++) {
+            // The shards of a limited scheduler share its budget, and so a lane.
+            boolean shares = area.limitsDatagrams() && place >= processes;
+            Machine sibling = shares ? ring.get(place % processes) : null;
+            ring.add(
+                    sibling == null
+                            ? studio.network.addShard(studio.lane(studio.layout.laneOfShard(shards++)), region)
+                            : studio.network.addShardBeside(sibling));
+        }
         List<Server> servers = new ArrayList<>();
         for (int index = 0; index < processes; index++) {
             int first = index;

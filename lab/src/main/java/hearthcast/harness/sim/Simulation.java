@@ -62,7 +62,7 @@ final class Simulation {
             }
         }
         long lastEndUs = scenario.durationUs() + scenario.viewers().deadlineUs();
-        while (studio.lanes.nowUs() <= lastEndUs) {
+        while (studio.lanes.nowUs() <= lastEndUs + 1) {
             runSecond(eachSecond);
         }
         drain(eachSecond);
@@ -117,10 +117,10 @@ final class Simulation {
         return disks;
     }
 
-    private boolean has(Machine source, long segment) {
+    private boolean has(Machine source, long segment, int first, int end) {
         return source.kind() == Machine.Kind.ORIGIN
                 ? servers.originHas(segment, source.lane().nowUs())
-                : households.get(source.number()).has(segment);
+                : households.get(source.number()).has(segment, first, end);
     }
 
     private void apply(int event, Event.OnServers fault) {

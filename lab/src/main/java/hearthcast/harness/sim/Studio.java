@@ -20,7 +20,7 @@ final class Studio {
     /** Servers and boxes start this long before the first request, since a box that has just started lends nothing. */
     static final long BOOT_US = -30_000_000;
 
-    private static final BoxLife UNEVENTFUL = new BoxLife(List.of(), List.of());
+    private static final BoxLife UNEVENTFUL = new BoxLife(List.of(), List.of(), List.of());
 
     final World world;
     final Policy policy;

@@ -8,8 +8,12 @@ import java.util.List;
  *
  * @param absences its ordinary times offline
  * @param hits what events do to it
+ * @param busy when the household's own uploads run
  */
-public record BoxLife(List<Span> absences, List<Hit> hits) {
+public record BoxLife(List<Span> absences, List<Hit> hits, List<Span> busy) {
+    /** What the household's own uploads leave of the real uplink. */
+    private static final double LEFT_WHEN_BUSY = 0.1;
+
     public enum State {
         /** Silent. The box has lost its memory and keeps its disk. */
         OFFLINE,
@@ -51,9 +55,12 @@ public record BoxLife(List<Span> absences, List<Hit> hits) {
         return state;
     }
 
-    /** What slowdowns multiply the real uplink by. */
+    /** What slowdowns and the household multiply the real uplink by. */
     public double uplinkShareAt(long atUs) {
         double share = 1;
+        for (Span burst : busy) {
+            share *= burst.covers(atUs) ? LEFT_WHEN_BUSY : 1;
+        }
         for (Hit hit : hits) {
             share *= hit.span.covers(atUs) ? hit.uplinkShare : 1;
         }
@@ -68,6 +75,9 @@ public record BoxLife(List<Span> absences, List<Hit> hits) {
         }
         for (Hit hit : hits) {
             next = Math.min(next, hit.span.nextEdgeUs(afterUs));
+        }
+        for (Span burst : busy) {
+            next = Math.min(next, burst.nextEdgeUs(afterUs));
         }
         return next;
     }

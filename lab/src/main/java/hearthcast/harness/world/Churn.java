@@ -41,7 +41,7 @@ final class Churn {
         return -StrictMath.log(1 - random.nextDouble());
     }
 
-    private static long micros(double seconds) {
+    static long micros(double seconds) {
         return (long) Math.clamp(seconds * 1e6, 1, LONGEST_US);
     }
 

@@ -19,7 +19,12 @@ record Dice(long seed) {
         RANKS,
         VIEWING,
         CROWD,
-        WARM
+        WARM,
+        DOWNLINK,
+        ROUTER,
+        REBIND,
+        BUSY,
+        NEW_TITLES
     }
 
     long bits(Use use, long subject, long detail) {

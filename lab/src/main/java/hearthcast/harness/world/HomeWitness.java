@@ -8,6 +8,7 @@ import hearthcast.harness.record.LeaseLog;
 import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.ReceiptState;
 import hearthcast.harness.record.Recorder;
+import hearthcast.harness.record.Timing;
 import hearthcast.wire.Verdict;
 
 /** Writes what one home sends and gets back into the record. Its host supplies true time. */
@@ -64,6 +65,16 @@ public abstract class HomeWitness implements Witness {
         if (!forCopy) {
             count(Measure.ASKS, 1);
         }
+    }
+
+    @Override
+    public void decided(long tookUs) {
+        recorder.timing(Timing.DECISION, nowUs() - tookUs, tookUs);
+    }
+
+    @Override
+    public void undecided() {
+        recorder.timing(Timing.DECISION, nowUs(), world.scenario().viewers().deadlineUs());
     }
 
     @Override

@@ -47,7 +47,28 @@ final class Lives {
                 List.copyOf(absences),
                 hits(box, absences).stream()
                         .filter(hit -> hit.span().fromUs() < scenario.durationUs())
-                        .toList());
+                        .toList(),
+                bursts(box));
+    }
+
+    /** Both kinds of spell are exponential, so the steady state needs no past. */
+    private List<Span> bursts(int box) {
+        Scenario.BoxClass type = scenario.classes().get(census.boxClass(box));
+        if (type.busyShare() == 0) {
+            return List.of();
+        }
+        SplittableRandom random = dice.stream(Use.BUSY, box, 0);
+        double meanIdleS = type.meanBusyS() * (1 - type.busyShare()) / type.busyShare();
+        List<Span> bursts = new ArrayList<>();
+        long fromUs = 0;
+        for (boolean busy = random.nextDouble() < type.busyShare(); fromUs < scenario.durationUs(); busy = !busy) {
+            long lengthUs = Churn.micros(Churn.exponential(random) * (busy ? type.meanBusyS() : meanIdleS));
+            if (busy) {
+                bursts.add(span(fromUs, lengthUs));
+            }
+            fromUs += lengthUs;
+        }
+        return List.copyOf(bursts);
     }
 
     /** Includes departures due after the run's end: their boxes have the habit all the same. */
@@ -57,7 +78,7 @@ final class Lives {
             if (scenario.events().get(number) instanceof Event.OnBoxes event) {
                 double turn = turn(box, number, event);
                 boolean mayBeHit = !(event instanceof Event.BoxesOffline)
-                        || new BoxLife(absences, hits).stateAt(event.atUs()) != State.OFFLINE;
+                        || new BoxLife(absences, hits, List.of()).stateAt(event.atUs()) != State.OFFLINE;
                 if (turn < 1 && mayBeHit) {
                     hits.add(hit(number, event, turn));
                 }

@@ -38,6 +38,7 @@ public final class Programme {
 
     private final Scenario scenario;
     private final List<Track> tracks = new ArrayList<>();
+    private final Catalog allOnDemand;
     private final int[] titleOfRank;
     private final double[] shareUpToRank;
     private final List<LiveTitle> live = new ArrayList<>();
@@ -57,8 +58,7 @@ public final class Programme {
                     rung + 1 < rungs ? rung + 1 : Track.NONE,
                     bytes));
         }
-        titleOfRank = new int[library.titles()];
-        Arrays.setAll(titleOfRank, rank -> dice.shuffle(Use.RANKS, 0, rank, library.titles()));
+        titleOfRank = dealRanks(library, dice);
         shareUpToRank = new double[library.titles()];
         double total = 0;
         for (int rank = 0; rank < library.titles(); rank++) {
@@ -70,8 +70,14 @@ public final class Programme {
                 live.add(liveTitle(library.titles() + live.size(), event, show));
             }
         }
-        List<Title> onDemand = onDemand(dice, total);
-        editions.put(Long.MIN_VALUE, Catalog.of(onDemand));
+        List<Title> onDemand = onDemand(dice);
+        editions.put(
+                Long.MIN_VALUE,
+                Catalog.of(onDemand.stream().filter(title -> !isNew(title.id())).toList()));
+        allOnDemand = library.newTitles() == 0 ? yesterday() : Catalog.of(onDemand);
+        if (library.newTitles() > 0) {
+            editions.put(0L, edition(onDemand, 0));
+        }
         for (LiveTitle title : live) {
             editions.put(title.listedUs, edition(onDemand, title.listedUs));
             if (title.announcedUs != Long.MAX_VALUE) {
@@ -93,6 +99,11 @@ public final class Programme {
 
     /** The catalogue without live titles. */
     public Catalog onDemand() {
+        return allOnDemand;
+    }
+
+    /** The catalogue that warm caches were filled from. */
+    public Catalog yesterday() {
         return catalogAt(Long.MIN_VALUE);
     }
 
@@ -116,11 +127,32 @@ public final class Programme {
         return titleOfRank[found >= 0 ? found : -found - 1];
     }
 
+    /** New titles get the last ids, since they are published after all the others. */
+    private static int[] dealRanks(Library library, Dice dice) {
+        int established = library.titles() - library.newTitles();
+        int[] titles = new int[library.titles()];
+        Arrays.fill(titles, -1);
+        for (int pick = 0; pick < library.newTitles(); pick++) {
+            int outside = dice.shuffle(Use.NEW_TITLES, 0, pick, library.titles() - Library.ESTABLISHED_RANKS);
+            titles[Library.ESTABLISHED_RANKS + outside] = established + pick;
+        }
+        for (int rank = 0, dealt = 0; rank < titles.length; rank++) {
+            if (titles[rank] < 0) {
+                titles[rank] = dice.shuffle(Use.RANKS, 0, dealt++, established);
+            }
+        }
+        return titles;
+    }
+
+    private boolean isNew(int title) {
+        return title >= scenario.catalog().titles() - scenario.catalog().newTitles();
+    }
+
     private double weight(int rank) {
         return StrictMath.pow(rank + 1, -scenario.catalog().zipf());
     }
 
-    private List<Title> onDemand(Dice dice, double totalWeight) {
+    private List<Title> onDemand(Dice dice) {
         int count = titleOfRank.length;
         int[] yesterday = new int[count];
         Arrays.setAll(yesterday, rank -> rank);
@@ -130,11 +162,14 @@ public final class Programme {
             yesterday[dice.shuffle(Use.RANKS, 1, pick, count)] =
                     dice.shuffle(Use.RANKS, 1, (pick + 1) % drifted, count);
         }
+        double[] weights = new double[count];
+        Arrays.setAll(weights, rank -> isNew(titleOfRank[rank]) ? 0 : weight(yesterday[rank]));
+        double totalWeight = Arrays.stream(weights).sum();
         List<Track> ladder = List.copyOf(tracks);
         List<Title> titles = new ArrayList<>();
         for (int rank = 0; rank < count; rank++) {
             int id = titleOfRank[rank];
-            titles.add(new Title(id, "title-" + id, ladder, false, weight(yesterday[rank]) / totalWeight, 0));
+            titles.add(new Title(id, "title-" + id, ladder, false, weights[rank] / totalWeight, 0));
         }
         return titles;
     }
@@ -154,6 +189,7 @@ public final class Programme {
                         track.kbps(), track.segmentBytes(), track.segmentMs(), 0, track.lower(), track.largestBytes()))
                 .toList();
         List<Title> titles = new ArrayList<>(onDemand);
+        titles.removeIf(title -> atUs < 0 && isNew(title.id()));
         for (LiveTitle title : live) {
             if (title.listedUs <= atUs && scenario.events().get(title.event) instanceof Event.Live show) {
                 int audience = title.announcedUs <= atUs ? show.joins() : 0;

@@ -25,7 +25,8 @@ public final class Runs {
                 scenario.durationUs(),
                 regions,
                 leased,
-                sampleOneIn);
+                sampleOneIn,
+                scenario.catalog().ladderKbps().getFirst());
     }
 
     /** Marks the events on the plots, and lists those that come too late to be applied. Call it once in a run. */

@@ -6,7 +6,9 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -22,6 +24,11 @@ public final class TokenCache implements Cache {
 
     /** Segments that no shelf covers. */
     private @Nullable LongHashSet loose;
+
+    private List<Relayed> relayed = List.of();
+
+    /** Some chunks of a segment, held in memory. */
+    public record Relayed(long segment, int first, int end, Segment part) {}
 
     public TokenCache(Catalog onDemand) {
         this.onDemand = onDemand;
@@ -45,6 +52,30 @@ public final class TokenCache implements Cache {
         int title = SegmentKey.title(segment);
         return ((titles(Shelf.of(segment)) & Shelf.titleBit(title)) != 0 && onDemand.title(title) != null)
                 || (loose != null && loose.contains(segment));
+    }
+
+    /** The relayed part that covers these chunks, if there is one. */
+    public @Nullable Relayed relayed(long segment, int first, int end) {
+        for (Relayed each : relayed) {
+            if (each.segment == segment && each.first <= first && end <= each.end) {
+                return each;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void relay(long segment, int first, int end, Segment part) {
+        unrelay(segment, first);
+        relayed = relayed.isEmpty() ? new ArrayList<>() : relayed;
+        relayed.add(new Relayed(segment, first, end, part));
+    }
+
+    @Override
+    public void unrelay(long segment, int first) {
+        if (!relayed.isEmpty()) {
+            relayed.removeIf(each -> each.segment == segment && each.first == first);
+        }
     }
 
     @Override

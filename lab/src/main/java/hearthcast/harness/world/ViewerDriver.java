@@ -1,23 +1,33 @@
 package hearthcast.harness.world;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.gateway.HandOver;
 import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
 import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.Recorder;
 import hearthcast.harness.record.Timing;
+import hearthcast.harness.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
 
 /** Plays the person in one home: makes each request when it is due, and records how it ended. */
 public final class ViewerDriver {
     private static final int REQUEST_NUMBER_BITS = 32;
+    /** A paced segment is due this long before its deadline, so that a late timer does not miss it. */
+    private static final int HAND_OVER_MARGIN_US = 100_000;
 
     /** What the driver needs from its host. All the drivers on a thread can share one. */
     public interface Stage {
         /** True time since the start. */
         long nowUs();
+
+        /** Runs the task at a true time, ahead of work that can wait. */
+        void urgentlyAt(long atUs, Runnable task);
 
         /** The harness's own hash of what the player was handed. */
         byte[] hash(Segment played);
@@ -30,9 +40,13 @@ public final class ViewerDriver {
     private final Recorder recorder;
     private final Stage stage;
     private final Viewing viewing;
+    private final ViewerMeter meter;
     private final long id;
     private final int home;
     private final int region;
+    private @Nullable Viewer known;
+    /** The track advised for the request that is due next. */
+    private int advised = Track.NONE;
 
     public ViewerDriver(World world, int home, Recorder recorder, Stage stage) {
         this.world = world;
@@ -42,6 +56,12 @@ public final class ViewerDriver {
         viewing = world.viewing(home);
         id = world.id(home);
         region = world.region(home);
+        meter = new ViewerMeter(world, region, recorder, stage);
+    }
+
+    /** The transport to give this home's viewer. */
+    public Transport watch(Transport real) {
+        return meter.watch(real);
     }
 
     /** When the viewer appears: 0 unless it came with an event. */
@@ -56,9 +76,19 @@ public final class ViewerDriver {
 
     /** Makes the request that is due. A host that is late leaves the viewer less time, never a later deadline. */
     public void ask(Viewer viewer) {
-        long segment = viewing.segment();
-        Request request =
-                new Request((long) home << REQUEST_NUMBER_BITS | viewing.number(), viewing.dueUs(), viewing.startup());
+        long top = viewing.segment();
+        if (!viewer.equals(known)) {
+            known = viewer;
+            advised = Track.NONE;
+            viewer.readAhead(world.scenario().viewers().readAheadUs());
+        }
+        meter.onAsk(top, viewing.dueUs());
+        boolean hls = world.scenario().viewers().player() == Scenario.Player.HLS;
+        long segment = hls
+                ? SegmentKey.onTrack(top, advised == Track.NONE || viewing.startup() ? viewer.advise(top) : advised)
+                : top;
+        Request request = new Request(segment, hls);
+        boolean follows = viewing.hasSuccessor();
         long deadlineUs = request.dueUs + allowedUs();
         recorder.ask(
                 request.number,
@@ -69,14 +99,30 @@ public final class ViewerDriver {
                 track(segment).kbps(),
                 request.dueUs,
                 deadlineUs);
-        viewing.advance();
+        advance();
         viewer.request(
-                segment, Math.clamp(deadlineUs - request.askedUs, 0, allowedUs()), request.startup, true, request);
+                segment, Math.clamp(deadlineUs - request.askedUs, 0, allowedUs()), request.startup, !hls, request);
+        if (hls) {
+            // The player does not know that it is about to change title.
+            advised = follows ? viewer.advise(top + 1) : Track.NONE;
+            request.onAdvice(follows ? Math.max(advised, viewer.outlook(top + 1)) : 0);
+        }
     }
 
     /** Passes over the request that is due, because the viewer is not running. */
     public void skip() {
+        advised = Track.NONE;
+        advance();
+    }
+
+    private void advance() {
+        long dueUs = viewing.dueUs();
         viewing.advance();
+        if (viewing.dueUs() == Long.MAX_VALUE) {
+            boolean stays = viewing.leavesUs() == world.scenario().durationUs();
+            stage.urgentlyAt(
+                    dueUs + allowedUs() + 1, () -> meter.finish(stays && known != null ? known.unplayedBytes() : 0));
+        }
     }
 
     private int allowedUs() {
@@ -88,25 +134,72 @@ public final class ViewerDriver {
     }
 
     private final class Request implements Requester {
-        private final long number;
-        private final long dueUs;
+        private final long number = (long) home << REQUEST_NUMBER_BITS | viewing.number();
+        private final long dueUs = viewing.dueUs();
+        private final boolean startup = viewing.startup();
         private final long askedUs = stage.nowUs();
-        private final boolean startup;
-        private boolean decided;
+        private final long asked;
+        private final boolean hls;
+        /** The track advised for the following segment, which sets the pace of handing this one over. */
+        private int nextTrack = Track.NONE;
 
-        Request(long number, long dueUs, boolean startup) {
-            this.number = number;
-            this.dueUs = dueUs;
-            this.startup = startup;
+        private @Nullable Runnable awaitingAdvice;
+
+        Request(long asked, boolean hls) {
+            this.asked = asked;
+            this.hls = hls;
         }
 
         @Override
         public void onDecision() {
-            decide(stage.nowUs() - askedUs);
+            recorder.timing(Timing.DECISION, dueUs, stage.nowUs() - askedUs);
         }
 
         @Override
         public void onPlayed(long segment, Segment content, int centralBytes) {
+            if (segment != (hls ? asked : SegmentKey.onTrack(asked, SegmentKey.track(segment)))) {
+                throw new IllegalStateException(
+                        "asked for " + SegmentKey.format(asked) + " and got " + SegmentKey.format(segment));
+            }
+            if (hls && nextTrack == Track.NONE) {
+                awaitingAdvice = () -> onPlayed(segment, content, centralBytes);
+                return;
+            }
+            long handOverUs = askedUs + (hls ? paceUs() : 0);
+            if (handOverUs > stage.nowUs()) {
+                stage.urgentlyAt(handOverUs, () -> handOver(segment, content, centralBytes));
+            } else {
+                handOver(segment, content, centralBytes);
+            }
+        }
+
+        @Override
+        public void onRefused(Refusal reason, int retryAfterMs) {
+            recorder.refused(number, stage.nowUs(), reason);
+            end(allowedUs());
+        }
+
+        void onAdvice(int track) {
+            nextTrack = track;
+            if (awaitingAdvice != null) {
+                awaitingAdvice.run();
+            }
+        }
+
+        private long paceUs() {
+            Title title = world.programme().catalogAt(dueUs).title(SegmentKey.title(asked));
+            int leftUs = (int) (dueUs + allowedUs() - HAND_OVER_MARGIN_US - askedUs);
+            return startup || title == null
+                    ? 0
+                    : HandOver.delayUs(
+                            title,
+                            SegmentKey.track(asked),
+                            nextTrack,
+                            track(asked).segmentBytes(),
+                            leftUs);
+        }
+
+        private void handOver(long segment, Segment content, int centralBytes) {
             long nowUs = stage.nowUs();
             Track track = track(segment);
             recorder.manifest(
@@ -116,29 +209,16 @@ public final class ViewerDriver {
                     stage.publishedHash(segment));
             recorder.played(number, nowUs, track.kbps(), stage.hash(content));
             recorder.count(Measure.PLAYED_BYTES, region, dueUs, track.segmentBytes());
+            meter.onPlayed(track.segmentBytes(), dueUs);
             if (centralBytes > 0) {
                 recorder.count(Measure.PLAYED_CENTRAL_BYTES, region, dueUs, centralBytes);
             }
             end(nowUs - dueUs);
         }
 
-        @Override
-        public void onRefused(Refusal reason, int retryAfterMs) {
-            recorder.refused(number, stage.nowUs(), reason);
-            end(allowedUs());
-        }
-
         private void end(long waitedUs) {
-            decide(allowedUs());
             if (startup) {
                 recorder.timing(Timing.FIRST_SEGMENT, dueUs, waitedUs);
-            }
-        }
-
-        private void decide(long tookUs) {
-            if (!decided) {
-                decided = true;
-                recorder.timing(Timing.DECISION, dueUs, tookUs);
             }
         }
     }

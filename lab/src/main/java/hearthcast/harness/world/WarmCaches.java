@@ -20,7 +20,7 @@ public final class WarmCaches {
             return;
         }
         WarmStart dealer = new WarmStart(
-                world.programme().onDemand(), shards, world.scenario().seed() * 31 + region);
+                world.programme().yesterday(), shards, world.scenario().seed() * 31 + region);
         int first = world.firstBox(region);
         for (int box = first;
                 box < first + world.scenario().regions().get(region).boxes();

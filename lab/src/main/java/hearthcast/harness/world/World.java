@@ -5,13 +5,16 @@ import hearthcast.core.auth.Receipt;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.predict.UptimeHistory;
+import hearthcast.harness.record.Kind;
+import hearthcast.harness.record.Recorder;
+import hearthcast.harness.scenario.Event;
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.scenario.Scenario.BoxClass;
 import hearthcast.harness.world.Dice.Use;
-import hearthcast.harness.world.UploadFault.Kind;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every hidden fact of a scenario. Immutable and safe on any thread; a question about one home costs the same in a fleet
@@ -64,8 +67,9 @@ public final class World {
         return scenario.capBytesPerS() / shrink;
     }
 
-    public long downlinkBytesPerS() {
-        return scenario.viewers().downlinkBytesPerS() / shrink;
+    public long downlinkBytesPerS(int home) {
+        List<Long> lines = scenario.viewers().downlinksBytesPerS();
+        return lines.get((int) (dice.unit(Use.DOWNLINK, home, 0) * lines.size())) / shrink;
     }
 
     /** What one region can receive from other regions' boxes, or {@link Region#UNLIMITED}. */
@@ -154,19 +158,75 @@ public final class World {
         if (draw >= type.stallRate() + type.truncateRate() + type.corruptRate()) {
             return UploadFault.NONE;
         }
-        Kind kind = draw < type.stallRate()
-                ? Kind.STALL
-                : draw < type.stallRate() + type.truncateRate() ? Kind.TRUNCATE : Kind.CORRUPT;
+        UploadFault.Kind kind = draw < type.stallRate()
+                ? UploadFault.Kind.STALL
+                : draw < type.stallRate() + type.truncateRate() ? UploadFault.Kind.TRUNCATE : UploadFault.Kind.CORRUPT;
         return new UploadFault(kind, random.nextDouble());
     }
 
     /** How long after the ledger has answered a receipt its box submits it again as if new, if it does. */
     public OptionalLong replayAfterUs(Receipt receipt) {
         int box = home(receipt.box());
-        SplittableRandom random = dice.stream(Use.REPLAY, box, receipt.mint());
+        SplittableRandom random = dice.stream(Use.REPLAY, box, receipt.mint() + receipt.number());
         return random.nextDouble() < boxClass(box).replayRate()
                 ? OptionalLong.of(random.nextLong(1, LONGEST_REPLAY_DELAY_US))
                 : OptionalLong.empty();
+    }
+
+    public Scenario.Nat nat(int home) {
+        double draw = dice.unit(Use.ROUTER, home, 0);
+        for (int kind = 0; kind < routers().shares().size(); kind++) {
+            draw -= routers().shares().get(kind);
+            if (draw < 0) {
+                return Scenario.Nat.values()[kind];
+            }
+        }
+        return Scenario.Nat.OPEN;
+    }
+
+    public boolean hasIpv6(int home) {
+        return dice.unit(Use.ROUTER, home, 1) < routers().ipv6Share();
+    }
+
+    /** A new router for the home's IPv4, unless the home is open. */
+    public @Nullable Router router(int home) {
+        Scenario.Nat kind = nat(home);
+        return kind == Scenario.Nat.OPEN
+                ? null
+                : new Router(kind, routers().timeoutUs(), dice.bits(Use.ROUTER, home, 2));
+    }
+
+    /** A new firewall for the home's IPv6, if it has that. */
+    public @Nullable Router firewall(int home) {
+        return hasIpv6(home)
+                ? new Router(Scenario.Nat.PORT_RESTRICTED, routers().timeoutUs(), 0)
+                : null;
+    }
+
+    /** When the home's router next rebinds, given when it last did or else 0; or {@link Long#MAX_VALUE}. */
+    public long nextRebindUs(int home, long lastUs) {
+        if (routers().meanRebindUs() == Event.NEVER || nat(home) == Scenario.Nat.OPEN) {
+            return Long.MAX_VALUE;
+        }
+        long atUs = lastUs
+                + Churn.micros(Churn.exponential(dice.stream(Use.REBIND, home, lastUs))
+                        * (double) routers().meanRebindUs()
+                        / 1e6);
+        return atUs < scenario.durationUs() ? atUs : Long.MAX_VALUE;
+    }
+
+    /** Writes the rows that describe one home. */
+    public void describe(int home, Recorder recorder) {
+        if (home < boxes()) {
+            recorder.box(id(home), region(home), boxClass(home).name());
+        }
+        if (routers().exist()) {
+            recorder.home(id(home), Kind.word(nat(home)), hasIpv6(home));
+        }
+    }
+
+    private Scenario.Routers routers() {
+        return scenario.network().routers();
     }
 
     /** Whether two homes can ever connect, whichever of them dials. */

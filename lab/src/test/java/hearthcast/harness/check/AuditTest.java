@@ -99,7 +99,7 @@ class AuditTest {
         Audit audit = new Audit(run(1));
         try (Recorder recorder = audit.recorder()) {
             evening(recorder, recorder, null, audit::advance);
-            recorder.lease(1, 9, 0, 0, SECOND_US);
+            recorder.lease(1, 9, 0, 7, 0, SECOND_US);
             recorder.egress(0, 1);
         }
         assertThat(audit.finish().violations()).hasSize(2).allMatch(line -> line.contains("too late to judge"));
@@ -117,7 +117,8 @@ class AuditTest {
                 SECONDS * SECOND_US,
                 List.of("east", "west"),
                 true,
-                sampleOneIn);
+                sampleOneIn,
+                0);
     }
 
     /** Leases are named differently in files, so the wording of violations is left out. */
@@ -169,7 +170,7 @@ class AuditTest {
     private static void upload(Recorder holder, Recorder source, int second, int box, @Nullable Promise fault) {
         long atUs = second * SECOND_US;
         source.spent(box, 5, second, atUs + SECOND_US + (fault == Promise.SLOTS ? 1 : 0));
-        holder.lease(box, 5, second, atUs, atUs + 4 * SECOND_US);
+        holder.lease(box, 5, second, 7, atUs, atUs + 4 * SECOND_US);
         for (int number : second < 60 ? List.of(second) : List.of(second, second - 60)) {
             source.receipt(box, 5, number, 1_000, ReceiptState.SENT, atUs);
             source.receipt(box, 5, number, 1_000, ReceiptState.ACKED, atUs + box * 1_000L);

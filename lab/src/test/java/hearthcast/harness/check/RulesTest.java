@@ -31,7 +31,7 @@ class RulesTest {
         for (int lease = random.nextInt(12); lease > 0; lease--) {
             int from = random.nextInt(4, 150);
             int until = from + random.nextInt(30);
-            rule.lease(lease, 7, from, until);
+            rule.lease(lease, 7, 8, from, until);
             if (random.nextBoolean()) {
                 int spent = from + random.nextInt(30);
                 rule.spent(lease, 7, spent);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LeaseLogTest {
     @Test
     void eachHoldersLeaseIsOneRowThatEndsAtExpiryOrWhenGivenUp(@TempDir Path dir) throws IOException {
-        Run run = new Run("sim", "hearthcast", "test", 1, 1, 8, 0, 1, List.of("east"), true, 1);
+        Run run = new Run("sim", "hearthcast", "test", 1, 1, 8, 0, 1, List.of("east"), true, 1, 0);
         try (Recorder recorder = CsvRecorder.buffered(dir, "w", run);
                 LeaseLog log = new LeaseLog(recorder)) {
             log.arrived(ticket(7, 0, 100), 10, 50);
@@ -27,7 +27,7 @@ class LeaseLogTest {
             log.givenUp(ticket(7, 1, 100), 70);
         }
         assertThat(Files.readAllLines(dir.resolve("record/leases-w.csv")))
-                .containsExactly(Kind.LEASES.header(), "7.3.0,7,10,30", "7.3.0,7,13,50", "7.3.1,7,20,60");
+                .containsExactly(Kind.LEASES.header(), "7.3.0,7,100,10,30", "7.3.0,7,101,13,50", "7.3.1,7,100,20,60");
     }
 
     private static Ticket ticket(long box, int number, long holder) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,10 +29,14 @@ class ScenarioTest {
 
         assertThat(scenario.capBytesPerS()).isEqualTo(5_000_000);
         assertThat(scenario.catalog().segmentBytes(0)).isEqualTo(4000 * 4 * 125);
-        assertThat(scenario.viewers()).isEqualTo(new Scenario.Audience(4_000_000, 600_000_000, 6_250_000));
-        assertThat(scenario.network()).isEqualTo(new Scenario.Network(20_000, 8_000, 40_000, Long.MAX_VALUE, 0, 0, 0));
+        assertThat(scenario.viewers())
+                .isEqualTo(
+                        new Scenario.Audience(4_000_000, 600_000_000, List.of(6_250_000L), 0, Scenario.Player.LIBRARY));
+        assertThat(scenario.network())
+                .isEqualTo(new Scenario.Network(20_000, 8_000, 40_000, Long.MAX_VALUE, 0, 0, 0, Scenario.Routers.NONE));
         assertThat(scenario.classes().getLast())
-                .isEqualTo(new Scenario.BoxClass("slow", 0.25, 1_000_000, 1, 2_000_000_000, 8e8, 1, 2, 1, 0, 0, 0, 0));
+                .isEqualTo(new Scenario.BoxClass(
+                        "slow", 0.25, 1_000_000, 1, 2_000_000_000, 8e8, 1, 2, 1, 0, 0, 0, 0, 0, 0));
     }
 
     @Test

@@ -5,20 +5,49 @@ import org.jspecify.annotations.Nullable;
 /**
  * A home's uplink and downlink.
  *
- * <p>The uplink is split equally among the uploads that have bytes left, and each holder hears of its share half a round
+ * <p>The uplink is split max-min fairly, up to each holder's line, among the uploads that have bytes left, and each holder hears of its share half a round
  * trip later. There a download is held to its region's {@link Trunk} and to a max-min fair share of the downlink. A source
  * does not learn of that, so what a held download cannot use does not go to the source's other uploads any sooner.
  */
 public abstract class AccessLink {
     private final double downlinkPerUs;
+    private final double contentInPerUs;
     private double uplinkPerUs;
     private boolean frozen;
     private @Nullable Upload uploads;
     private @Nullable Download downloads;
 
-    /** Every home has the same downlink, so it also bounds what any one upload can send. */
-    AccessLink(long downlinkBytesPerS) {
-        downlinkPerUs = (double) downlinkBytesPerS / 1e6;
+    /** {@code lineShare} of the downlink can be content. */
+    AccessLink(double downlinkBytesPerS, double lineShare) {
+        downlinkPerUs = downlinkBytesPerS / 1e6;
+        contentInPerUs = downlinkPerUs * lineShare;
+    }
+
+    /** This home's router has been passing packets to that address until now. */
+    abstract void keepMapping(long peer);
+
+    /** Call it before a router is used, or a transfer stops: the transfers' packets have kept their mappings alive. */
+    final void keepMappings() {
+        if (!frozen) {
+            for (Upload upload = uploads; upload != null; upload = upload.next) {
+                keepMapping(upload.holderAddress());
+            }
+            for (Download download = downloads; download != null; download = download.next) {
+                if (download.source.kind.isHome()) {
+                    keepMapping(download.address);
+                }
+            }
+        }
+    }
+
+    /** Both ends of every transfer stop hearing from each other. */
+    final void severTransfers() {
+        while (uploads != null) {
+            uploads.sever();
+        }
+        while (downloads != null) {
+            downloads.sever();
+        }
     }
 
     public void setUplink(double bytesPerS) {
@@ -37,6 +66,7 @@ public abstract class AccessLink {
     }
 
     void remove(Upload upload) {
+        keepMappings();
         uploads = Flow.without(uploads, upload);
         shareUplink();
     }
@@ -47,12 +77,14 @@ public abstract class AccessLink {
     }
 
     void remove(Download download) {
+        keepMappings();
         downloads = Flow.without(downloads, download);
         shareDownlink();
     }
 
     /** A frozen home neither sends nor reads, and its transfers keep their places. */
     void freeze(boolean freeze) {
+        keepMappings();
         frozen = freeze;
         shareUplink();
         shareDownlink();
@@ -70,8 +102,9 @@ public abstract class AccessLink {
         for (Upload upload = uploads; upload != null; upload = upload.next) {
             moving += upload.bytesToGoal() > 0 ? 1 : 0;
         }
-        double share = frozen ? 0 : Math.min(downlinkPerUs, uplinkPerUs / Math.max(1, moving));
+        double level = frozen ? 0 : moving < 2 ? uplinkPerUs : fairUplink(moving);
         for (Upload upload = uploads; upload != null; upload = upload.next) {
+            double share = upload.contentPerUs(level);
             if (upload.bytesToGoal() > 0) {
                 upload.sendAt(share);
                 if (moving > 1 || upload.truncates()) {
@@ -84,6 +117,17 @@ public abstract class AccessLink {
         }
     }
 
+    private double fairUplink(int moving) {
+        double[] lines = new double[moving];
+        int count = 0;
+        for (Upload upload = uploads; upload != null; upload = upload.next) {
+            if (upload.bytesToGoal() > 0) {
+                lines[count++] = upload.holderLinePerUs();
+            }
+        }
+        return Trunk.fairLevel(lines, uplinkPerUs);
+    }
+
     void shareDownlink() {
         double level = frozen ? 0 : Double.POSITIVE_INFINITY;
         double wanted = 0;
@@ -92,12 +136,12 @@ public abstract class AccessLink {
             wanted += download.wantedPerUs();
             count++;
         }
-        if (wanted > downlinkPerUs && !frozen) {
+        if (wanted > contentInPerUs && !frozen) {
             double[] wants = new double[count];
             for (Download download = downloads; download != null; download = download.next) {
                 wants[--count] = download.wantedPerUs();
             }
-            level = Trunk.fairLevel(wants, downlinkPerUs);
+            level = Trunk.fairLevel(wants, contentInPerUs);
         }
         for (Download download = downloads; download != null; download = download.next) {
             download.setRate(Math.min(download.wantedPerUs(), level));

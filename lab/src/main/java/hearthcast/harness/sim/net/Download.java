@@ -3,28 +3,41 @@ package hearthcast.harness.sim.net;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.UploadFault;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The holder's end of a transfer, on the holder's lane.
  *
- * <p>The handshake takes a round trip. The request reaches the {@link Upload} half a round trip later, and the first byte
- * comes back after another half. The holder's close takes half a round trip too, and the source sends until it arrives.
+ * <p>Between homes the first pull leaves at once and passes both routers, or is repeated. The first byte comes a round
+ * trip later. The origin's handshake comes first. The holder's close takes half a round trip, and the source sends until
+ * it arrives.
  */
 final class Download extends Flow<Download> implements Transfer {
     /** TCP's first retransmission. */
-    static final int RETRY_US = 1_000_000;
+    private static final int TCP_RETRY_US = 1_000_000;
+
+    /** TCP's and then the encryption's. */
+    private static final int ORIGIN_HANDSHAKE_ROUND_TRIPS = 2;
+
+    private static final int SOONEST_REPEAT_US = 20_000;
+    /** Later repeats are twice as far apart each time, up to {@link #TCP_RETRY_US}. */
+    private static final int QUICK_REPEATS = 4;
+
+    private static final int MOST_REPEATS = 30;
 
     /** The response's head and the signed manifest, which precede the chunks. */
     private static final long HEAD_BYTES = 711;
 
     final Transfers transfers;
     final Machine source;
+    final long address;
     final Ticket ticket;
     final int first;
     final int requestedEnd;
     final int oneWayUs;
+    final double goodput;
 
     private final Incarnation process;
     private final TokenAssembly assembly;
@@ -34,6 +47,9 @@ final class Download extends Flow<Download> implements Transfer {
     private @Nullable Trunk trunk;
     private UploadFault fault = UploadFault.NONE;
     private double offeredPerUs;
+    private long pulledUs;
+    private int repeats;
+    private boolean severed;
     private int end;
     private int verified;
     private int receivedBytes;
@@ -41,13 +57,21 @@ final class Download extends Flow<Download> implements Transfer {
     private boolean ended;
     private boolean closed;
 
-    Download(TokenAssembly assembly, Machine source, Ticket ticket, int first, int end, Listener listener) {
+    Download(
+            TokenAssembly assembly,
+            Machine source,
+            long address,
+            Ticket ticket,
+            int first,
+            int end,
+            Listener listener) {
         super(assembly.holder.machine.lane);
         if (first < 0 || first >= end || end > Chunks.COUNT) {
             throw new IllegalArgumentException("chunks " + first + " to " + end);
         }
         this.assembly = assembly;
         this.source = source;
+        this.address = address;
         this.ticket = ticket;
         this.first = first;
         this.requestedEnd = end;
@@ -57,12 +81,52 @@ final class Download extends Flow<Download> implements Transfer {
         process = assembly.holder;
         segmentBytes = assembly.segmentBytes;
         oneWayUs = transfers.network.roundTripUs(source, process.machine) / 2;
+        goodput = Goodput.ofPath(transfers.world.scenario().network().loss(), 2 * oneWayUs);
         upload = new Upload(this);
     }
 
     void dial() {
         lane.transfers++;
-        lane.post(source.lane, 3L * oneWayUs + (transfers.network.drawLoss(lane) ? RETRY_US : 0), upload::onRequest);
+        pull();
+    }
+
+    /** The pull did not get through. */
+    void onMissed() {
+        long firstUs = source.kind.isHome() ? repeatUs() : TCP_RETRY_US;
+        if (repeats < MOST_REPEATS) {
+            long waitUs = Math.min(firstUs << Math.max(0, ++repeats - QUICK_REPEATS), Math.max(firstUs, TCP_RETRY_US));
+            lane.at(pulledUs + waitUs, () -> process.call(this::pull));
+        }
+    }
+
+    /** The holder's router has rebound. */
+    void sever() {
+        read();
+        severed = true;
+        offeredPerUs = 0;
+        setRate(0);
+        holder().remove(this);
+        lane.post(source.lane, oneWayUs, upload::sever);
+    }
+
+    private void pull() {
+        if (ended) {
+            return;
+        }
+        pulledUs = lane.nowUs();
+        boolean toHome = source.kind.isHome();
+        long from = toHome ? holder().send(address, false) : holder().address();
+        if (from == 0 || transfers.network.drawLoss(lane)) {
+            onMissed();
+        } else {
+            Upload other = upload;
+            long legs = 1L + (toHome ? 0 : 2 * ORIGIN_HANDSHAKE_ROUND_TRIPS);
+            lane.post(source.lane, legs * oneWayUs, () -> other.onRequest(from));
+        }
+    }
+
+    private long repeatUs() {
+        return Math.max(SOONEST_REPEAT_US, 4L * oneWayUs);
     }
 
     @Override
@@ -98,7 +162,11 @@ final class Download extends Flow<Download> implements Transfer {
             closed = true;
             assembly.countReceived(receivedBytes, source);
             Upload other = upload;
-            lane.post(source.lane, oneWayUs, () -> other.onClosed(provenBytes, proof));
+            long delayUs = oneWayUs + (transfers.network.drawLoss(lane) ? repeatUs() : 0);
+            long from = source.kind.isHome() ? holder().send(address, false) : holder().address();
+            if (!severed) {
+                lane.post(source.lane, delayUs, () -> other.onClosed(from, provenBytes, proof));
+            }
         }
     }
 
@@ -107,7 +175,7 @@ final class Download extends Flow<Download> implements Transfer {
     }
 
     boolean isReceiving() {
-        return !ended && process.isAlive();
+        return !ended && !severed && process.isAlive();
     }
 
     double offeredPerUs() {

@@ -87,7 +87,24 @@ public final class Incarnation implements Env, Runnable {
 
     @Override
     public void send(long address, DirectBuffer datagram, int length) {
-        network.send(machine, address, datagram, length);
+        network.send(machine, address, datagram, length, false);
+    }
+
+    @Override
+    public void sendNear(long address, DirectBuffer datagram, int length) {
+        machine.send(address, false);
+    }
+
+    @Override
+    public void sendAside(long address, DirectBuffer datagram, int length) {
+        if (!machine.kind.isHome()) {
+            network.send(machine, address, datagram, length, true);
+        }
+    }
+
+    @Override
+    public List<Long> ownAddresses() {
+        return machine.ownAddresses();
     }
 
     @Override

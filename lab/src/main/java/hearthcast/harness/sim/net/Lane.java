@@ -15,7 +15,6 @@ public final class Lane extends Timeline {
     final UnsafeBuffer arriving = new UnsafeBuffer(new byte[0]);
     long datagrams;
     long transfers;
-    long uploadsNotInStock;
 
     private final int number;
     private final Recorder recorder;

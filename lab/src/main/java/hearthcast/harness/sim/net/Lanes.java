@@ -18,7 +18,7 @@ import java.util.function.IntFunction;
  */
 public final class Lanes implements AutoCloseable {
     /** How much has been simulated. */
-    public record Work(long tasks, long datagrams, long transfers, long uploadsNotInStock) {}
+    public record Work(long tasks, long datagrams, long transfers) {}
 
     private record Interlude(long atUs, long order, Runnable task) {}
 
@@ -86,8 +86,7 @@ public final class Lanes implements AutoCloseable {
         return new Work(
                 lanes.stream().mapToLong(Lane::tasksRun).sum(),
                 lanes.stream().mapToLong(lane -> lane.datagrams).sum(),
-                lanes.stream().mapToLong(lane -> lane.transfers).sum(),
-                lanes.stream().mapToLong(lane -> lane.uploadsNotInStock).sum());
+                lanes.stream().mapToLong(lane -> lane.transfers).sum());
     }
 
     /** Ends the threads and closes the recorders. */

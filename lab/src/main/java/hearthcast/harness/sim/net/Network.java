@@ -1,7 +1,10 @@
 package hearthcast.harness.sim.net;
 
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.sim.net.Machine.Kind;
+import hearthcast.harness.world.DatagramBudget;
+import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,13 +37,17 @@ public final class Network {
         spec = world.scenario().network();
         for (int home = 0; home < world.homes(); home++) {
             Kind kind = home < world.boxes() ? Kind.BOX : Kind.VIEWER;
-            machines.add(new Machine(
+            Machine machine = new Machine(
                     laneOfHome.apply(home),
                     home,
                     kind,
                     world.region(home),
                     world.driftPpm(home),
-                    world.downlinkBytesPerS()));
+                    (double) world.downlinkBytesPerS(home),
+                    Goodput.ofLine(spec.loss()));
+            machine.putBehind(world.router(home), world.firewall(home));
+            machines.add(machine);
+            planRebind(machine, 0);
         }
     }
 
@@ -50,8 +57,22 @@ public final class Network {
 
     public Machine addServer(Lane lane, Kind kind, int region) {
         int number = machines.size();
-        machines.add(new Machine(lane, number, kind, region, world.driftPpm(world.homes() - 1L - number), 0));
+        machines.add(new Machine(lane, number, kind, region, world.driftPpm(world.homes() - 1L - number), 0, 1));
         return machines.getLast();
+    }
+
+    /** A shard with a budget of datagrams of its own. */
+    public Machine addShard(Lane lane, int region) {
+        Machine shard = addServer(lane, Kind.SERVER, region);
+        shard.budget = new DatagramBudget(world.scenario().regions().get(region));
+        return shard;
+    }
+
+    /** A shard that shares another's budget. */
+    public Machine addShardBeside(Machine sibling) {
+        Machine shard = addServer(sibling.lane, Kind.SERVER, sibling.region);
+        shard.budget = sibling.budget;
+        return shard;
     }
 
     /** Gives an idle machine a new process. */
@@ -87,26 +108,28 @@ public final class Network {
 
     @Nullable
     Machine machineAt(long address) {
-        int number = Machine.numberAt(address);
-        return number >= 0 && number < machines.size() ? machines.get(number) : null;
+        long number = Machine.numberAt(address);
+        return number >= 0 && number < machines.size() ? machines.get((int) number) : null;
     }
 
     boolean drawLoss(Lane lane) {
         return lane.random.nextDouble() < spec.loss();
     }
 
-    void send(Machine from, long address, DirectBuffer datagram, int length) {
+    void send(Machine from, long address, DirectBuffer datagram, int length, boolean aside) {
         Lane lane = from.lane;
         SplittableRandom random = lane.random;
         lane.datagrams++;
         Machine to = machineAt(address);
-        if (to == null || !passes(from, to) || drawLoss(lane)) {
+        long waitUs = takeTurn(from);
+        long source = from.send(address, aside);
+        if (waitUs == DatagramBudget.DROPPED || source == 0 || to == null || !passes(from, to) || drawLoss(lane)) {
             return;
         }
         byte[] bytes = new byte[length];
         datagram.getBytes(0, bytes);
-        Datagram travelling = new Datagram(from.address(), to, bytes);
-        int delayUs = roundTripUs(from, to) / 2;
+        Datagram travelling = new Datagram(source, address, to, bytes);
+        long delayUs = waitUs + roundTripUs(from, to) / 2;
         if (weather == null) {
             lane.post(to.lane, delayUs, travelling);
         } else if (random.nextDouble() >= weather.loss) {
@@ -114,6 +137,36 @@ public final class Network {
                 boolean held = random.nextDouble() < weather.delayShare;
                 lane.post(to.lane, delayUs + (held ? random.nextLong(weather.longestDelayUs + 1L) : 0), travelling);
             } while (random.nextDouble() < weather.duplicateShare);
+        }
+    }
+
+    /** How long a datagram waits to be read or sent here, or {@link DatagramBudget#DROPPED}. */
+    private static long takeTurn(Machine machine) {
+        if (machine.budget == null) {
+            return 0;
+        }
+        long nowUs = machine.lane.nowUs();
+        long waitUs = machine.budget.waitUs(nowUs);
+        if (nowUs >= 0) {
+            boolean dropped = waitUs == DatagramBudget.DROPPED;
+            machine.lane
+                    .recorder()
+                    .count(
+                            dropped ? Measure.SCHEDULER_DATAGRAMS_DROPPED : Measure.SCHEDULER_DATAGRAMS,
+                            machine.region,
+                            nowUs,
+                            1);
+        }
+        return waitUs;
+    }
+
+    private void planRebind(Machine home, long lastUs) {
+        long atUs = world.nextRebindUs(home.number, lastUs);
+        if (atUs != Long.MAX_VALUE) {
+            home.lane.at(atUs, () -> {
+                home.rebind();
+                planRebind(home, atUs);
+            });
         }
     }
 
@@ -129,24 +182,33 @@ public final class Network {
                 || world.reachable(from.number, to.number);
     }
 
-    private static final class Datagram implements Runnable {
-        private final long from;
-        private final Machine to;
-        private final byte[] bytes;
-
-        Datagram(long from, Machine to, byte[] bytes) {
-            this.from = from;
-            this.to = to;
-            this.bytes = bytes;
-        }
-
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Datagram(long from, long address, Machine to, byte[] bytes) implements Runnable {
+        /** It arrives. */
         @Override
         public void run() {
             Incarnation process = to.running;
-            if (process != null && process.hasRoomForDatagram() && process.admits(this)) {
-                to.lane.arriving.wrap(bytes);
-                process.onDatagram(to.lane.arriving, from);
+            if (process != null && process.hasRoomForDatagram() && to.letsIn(from, address)) {
+                if (process.isPaused()) {
+                    process.call(() -> queue(process));
+                } else {
+                    queue(process);
+                }
             }
+        }
+
+        private void queue(Incarnation process) {
+            long waitUs = takeTurn(to);
+            if (waitUs == 0) {
+                read(process);
+            } else if (waitUs != DatagramBudget.DROPPED) {
+                to.lane.after(waitUs, () -> process.call(() -> read(process)));
+            }
+        }
+
+        private void read(Incarnation process) {
+            to.lane.arriving.wrap(bytes);
+            process.onDatagram(to.lane.arriving, from);
         }
     }
 }

@@ -12,25 +12,25 @@ final class OriginPacer {
     private final Incarnation origin;
     private final Lane lane;
     private final EgressLimiter limiter;
-    private final long mostPerTick;
     private final List<Paced> queue = new ArrayList<>();
     private boolean ticking;
 
     private static final class Paced {
         final Upload upload;
+        final long mostPerTick;
         long leftBytes;
 
         Paced(Upload upload) {
             this.upload = upload;
+            mostPerTick = (long) Math.ceil(upload.contentPerUs(Double.POSITIVE_INFINITY) * TICK_US);
             leftBytes = upload.bytesToGoal();
         }
     }
 
-    OriginPacer(Incarnation origin, EgressLimiter limiter, long downlinkBytesPerS) {
+    OriginPacer(Incarnation origin, EgressLimiter limiter) {
         this.origin = origin;
         this.limiter = limiter;
         lane = origin.machine.lane;
-        mostPerTick = Math.ceilDiv(downlinkBytesPerS, 1_000_000 / TICK_US);
     }
 
     void add(Upload upload) {
@@ -60,12 +60,12 @@ final class OriginPacer {
         long sentBytes = 0;
         boolean dry = origin.isPaused();
         for (Paced paced : queue) {
-            long wanted = dry || !paced.upload.isConnected() ? 0 : Math.min(paced.leftBytes, mostPerTick);
+            long wanted = dry || !paced.upload.isConnected() ? 0 : Math.min(paced.leftBytes, paced.mostPerTick);
             long taken = wanted == 0 ? 0 : limiter.take(wanted, origin.nowUs());
             dry |= taken < wanted;
             sentBytes += taken;
             paced.leftBytes -= taken;
-            paced.upload.sendAt((double) (paced.leftBytes == 0 ? mostPerTick : taken) / TICK_US);
+            paced.upload.sendAt((double) (paced.leftBytes == 0 ? paced.mostPerTick : taken) / TICK_US);
         }
         if (sentBytes > 0) {
             lane.recorder().egress(lane.nowUs(), sentBytes);

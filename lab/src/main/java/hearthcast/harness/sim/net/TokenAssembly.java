@@ -1,11 +1,13 @@
 package hearthcast.harness.sim.net;
 
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Assembly;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.harness.record.Measure;
-import java.util.Objects;
+import hearthcast.harness.world.Unanswered;
 
 /**
  * Keeps the chunks whose words match the manifest. A segment taken before it is whole has the wrong token, which the
@@ -19,7 +21,6 @@ final class TokenAssembly implements Assembly {
     private final long startedUs;
     private int kept;
     private long token;
-    private boolean taken;
 
     TokenAssembly(Transfers transfers, Incarnation holder, long segment) {
         this.transfers = transfers;
@@ -31,25 +32,35 @@ final class TokenAssembly implements Assembly {
 
     @Override
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
-        Machine source = Objects.requireNonNull(transfers.network.machineAt(address), "a source's address");
-
-        Download download = new Download(this, source, ticket, first, end, listener);
+        Machine source = transfers.network.machineAt(address);
+        if (source == null || source.kind == Machine.Kind.SERVER) {
+            return new Unanswered();
+        }
+        Download download = new Download(this, source, address, ticket, first, end, listener);
         download.dial();
         return download;
     }
 
     @Override
-    public Segment part(int first, int end) {
-        return segment();
+    public Segment segment() {
+        if (holder.machine.kind == Machine.Kind.BOX) {
+            requireVerified(0, Chunks.COUNT);
+        }
+        return new Segment(Tokens.toBytes(token), transfers.blank(segment));
     }
 
     @Override
-    public Segment segment() {
-        if (!taken) {
-            taken = true;
-            countWaste(-segmentBytes);
+    public Segment part(int first, int end) {
+        requireVerified(first, end);
+        int bytes = Chunks.offset(segmentBytes, end) - Chunks.offset(segmentBytes, first);
+        return new Segment(Tokens.part(segment, first, end), transfers.blankPart(bytes));
+    }
+
+    private void requireVerified(int first, int end) {
+        if ((Chunks.mask(first, end) & ~kept) != 0) {
+            throw new IllegalStateException("chunks " + first + " to " + end + " of " + SegmentKey.format(segment)
+                    + " were taken before they were verified");
         }
-        return new Segment(Tokens.toBytes(token), transfers.blank(segment));
     }
 
     /** Keeps the chunk if it verifies. */
@@ -64,17 +75,9 @@ final class TokenAssembly implements Assembly {
         return true;
     }
 
-    /** Everything received counts as waste until the segment is taken. Both go under one time, so that they cancel. */
     void countReceived(int bytes, Machine source) {
-        countWaste(bytes);
         if (source.kind.isHome() && source.region != holder.machine.region) {
             holder.machine.lane.recorder().count(Measure.CROSS_REGION_BYTES, holder.machine.region, startedUs, bytes);
-        }
-    }
-
-    private void countWaste(int bytes) {
-        if (holder.machine.kind == Machine.Kind.VIEWER) {
-            holder.machine.lane.recorder().count(Measure.WASTED_BYTES, holder.machine.region, startedUs, bytes);
         }
     }
 }

@@ -9,8 +9,13 @@ public final class Tokens {
 
     /** The token of the segment as published. */
     public static byte[] published(long segment) {
+        return part(segment, 0, Chunks.COUNT);
+    }
+
+    /** The token of some of its chunks. */
+    public static byte[] part(long segment, int first, int end) {
         long sum = 0;
-        for (int chunk = 0; chunk < Chunks.COUNT; chunk++) {
+        for (int chunk = first; chunk < end; chunk++) {
             sum += chunk(segment, chunk);
         }
         return toBytes(sum);

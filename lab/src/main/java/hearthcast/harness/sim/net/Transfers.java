@@ -7,6 +7,8 @@ import hearthcast.core.transfer.Transport;
 import hearthcast.harness.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The modelled transport: what all transfers have in common. */
@@ -14,7 +16,7 @@ public final class Transfers {
     /** What sources really have, whatever their cores believe. Asked on the source's lane. */
     @FunctionalInterface
     public interface Stock {
-        boolean has(Machine source, long segment);
+        boolean has(Machine source, long segment, int first, int end);
     }
 
     final World world;
@@ -25,6 +27,7 @@ public final class Transfers {
     /** One blank array for each track, shared by all its segments, so that cores see true sizes. */
     private final byte[][] blanks;
 
+    private final Map<Integer, byte[]> partBlanks = new ConcurrentHashMap<>();
     private @Nullable OriginPacer pacer;
 
     public Transfers(World world, Network network, Stock stock) {
@@ -49,11 +52,15 @@ public final class Transfers {
 
     /** From now on the origin's bytes go through this process's limiter. */
     public void originStarted(Incarnation origin, EgressLimiter limiter) {
-        pacer = new OriginPacer(origin, limiter, world.downlinkBytesPerS());
+        pacer = new OriginPacer(origin, limiter);
     }
 
     byte[] blank(long segment) {
         return blanks[SegmentKey.track(segment)];
+    }
+
+    byte[] blankPart(int bytes) {
+        return partBlanks.computeIfAbsent(bytes, byte[]::new);
     }
 
     /** The limited link between the two, if there is one. */

@@ -1,6 +1,7 @@
 package hearthcast.harness.sim.net;
 
 import hearthcast.core.transfer.Source;
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.world.UploadFault;
 import org.jspecify.annotations.Nullable;
 
@@ -9,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * that it tells the holder takes half a round trip. A source that is offline or unreachable just never answers.
  */
 final class Upload extends Flow<Upload> {
-    private static final int MOST_RETRIES = 8;
 
     private final Download download;
     private final Machine source;
-    private int retries;
+    private long holderAddress;
     private @Nullable Incarnation server;
     private Source.@Nullable Upload slot;
     private boolean truncates;
     private boolean stopped;
+    private boolean severed;
 
     /** What the holder has yet to hear, with the first bytes. */
     private @Nullable UploadFault untold;
@@ -40,28 +41,50 @@ final class Upload extends Flow<Upload> {
         return download.transfers.network.connects(source, download.holder());
     }
 
-    void onRequest() {
+    long holderAddress() {
+        return holderAddress;
+    }
+
+    double holderLinePerUs() {
+        return download.holder().downlinkPerUs();
+    }
+
+    /** How fast content moves, given so much of the source's line. */
+    double contentPerUs(double linePerUs) {
+        return Math.min(linePerUs, holderLinePerUs()) * download.goodput;
+    }
+
+    void onRequest(long from) {
         if (stopped) {
             return;
         }
         Incarnation process = source.running;
-        if (!isConnected() || (process == null && source.kind.isHome())) {
-            if (retries++ < MOST_RETRIES) {
-                lane.after(Download.RETRY_US, this::onRequest);
-            }
+        if (!hears(from) || (process == null && source.kind.isHome())) {
+            tell(download::onMissed);
         } else if (process == null) {
             reset();
         } else {
             server = process;
-            process.call(() -> open(process));
+            holderAddress = from;
+            process.call(() -> greet(process));
         }
     }
 
-    void onClosed(int provenBytes, long proof) {
+    void onClosed(long from, int provenBytes, long proof) {
+        boolean heard = !severed && server != null && hears(from);
         stop();
-        if (server != null && isConnected()) {
+        if (heard && server != null) {
             server.call(() -> freeSlot(provenBytes, proof));
         }
+    }
+
+    /** A router on the way has rebound. The slot stays taken until the core cuts the upload off. */
+    void sever() {
+        if (!stopped) {
+            sendAt(0);
+            stop();
+        }
+        severed = true;
     }
 
     void sendAt(double perUs) {
@@ -95,14 +118,30 @@ final class Upload extends Flow<Upload> {
         }
     }
 
+    /** A box first has an address that it did not send the ticket to echo a token. */
+    private void greet(Incarnation process) {
+        source.send(holderAddress, false);
+        Source core = process.source();
+        Source.Secret secret = core == null || !source.kind.isHome() ? null : core.secret(download.ticket);
+        if (secret == null || secret.provenAddress() == holderAddress) {
+            open(process);
+        } else {
+            lane.after(2L * download.oneWayUs, () -> process.call(() -> open(process)));
+        }
+    }
+
     private void open(Incarnation process) {
+        if (stopped) {
+            return;
+        }
         Source core = process.source();
         slot = core == null ? null : core.open(download.ticket, download.first, download.requestedEnd, this::reset);
         if (slot == null) {
             stopped = true;
             tell(download::onTurnedAway);
-        } else if (!download.transfers.stock.has(source, download.ticket.segment())) {
-            lane.uploadsNotInStock++;
+        } else if (!download.transfers.stock.has(
+                source, download.ticket.segment(), download.first, download.requestedEnd)) {
+            lane.recorder().count(Measure.UPLOADS_NOT_HELD, download.holder().region, lane.nowUs(), 1);
             reset();
             freeSlot(0, 0);
         } else if (!stopped) {
@@ -114,6 +153,10 @@ final class Upload extends Flow<Upload> {
             setGoal(download.lastPosition(fault));
             download.transfers.startSending(this, source);
         }
+    }
+
+    private boolean hears(long from) {
+        return isConnected() && source.letsIn(from, download.address);
     }
 
     private void freeSlot(int provenBytes, long proof) {

@@ -36,7 +36,7 @@ class NetworkTest {
     private Transfers transfers;
 
     @Test
-    void aTransferTakesTwoRoundTripsAndItsBytes() {
+    void aTransferTakesARoundTripAndItsBytes() {
         open(SMALL);
         Pull near = new Pull(VIEWER, box(0));
         Pull far = new Pull(VIEWER + 1, box(WEST_BOX));
@@ -44,8 +44,8 @@ class NetworkTest {
         assertThat(near.transfer.verifiedChunks()).isEqualTo(16);
 
         lanes.runUntil(5_000_000);
-        near.assertEnded(End.COMPLETE, 1_040);
-        far.assertEnded(End.COMPLETE, 1_120);
+        near.assertEnded(End.COMPLETE, 1_020);
+        far.assertEnded(End.COMPLETE, 1_060);
         assertThat(near.assembly.segment().manifest()).isEqualTo(Tokens.published(SEGMENT));
     }
 
@@ -58,9 +58,9 @@ class NetworkTest {
         half.transfer.shorten(16);
         lanes.runUntil(5_000_000);
 
-        half.assertEnded(End.COMPLETE, 1_040);
+        half.assertEnded(End.COMPLETE, 1_020);
         // The box goes on sending to the first holder for a round trip, until its close arrives.
-        whole.assertEnded(End.COMPLETE, 1_550);
+        whole.assertEnded(End.COMPLETE, 1_530);
         assertThat(half.assembly.segment().manifest()).isNotEqualTo(Tokens.published(SEGMENT));
     }
 
@@ -69,7 +69,7 @@ class NetworkTest {
         open(edited("mean_watch_s = 600", "mean_watch_s = 600\ndownlink_mbps = 16"));
         List<Pull> pulls = List.of(new Pull(VIEWER, box(0)), new Pull(VIEWER, box(1)));
         lanes.runUntil(5_000_000);
-        pulls.forEach(pull -> pull.assertEnded(End.COMPLETE, 2_040));
+        pulls.forEach(pull -> pull.assertEnded(End.COMPLETE, 2_020));
     }
 
     @Test
@@ -79,7 +79,7 @@ class NetworkTest {
                 .mapToObj(n -> new Pull(VIEWER + n, box(WEST_BOX + n)))
                 .toList();
         lanes.runUntil(5_000_000);
-        pulls.forEach(pull -> pull.assertEnded(End.COMPLETE, 3_120));
+        pulls.forEach(pull -> pull.assertEnded(End.COMPLETE, 3_060));
     }
 
     @Test
@@ -94,7 +94,7 @@ class NetworkTest {
         process.crash();
         lanes.runUntil(5_000_000);
 
-        assertThat(first.endedUs).isBetween(1_040_000L, 1_080_000L);
+        assertThat(first.endedUs).isBetween(1_060_000L, 1_100_000L);
         second.assertEnded(End.BROKEN, 1_515);
     }
 
@@ -114,7 +114,7 @@ class NetworkTest {
         assertThat(lost.end).isNull();
         assertThat(lost.transfer.verifiedChunks()).isEqualTo(16);
         assertThat(unanswered.end).isNull();
-        delayed.assertEnded(End.COMPLETE, 3_040);
+        delayed.assertEnded(End.COMPLETE, 3_020);
     }
 
     @Test
@@ -173,7 +173,7 @@ class NetworkTest {
         Audit audit = new Audit(Runs.of(world, "sim", "test", false, 1));
         lanes = new Lanes(new Lanes.Shape(3, 4_000, 1), 0, 1, _ -> audit.recorder());
         network = new Network(world, lanes, home -> lanes.all().get(home < VIEWER ? 0 : 1));
-        transfers = new Transfers(world, network, (_, _) -> true);
+        transfers = new Transfers(world, network, (_, _, _, _) -> true);
     }
 
     private Machine box(int number) {
