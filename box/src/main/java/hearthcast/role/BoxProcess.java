@@ -11,7 +11,6 @@ import hearthcast.cluster.Json;
 import hearthcast.core.Address;
 import hearthcast.core.Home;
 import hearthcast.hls.gateway.Gateway;
-import hearthcast.media.Verifier;
 import hearthcast.net.Addresses;
 import hearthcast.net.Endpoint;
 import hearthcast.net.Exchange;
@@ -53,7 +52,7 @@ public final class BoxProcess implements AutoCloseable {
 
         HomeHost host = resources.add(new HomeHost(loop, endpoint.socket(), join, settings.region(), dataDir));
         Lender lender = Lender.isNeeded(settings)
-                ? new Lender(resources, loop, host, Verifier.of(join.manifestPublicKey()), settings)
+                ? new Lender(resources, loop, host, host.directory().verifier(), settings)
                 : null;
         resources.add(loop); // again, so that the core stops before its disks are closed
         BoxMetrics metrics = new BoxMetrics(admin, host, lender, loop);

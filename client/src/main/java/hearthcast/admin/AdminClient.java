@@ -4,25 +4,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.Hosts;
 import hearthcast.cluster.Json;
+import hearthcast.cluster.Rotation;
 import hearthcast.cluster.Server;
 import hearthcast.cluster.Tls;
+import hearthcast.cluster.TrustStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -32,37 +39,41 @@ import tools.jackson.core.JacksonException;
  */
 public final class AdminClient implements AutoCloseable {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ROTATIONS_TIMEOUT = Duration.ofSeconds(2);
+    private static final int ROTATION_SOURCES = 3;
     private static final int MAX_REPLY_BYTES = 64 << 20;
     private static final int MAX_MESSAGE_BYTES = 1_000;
 
-    private final HttpClient http;
+    private final Connections http;
+    private final @Nullable TrustStore trust;
     private final @Nullable String token;
     private final Duration timeout;
 
-    private AdminClient(HttpClient http, @Nullable String token, Duration timeout) {
+    private AdminClient(Connections http, @Nullable TrustStore trust, @Nullable String token, Duration timeout) {
         this.http = http;
+        this.trust = trust;
         this.token = token;
         this.timeout = timeout;
     }
 
     /** Shows the admin token. */
     public static AdminClient operator(ClusterDir cluster) {
-        return of(cluster.join().tls(), cluster.adminToken());
+        return new AdminClient(
+                new Connections(cluster.trust().tls()), cluster.trust(), cluster.adminToken(), DEFAULT_TIMEOUT);
     }
 
     /** Shows the server certificate. */
     public static AdminClient server(ClusterDir cluster) {
-        return of(cluster.tls(), null);
+        return new AdminClient(new Connections(cluster.tls()), cluster.trust(), null, DEFAULT_TIMEOUT);
+    }
+
+    /** Shows nothing. */
+    public static AdminClient home(TrustStore trust) {
+        return new AdminClient(new Connections(trust.tls()), trust, null, DEFAULT_TIMEOUT);
     }
 
     public static AdminClient of(Tls tls, @Nullable String token) {
-        HttpClient http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(CONNECT_TIMEOUT)
-                .sslContext(tls.context())
-                .build();
-        return new AdminClient(http, token, DEFAULT_TIMEOUT);
+        return new AdminClient(new Connections(tls), null, token, DEFAULT_TIMEOUT);
     }
 
     public static String encode(String queryValue) {
@@ -71,7 +82,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** The result shares this client's connections. */
     public AdminClient withTimeout(Duration limit) {
-        return new AdminClient(http, token, limit);
+        return new AdminClient(http, trust, token, limit);
     }
 
     public <T> T get(Server server, String path, Class<T> type) throws IOException {
@@ -118,17 +129,53 @@ public final class AdminClient implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
+        http.close();
     }
 
+    /** If either side distrusts the other's certificate, this node may have missed a rotation. */
     private <T> HttpResponse<T> exchange(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
+            throws IOException {
+        int known = trust == null ? 0 : trust.now().rotations().size();
+        try {
+            HttpResponse<T> response = attempt(uri, method, body, reader);
+            boolean isOutdated =
+                    response.statusCode() == 401 && token == null && trust != null && learnsMoreThan(known, trust);
+            return isOutdated ? attempt(uri, method, body, reader) : response;
+        } catch (IOException e) {
+            if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust)) {
+                return attempt(uri, method, body, reader);
+            }
+            throw e;
+        }
+    }
+
+    private boolean learnsMoreThan(int known, TrustStore store) {
+        AdminClient anonymous = new AdminClient(http, null, null, ROTATIONS_TIMEOUT);
+        List<URI> sources = new ArrayList<>(store.sources());
+        Collections.shuffle(sources);
+        for (URI source :
+                Hosts.everyAddress(sources.stream().limit(ROTATION_SOURCES).toList())) {
+            if (store.now().rotations().size() > known) {
+                break;
+            }
+            try {
+                Rotation[] all = anonymous.get(source, Listener.DEFAULT_MAX_BODY_BYTES, Rotation[].class);
+                store.learn(Stream.ofNullable(all).flatMap(Stream::of).toList());
+            } catch (IOException | BadInput | IllegalArgumentException unusable) {
+                // The next may do, and the caller hears of the first failure.
+            }
+        }
+        return store.now().rotations().size() > known;
+    }
+
+    private <T> HttpResponse<T> attempt(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
             throws IOException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         if (token != null) {
             request.header("Authorization", "Bearer " + token);
         }
-        Future<HttpResponse<T>> response = http.sendAsync(request.build(), reader);
+        Future<HttpResponse<T>> response = http.send(request.build(), reader);
         try {
             return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {

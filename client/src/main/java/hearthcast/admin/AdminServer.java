@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** What every role embeds: health and metrics on a plain port, and the role's own routes behind TLS. */
@@ -19,6 +20,7 @@ public final class AdminServer implements AutoCloseable {
     private final @Nullable Listener secure;
     private final Metrics metrics = new Metrics();
     private final Map<String, Supplier<@Nullable String>> checks = new ConcurrentSkipListMap<>();
+    private volatile @Nullable KeyWatch keys;
 
     private AdminServer(Listener open, @Nullable Listener secure) {
         this.open = open;
@@ -43,7 +45,9 @@ public final class AdminServer implements AutoCloseable {
     public static AdminServer start(ClusterDir cluster, Server me) throws IOException {
         Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), cluster.tls(), cluster.adminTokenHash());
         try {
-            return new AdminServer(Listener.plain(me.listenPrivatelyAt(me.metricsPort())), secure);
+            AdminServer admin = new AdminServer(Listener.plain(me.listenPrivatelyAt(me.metricsPort())), secure);
+            admin.keys = new KeyWatch(cluster, me.role(), admin);
+            return admin;
         } catch (IOException | RuntimeException e) {
             secure.close();
             throw e;
@@ -104,6 +108,7 @@ public final class AdminServer implements AutoCloseable {
 
     @Override
     public void close() {
+        CloseHelper.close(keys);
         open.close();
         if (secure != null) {
             secure.close();

@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,13 +55,15 @@ public final class Listener implements AutoCloseable {
     private record Route(Access access, int maxBodyBytes, Handler handler) {}
 
     private final HttpServer server;
+    private final @Nullable Tls tls;
     private final @Nullable String tokenHash;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Map<Refusal, LongAdder> refusals = new EnumMap<>(Refusal.class);
 
-    private Listener(HttpServer server, InetSocketAddress address, @Nullable String tokenHash) {
+    private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, @Nullable String tokenHash) {
         this.server = server;
+        this.tls = tls;
         this.tokenHash = tokenHash;
         for (Refusal refusal : Refusal.values()) {
             refusals.put(refusal, new LongAdder());
@@ -85,7 +86,7 @@ public final class Listener implements AutoCloseable {
 
     /** Only routes open to {@link Access#ANYONE} can be reached here. */
     public static Listener plain(InetSocketAddress address) throws IOException {
-        return new Listener(HttpServer.create(), address, null);
+        return new Listener(HttpServer.create(), address, null, null);
     }
 
     /** Without a token's hash, nobody is an administrator here. */
@@ -100,7 +101,7 @@ public final class Listener implements AutoCloseable {
                 connection.setSSLParameters(parameters);
             }
         });
-        return new Listener(server, address, tokenHash);
+        return new Listener(server, address, tls, tokenHash);
     }
 
     public void route(String method, String path, Access access, int maxBodyBytes, Handler handler) {
@@ -195,13 +196,9 @@ public final class Listener implements AutoCloseable {
                 && Sha256.ofToken(header.substring(BEARER.length())).equals(tokenHash);
     }
 
-    private static boolean hasCertificate(HttpExchange exchange) {
-        try {
-            return exchange instanceof HttpsExchange secure
-                    && secure.getSSLSession().getPeerCertificates().length > 0;
-        } catch (SSLPeerUnverifiedException anonymous) {
-            return false;
-        }
+    /** Asked at each call, since a connection can outlast the certificate that opened it. */
+    private boolean hasCertificate(HttpExchange exchange) {
+        return tls != null && exchange instanceof HttpsExchange secure && tls.trustsPeerOf(secure.getSSLSession());
     }
 
     private Reply refuse(Refusal refusal, int status, String message) {

@@ -17,7 +17,6 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.directory.HomeDirectory;
 import hearthcast.directory.RoutedSocket;
-import hearthcast.media.Verifier;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.HttpDialer;
@@ -89,10 +88,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.loop = loop;
         this.join = join;
         this.dataDir = dataDir;
-        this.transport = new VerifyingTransport(new HttpDialer(loop), Verifier.of(join.manifestPublicKey()));
         this.enrolled = Enrolment.credentials(join, region, dataDir);
         this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir);
         this.socket = new RoutedSocket(socket, directory);
+        this.transport = new VerifyingTransport(new HttpDialer(loop), directory.verifier());
     }
 
     public void start(Extras with) {

@@ -8,13 +8,8 @@ import hearthcast.core.auth.Keyring;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyPair;
 import java.security.PrivateKey;
-import java.security.SecureRandom;
-import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -23,39 +18,40 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * A cluster's configuration and keys. Each key is read when it is first needed, so that a host need hold only those of
- * its own roles.
- */
+/** A cluster's configuration and keys. It follows rotations of keys while it is open. Thread-safe. */
 public final class ClusterDir {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterDir.class);
     private static final String SPEC = "cluster.toml";
     private static final String JOIN = "join.json";
     private static final String DATA = "data";
     private static final String PAYOUTS = "payouts";
     private static final String KEYS = "keys";
-    private static final String AUTHORITY = "authority.pem";
-    private static final String SERVER_CERTIFICATE = "server.pem";
-    private static final String SERVER_KEY = "server.key";
     private static final String MASTER_KEY = "master.key";
-    private static final String DIRECTORY_KEY = "directory.key";
-    private static final String MANIFEST_KEY = "manifest.key";
     private static final String ADMIN_TOKEN = "admin.token";
     private static final String ADMIN_HASH = "admin.sha256";
-    private static final int SECRET_BYTES = 32;
-
-    private interface Decoder<T> {
-        T decode(String text) throws GeneralSecurityException, IOException;
-    }
 
     private final Path path;
     private final ClusterSpec spec;
     private final JoinFile join;
+    private final KeyFolder keys;
+    private final TrustStore trust;
+
+    // Guarded by this.
+    private @Nullable Tls member;
+    private Trust.@Nullable Numbered memberIssuer;
+    private List<Trust.Numbered> memberAccepts = List.of();
 
     private ClusterDir(Path path) {
         this.path = path;
         this.spec = ClusterFile.read(path.resolve(SPEC));
         this.join = JoinFile.read(path.resolve(JOIN));
+        this.keys = new KeyFolder(path.resolve(KEYS));
+        this.trust = new TrustStore(join);
+        trust.onChange(this::followTrust);
     }
 
     public static boolean exists(Path path) {
@@ -73,11 +69,11 @@ public final class ClusterDir {
     }
 
     public static String randomToken() {
-        return HexFormat.of().formatHex(randomSecret());
+        return HexFormat.of().formatHex(KeyFolder.randomSecret());
     }
 
     public static Key randomKey() {
-        return key(randomSecret());
+        return key(KeyFolder.randomSecret());
     }
 
     public Path path() {
@@ -105,8 +101,27 @@ public final class ClusterDir {
         return path.resolve(JOIN);
     }
 
+    /** As the file was when this was opened, with every rotation learned since. */
     public JoinFile join() {
-        return join;
+        return join.with(trust.now());
+    }
+
+    public TrustStore trust() {
+        return trust;
+    }
+
+    public KeyFolder keys() {
+        return keys;
+    }
+
+    /** Takes up a join file or a certificate that has been copied here since. */
+    public void reload() {
+        try {
+            trust.learn(JoinFile.readUnchecked(joinFile()).rotations());
+        } catch (BadInput | IllegalArgumentException e) {
+            LOG.debug("Passing over {}, which may be half copied: {}", joinFile(), e.getMessage());
+        }
+        followTrust();
     }
 
     public UUID clusterId() {
@@ -114,30 +129,42 @@ public final class ClusterDir {
     }
 
     /** A server's side of mutual TLS. */
-    public Tls tls() {
-        byte[] key = read(SERVER_KEY, ClusterDir::fromPem);
-        return read(SERVER_CERTIFICATE, text -> Tls.member(join.authority(), fromPem(text), key));
+    public synchronized Tls tls() {
+        Trust now = trust.now();
+        Trust.Numbered issuer = keys.bestHeld(KeyKind.CERTIFICATE, now);
+        if (member == null) {
+            member = keys.tls(issuer, now.authorities());
+            memberIssuer = issuer;
+        } else if (!issuer.equals(memberIssuer) && keys.holds(KeyKind.CERTIFICATE, issuer)) {
+            member.replaceWith(keys.tls(issuer, now.authorities()));
+            memberIssuer = issuer;
+        } else if (!now.accepted(KeyKind.CERTIFICATE).equals(memberAccepts)) {
+            member.replaceWith(new Tls(
+                    member.keyManager(), Tls.anonymous(now.authorities()).trustManager()));
+        }
+        memberAccepts = now.accepted(KeyKind.CERTIFICATE);
+        return member;
     }
 
     public String adminToken() {
-        return read(ADMIN_TOKEN, text -> text);
+        return keys.read(ADMIN_TOKEN, text -> text);
     }
 
     public String adminTokenHash() {
-        return read(ADMIN_HASH, text -> text);
+        return keys.read(ADMIN_HASH, text -> text);
     }
 
     public PrivateKey manifestSigningKey() {
-        return read(MANIFEST_KEY, text -> Ed25519.privateKey(secret(text)));
+        return signingKey(KeyKind.MANIFEST);
     }
 
     public PrivateKey directorySigningKey() {
-        return read(DIRECTORY_KEY, text -> Ed25519.privateKey(secret(text)));
+        return signingKey(KeyKind.DIRECTORY);
     }
 
     /** The master key of epoch 0. Later ones are known only to control and the servers' caches. */
     public Key initialMasterKey() {
-        return read(MASTER_KEY, text -> key(secret(text)));
+        return keys.read(MASTER_KEY, text -> key(KeyFolder.secret(text)));
     }
 
     public Keyring initialKeyring() {
@@ -153,42 +180,33 @@ public final class ClusterDir {
         }
         try {
             UUID id = UUID.nameUUIDFromBytes(secrets.apply("id"));
-            Authority authority = new Authority(id, secrets.apply("authority"));
-            KeyPair server = Authority.keyPair(secrets.apply("server"));
-            byte[] certificate = authority.certificate();
-            byte[] directory = secrets.apply("directory");
-            byte[] manifest = secrets.apply("manifest");
+            KeyFolder keys = new KeyFolder(path.resolve(KEYS));
             HexFormat hex = HexFormat.of();
             String adminToken = hex.formatHex(secrets.apply("admin"));
             DurableFiles.write(path.resolve(SPEC), toml.getBytes(UTF_8));
-            write(path, AUTHORITY, toPem("CERTIFICATE", certificate));
-            write(path, SERVER_CERTIFICATE, toPem("CERTIFICATE", authority.certifyServer(server)));
-            write(path, SERVER_KEY, toPem("PRIVATE KEY", server.getPrivate().getEncoded()));
-            write(path, MASTER_KEY, hex.formatHex(secrets.apply("master")));
-            write(path, DIRECTORY_KEY, hex.formatHex(directory));
-            write(path, MANIFEST_KEY, hex.formatHex(manifest));
-            write(path, ADMIN_TOKEN, adminToken);
-            write(path, ADMIN_HASH, Sha256.ofToken(adminToken));
+            keys.write(MASTER_KEY, hex.formatHex(secrets.apply("master")));
+            keys.write(ADMIN_TOKEN, adminToken);
+            keys.write(ADMIN_HASH, Sha256.ofToken(adminToken));
             for (Server each : spec.servers()) {
                 if (each.role().isReplicated()) {
                     createReplica.accept(each, dataDir(path, each));
                 }
             }
-            new JoinFile(
-                            JoinFile.FORMAT,
-                            id,
-                            certificate,
-                            Ed25519.publicHalf(directory),
-                            Ed25519.publicHalf(manifest),
-                            hex.formatHex(secrets.apply("enrolment")),
-                            JoinFile.uris("https", spec.controls()),
-                            JoinFile.directories(spec),
-                            spec.regionNames())
-                    .write(path.resolve(JOIN));
+            JoinFile join = new JoinFile(
+                    JoinFile.FORMAT,
+                    id,
+                    keys.make(id, KeyKind.CERTIFICATE, 0, secrets),
+                    keys.make(id, KeyKind.DIRECTORY, 0, secrets),
+                    keys.make(id, KeyKind.MANIFEST, 0, secrets),
+                    hex.formatHex(secrets.apply("enrolment")),
+                    JoinFile.uris("https", spec.controls()),
+                    JoinFile.directories(spec),
+                    spec.regionNames(),
+                    List.of());
+            keys.tidy(join.trust());
+            join.write(path.resolve(JOIN));
         } catch (IOException e) {
             throw new BadInput("cannot write the cluster folder " + path + ": " + e, e);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
         }
         return new ClusterDir(path);
     }
@@ -197,47 +215,18 @@ public final class ClusterDir {
         return path.resolve(DATA).resolve(server.name());
     }
 
-    private static void write(Path path, String name, String text) throws IOException {
-        DurableFiles.write(path.resolve(KEYS).resolve(name), (text + "\n").getBytes(UTF_8));
+    private PrivateKey signingKey(KeyKind kind) {
+        return keys.signingKey(kind, keys.bestHeld(kind, trust.now()));
     }
 
-    private <T> T read(String name, Decoder<T> decoder) {
-        Path file = path.resolve(KEYS).resolve(name);
-        try {
-            return decoder.decode(Files.readString(file).strip());
-        } catch (NoSuchFileException e) {
-            throw new BadInput(file + " is missing: copy it from the folder that `hearthcast init` made", e);
-        } catch (IOException e) {
-            throw new BadInput("cannot read " + file + ": " + e, e);
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw new BadInput(file + " is damaged", e);
+    private synchronized void followTrust() {
+        if (member != null) {
+            tls();
         }
-    }
-
-    static byte[] randomSecret() {
-        byte[] secret = new byte[SECRET_BYTES];
-        new SecureRandom().nextBytes(secret);
-        return secret;
-    }
-
-    private static byte[] secret(String hex) {
-        if (hex.length() != 2 * SECRET_BYTES) {
-            throw new IllegalArgumentException("wrong length");
-        }
-        return HexFormat.of().parseHex(hex);
     }
 
     private static Key key(byte[] secret) {
         ByteBuffer words = ByteBuffer.wrap(secret);
         return new Key(words.getLong(), words.getLong());
-    }
-
-    private static String toPem(String label, byte[] encoded) {
-        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded);
-        return String.join("\n", List.of("-----BEGIN " + label + "-----", body, "-----END " + label + "-----"));
-    }
-
-    private static byte[] fromPem(String text) {
-        return Base64.getMimeDecoder().decode(text.replaceAll("-----[A-Z ]+-----", ""));
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
@@ -7,19 +8,19 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.PublicKey;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
 
 /**
  * All that a box is given: where to enrol, the public keys to check servers by, and the enrolment token.
  *
- * @param authority the certificate of the cluster's authority
+ * @param authority the certificate of the cluster's first authority. The public keys are the first ones too.
  * @param controls where to enrol
  * @param regions where each region's boxes find their first directory
  * @param regionNames in the same order; empty in a file from version 0.1.0
+ * @param rotations those made before the file was written; a node fetches later ones
  */
 public record JoinFile(
         int format,
@@ -30,10 +31,25 @@ public record JoinFile(
         String enrolmentToken,
         List<URI> controls,
         List<List<URI>> regions,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> regionNames) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> regionNames,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rotation> rotations) {
     static final int FORMAT = 1;
+    private static final String DAMAGED = " is not a join file, or is damaged";
 
     public static JoinFile read(Path file) {
+        JoinFile join = readUnchecked(file);
+        try {
+            join.trust();
+            return join;
+        } catch (IllegalArgumentException e) {
+            throw new BadInput(file + DAMAGED, e);
+        }
+    }
+
+    /** Checks no key or signature. */
+    static JoinFile readUnchecked(Path file) {
         if (Files.notExists(file)) {
             throw new BadInput(file + " does not exist; `hearthcast init` writes it as join.json");
         }
@@ -45,12 +61,9 @@ public record JoinFile(
             if (join == null || join.format != FORMAT || join.controls.isEmpty()) {
                 throw new BadInput(file + " is not a join file of format " + FORMAT);
             }
-            join.tls();
-            join.directoryKey();
-            join.manifestKey();
             return join;
-        } catch (JacksonException | IllegalArgumentException e) {
-            throw new BadInput(file + " is not a join file, or is damaged", e);
+        } catch (JacksonException e) {
+            throw new BadInput(file + DAMAGED, e);
         }
     }
 
@@ -67,21 +80,36 @@ public record JoinFile(
                 .toList();
     }
 
-    public PublicKey directoryKey() {
-        return Ed25519.publicKey(directoryPublicKey);
+    public Trust trust() {
+        return Trust.initial(
+                        cluster,
+                        Map.of(
+                                KeyKind.CERTIFICATE,
+                                authority,
+                                KeyKind.DIRECTORY,
+                                directoryPublicKey,
+                                KeyKind.MANIFEST,
+                                manifestPublicKey))
+                .following(rotations);
     }
 
-    public PublicKey manifestKey() {
-        return Ed25519.publicKey(manifestPublicKey);
-    }
-
-    /** Checks servers and shows no certificate. */
+    /** Checks servers and shows no certificate. It follows no later rotation. */
     public Tls tls() {
-        try {
-            return Tls.anonymous(authority);
-        } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalArgumentException("not a certificate", e);
-        }
+        return new TrustStore(this).tls();
+    }
+
+    JoinFile with(Trust trust) {
+        return new JoinFile(
+                format,
+                cluster,
+                authority,
+                directoryPublicKey,
+                manifestPublicKey,
+                enrolmentToken,
+                controls,
+                regions,
+                regionNames,
+                trust.rotations());
     }
 
     public JoinFile with(ClusterSpec spec, String token) {
@@ -94,7 +122,8 @@ public record JoinFile(
                 token,
                 uris("https", spec.controls()),
                 directories(spec),
-                spec.regionNames());
+                spec.regionNames(),
+                rotations);
     }
 
     public void write(Path file) throws IOException {

@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
 import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
+import hearthcast.cluster.TrustStore;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
 import hearthcast.process.Pause;
@@ -39,7 +40,7 @@ public final class Enrolment {
         List<String> names = join.regionNames();
         IdentityFile file = new IdentityFile(dataDir, join.cluster());
         if (file.exists()) {
-            Credentials stored = checked(join, file);
+            Credentials stored = checked(join, dataDir, file);
             if (region != null && !names.isEmpty() && names.indexOf(region) != HomeId.region(stored.id())) {
                 LOG.warn("This box stays in the region in which it enrolled, which is not '{}'", region);
             }
@@ -49,14 +50,14 @@ public final class Enrolment {
             throw new BadInput("there is no region '" + region + "': the join file lists " + String.join(", ", names));
         }
         var application = new Application(join.enrolmentToken(), region == null ? "" : region);
-        Credentials enrolled = enrol(join, application);
+        Credentials enrolled = enrol(join, dataDir, application);
         file.write(enrolled);
         return enrolled;
     }
 
     /** Exchanges the stored key for the current epoch's, in one try. The old one works until it is retired. */
     public static Credentials rekey(JoinFile join, Path dataDir) throws IOException {
-        try (AdminClient client = AdminClient.of(join.tls(), null)) {
+        try (AdminClient client = client(join, dataDir)) {
             return rekey(client, join, new IdentityFile(dataDir, join.cluster()));
         }
     }
@@ -68,12 +69,12 @@ public final class Enrolment {
     }
 
     /** Only control can tell whether a key without a checksum is whole. While it is down, the key is used as it is. */
-    private static Credentials checked(JoinFile join, IdentityFile file) {
+    private static Credentials checked(JoinFile join, Path dataDir, IdentityFile file) {
         IdentityFile.Stored stored = file.read();
         if (stored.isChecked()) {
             return stored.credentials();
         }
-        try (AdminClient client = AdminClient.of(join.tls(), null)) {
+        try (AdminClient client = client(join, dataDir)) {
             return rekey(client.withTimeout(CHECK_TIMEOUT), join, file);
         } catch (IOException e) {
             LOG.warn("This box's key has no checksum yet, and will be checked at the next start: {}", e.getMessage());
@@ -81,8 +82,8 @@ public final class Enrolment {
         }
     }
 
-    private static Credentials enrol(JoinFile join, Application application) throws IOException {
-        try (AdminClient client = AdminClient.of(join.tls(), null)) {
+    private static Credentials enrol(JoinFile join, Path dataDir, Application application) throws IOException {
+        try (AdminClient client = client(join, dataDir)) {
             for (long backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(backoffMs * 5 / 4, MAX_BACKOFF_MS)) {
                 try {
                     return ask(client, join, ENROL, application);
@@ -94,6 +95,10 @@ public final class Enrolment {
                 }
             }
         }
+    }
+
+    private static AdminClient client(JoinFile join, Path dataDir) {
+        return AdminClient.home(new TrustStore(join).keepIn(dataDir));
     }
 
     private static Credentials ask(AdminClient client, JoinFile join, String path, Object body) throws IOException {

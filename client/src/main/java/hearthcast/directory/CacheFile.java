@@ -2,10 +2,10 @@ package hearthcast.directory;
 
 import hearthcast.cluster.DurableFiles;
 import hearthcast.cluster.Json;
+import hearthcast.cluster.TrustStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.PublicKey;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ import tools.jackson.core.JacksonException;
  * <p>A server's file has all the parts in it. A home does not keep their bytes in memory, so its pages are {@link
  * PageFiles} beside the file; any that it finds in the file itself are copied there.
  */
-record CacheFile(Path file, PublicKey key, boolean withSettings) {
+record CacheFile(Path file, TrustStore trust, boolean withSettings) {
     private static final Logger LOG = LoggerFactory.getLogger(CacheFile.class);
 
     private record Content(byte[] head, Map<String, byte[]> parts) {}
@@ -33,7 +33,7 @@ record CacheFile(Path file, PublicKey key, boolean withSettings) {
             Content content = Json.MAPPER.readValue(file, Content.class);
             return Listing.assemble(
                     content.head,
-                    Head.verify(content.head, key),
+                    Head.verify(content.head, trust.now()),
                     before(hash -> content.parts.getOrDefault(hash, new byte[0])),
                     withSettings,
                     null);

@@ -2,19 +2,25 @@ package hearthcast.directory;
 
 import hearthcast.admin.AdminClient;
 import hearthcast.admin.Metrics;
+import hearthcast.cluster.KeyKind;
+import hearthcast.cluster.Trust;
+import hearthcast.cluster.TrustStore;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.media.Manifest;
+import hearthcast.media.Verifier;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.security.PublicKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +41,7 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
     }
 
     final AdminClient client;
+    final TrustStore trust;
     final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Fetcher fetcher;
     private final CacheFile cache;
@@ -46,10 +53,11 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
     private volatile long heardAtNs = System.nanoTime();
     private volatile String lastFailure = "no answer yet";
 
-    CachedDirectory(AdminClient client, PublicKey key, boolean withSettings, Path dataDir) {
+    CachedDirectory(AdminClient client, TrustStore trust, boolean withSettings, Path dataDir) {
         this.client = client;
-        fetcher = new Fetcher(client, key, withSettings);
-        cache = new CacheFile(dataDir.resolve("directory.json"), key, withSettings);
+        this.trust = trust.keepIn(dataDir);
+        fetcher = new Fetcher(client, trust, withSettings);
+        cache = new CacheFile(dataDir.resolve("directory.json"), trust, withSettings);
         Listing cached = cache.read();
         listing = cached;
         storedVersion = cached == null ? 0 : cached.version();
@@ -79,6 +87,22 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
         return listing().isPurged(title);
     }
 
+    /** Checks manifests against whichever keys are accepted at the time. */
+    public Verifier verifier() {
+        Map<Trust.Numbered, Verifier> byKey = new ConcurrentHashMap<>();
+        return (signed, segment) -> {
+            for (Trust.Numbered key : trust.now().accepted(KeyKind.MANIFEST).reversed()) {
+                Manifest manifest = byKey.computeIfAbsent(key, _ -> Verifier.of(key.bytes()))
+                        .verify(signed, segment);
+                if (manifest != null) {
+                    return manifest;
+                }
+            }
+            onUnknownSignature();
+            return null;
+        };
+    }
+
     /** Runs the listener now and after every change, one call at a time. Updates wait for it. */
     public synchronized void onChange(Runnable listener) {
         listeners.add(listener);
@@ -103,6 +127,8 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
 
     /** Called before the listeners, with each new version. */
     void onAdopted(Listing adopted) {}
+
+    void onUnknownSignature() {}
 
     final @Nullable Listing current() {
         return listing;
@@ -160,13 +186,13 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
     private synchronized void adopt(URI source, Supply.Offer offer) throws IOException {
         Part.Source parts = fetcher.parts(source);
         Listing next = fetcher.complete(offer, cache.before(parts), listing);
-        if (next.version() > appliedVersion) {
+        if (next.version() != appliedVersion) {
             listing = next;
             onAdopted(next);
             listeners.forEach(Runnable::run);
             appliedVersion = next.version();
         }
-        if (next.version() > storedVersion) {
+        if (next.version() != storedVersion) {
             try {
                 cache.write(next, parts);
                 storedVersion = next.version();

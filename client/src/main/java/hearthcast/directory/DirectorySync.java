@@ -57,15 +57,16 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private final Witnesses witnesses;
     private volatile boolean heardControl;
     private volatile boolean hadCache;
-    private final Supply supply = new Supply(() -> true);
+    private final Supply supply;
     private final @Nullable Listener homes;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
     private final CountDownLatch ready = new CountDownLatch(1);
 
     private DirectorySync(ClusterDir cluster, Server me, Path dataDir, @Nullable Listener homes) {
-        super(AdminClient.server(cluster), cluster.join().directoryKey(), true, dataDir);
+        super(AdminClient.server(cluster), cluster.trust(), true, dataDir);
         this.configured = cluster.spec();
         this.me = me;
+        this.supply = new Supply(trust, () -> true);
         this.homes = homes;
         this.witnesses = new Witnesses(client, threads);
     }

@@ -6,9 +6,10 @@ import hearthcast.admin.ServerStatus;
 import hearthcast.admin.Survey;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Server;
+import hearthcast.cluster.Trust;
+import hearthcast.cluster.TrustStore;
 import java.io.IOException;
 import java.net.URI;
-import java.security.PublicKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,12 +24,17 @@ public final class Fetcher {
     private static final int MAX_REPLY_BYTES = 8 << 20;
 
     private final AdminClient client;
-    private final PublicKey key;
+    private final TrustStore trust;
     private final boolean withSettings;
 
-    public Fetcher(AdminClient client, PublicKey key, boolean withSettings) {
+    /** The last listing whose signature was good, and by which keys. */
+    private record Checked(Listing listing, Trust trust) {}
+
+    private volatile @Nullable Checked checked;
+
+    public Fetcher(AdminClient client, TrustStore trust, boolean withSettings) {
         this.client = client;
-        this.key = key;
+        this.trust = trust;
         this.withSettings = withSettings;
     }
 
@@ -53,13 +59,20 @@ public final class Fetcher {
     }
 
     Supply.Offer poll(URI source, @Nullable Listing known, long waitMs) throws IOException {
-        long after = known == null ? 0 : known.version();
-        byte[] body = get(source, Supply.HEAD + "?after=" + after + "&wait_ms=" + waitMs, TIMEOUT.plusMillis(waitMs));
+        long after = standingVersion(known);
+        byte[] body = get(
+                source,
+                Supply.HEAD + "?after=" + after + "&wait_ms=" + waitMs + "&rotations="
+                        + trust.now().rotations().size(),
+                TIMEOUT.plusMillis(waitMs));
         try {
             Supply.Offer offer = Json.MAPPER.readValue(body, Supply.Offer.class);
             if (offer != null) {
+                trust.learn(offer.rotations());
                 return offer;
             }
+        } catch (IllegalArgumentException e) {
+            throw new Rejected(String.valueOf(e.getMessage()));
         } catch (JacksonException e) {
             throw new Rejected("the answer is not JSON of the right shape");
         }
@@ -71,11 +84,28 @@ public final class Fetcher {
         if (known != null && offer.head().length == 0) {
             return known;
         }
-        Head head = Head.verify(offer.head(), key);
-        if (known != null && head.version() <= known.version()) {
+        Head head = Head.verify(offer.head(), trust.now());
+        if (known != null && head.version() <= standingVersion(known)) {
             return known;
         }
         return Listing.assemble(offer.head(), head, parts, withSettings, known);
+    }
+
+    /** A directory whose key has been retired gives way to any other, since a thief may have signed a very high version. */
+    private long standingVersion(@Nullable Listing known) {
+        if (known == null) {
+            return 0;
+        }
+        Checked now = new Checked(known, trust.now());
+        try {
+            if (!now.equals(checked)) {
+                Head.verify(known.signed(), now.trust);
+                checked = now;
+            }
+            return known.version();
+        } catch (Rejected retired) {
+            return 0;
+        }
     }
 
     Part.Source parts(URI source) {

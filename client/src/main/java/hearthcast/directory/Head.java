@@ -3,10 +3,10 @@ package hearthcast.directory;
 import hearthcast.cluster.Ed25519;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Layout;
+import hearthcast.cluster.Trust;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +40,12 @@ record Head(
                 .array();
     }
 
-    static Head verify(byte[] signed, PublicKey key) throws Rejected {
+    static Head verify(byte[] signed, Trust trust) throws Rejected {
         if (signed.length <= SIGNATURE_BYTES) {
             throw new Rejected("it is not signed");
         }
         byte[] json = Arrays.copyOfRange(signed, SIGNATURE_BYTES, signed.length);
-        if (!Ed25519.verify(key, json, Arrays.copyOf(signed, SIGNATURE_BYTES))) {
+        if (!trust.isDirectorySignature(json, Arrays.copyOf(signed, SIGNATURE_BYTES))) {
             throw new Rejected("this cluster's control did not sign it");
         }
         try {

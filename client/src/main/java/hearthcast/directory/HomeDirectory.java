@@ -3,6 +3,7 @@ package hearthcast.directory;
 import hearthcast.admin.AdminClient;
 import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
+import hearthcast.cluster.TrustStore;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.net.URI;
@@ -29,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class HomeDirectory extends CachedDirectory {
     private static final Duration FIND_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration DEMANDS_APART = Duration.ofMillis(500);
+    private static final Duration DOUBTS_APART = Duration.ofSeconds(30);
     private static final long MAX_BACKOFF_MS = 60_000;
     private static final int SOURCES_TRIED = 3;
 
     private final JoinFile join;
     private final int region;
+    private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
     private final CountDownLatch ready = new CountDownLatch(1);
     private final Semaphore demands = new Semaphore(0);
     private final AtomicReference<CompletableFuture<Boolean>> nextRefresh =
@@ -44,15 +47,15 @@ public final class HomeDirectory extends CachedDirectory {
     private long backoffMs = Supply.MIN_POLL_MS;
     private long demandAllowedAtNs = System.nanoTime();
 
-    private HomeDirectory(JoinFile join, int region, Path dataDir) {
-        super(AdminClient.of(join.tls(), null), join.directoryKey(), false, dataDir);
+    private HomeDirectory(JoinFile join, TrustStore trust, int region, Path dataDir) {
+        super(AdminClient.home(trust), trust, false, dataDir);
         this.join = join;
         this.region = region;
     }
 
     /** Returns at once if there is a cached copy, and otherwise when a server has supplied one. */
     public static HomeDirectory start(JoinFile join, int region, Path dataDir) throws IOException {
-        HomeDirectory directory = new HomeDirectory(join, region, dataDir);
+        HomeDirectory directory = new HomeDirectory(join, new TrustStore(join), region, dataDir);
         directory.markReadyIfListed();
         directory.repeat(directory::poll);
         directory.awaitFirst(directory.ready, "a first directory");
@@ -83,6 +86,16 @@ public final class HomeDirectory extends CachedDirectory {
     public void refreshSoon() {
         if (demands.availablePermits() == 0) {
             demands.release();
+        }
+    }
+
+    /** It may be a new key's, though it is far more often a liar's. */
+    @Override
+    void onUnknownSignature() {
+        long nowNs = System.nanoTime();
+        if (nowNs - doubtedNs > DOUBTS_APART.toNanos()) {
+            doubtedNs = nowNs;
+            refreshSoon();
         }
     }
 

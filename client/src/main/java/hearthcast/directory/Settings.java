@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Rotation;
 import hearthcast.cluster.Server;
 import java.util.Collections;
 import java.util.List;
@@ -26,12 +27,16 @@ public record Settings(
         Keys keys,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, List<String>> lookups) {
+        Map<String, List<String>> lookups,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rotation> rotations) {
     public Settings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, Keys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of());
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of());
     }
 
     public Settings {
+        rotations = List.copyOf(rotations);
         lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
     }
@@ -46,15 +51,19 @@ public record Settings(
                 .toList();
     }
 
+    public Settings withRotations(List<Rotation> all) {
+        return new Settings(spec, peerUpload, drained, cap, keys, lookups, all);
+    }
+
     public Settings withLookups(Map<String, List<String>> found) {
-        return new Settings(spec, peerUpload, drained, cap, keys, found);
+        return new Settings(spec, peerUpload, drained, cap, keys, found, rotations);
     }
 
     public Settings with(CapSplit split) {
-        return new Settings(spec, peerUpload, drained, split, keys, lookups);
+        return new Settings(spec, peerUpload, drained, split, keys, lookups, rotations);
     }
 
     public Settings with(Keys changed) {
-        return new Settings(spec, peerUpload, drained, cap, changed, lookups);
+        return new Settings(spec, peerUpload, drained, cap, changed, lookups, rotations);
     }
 }

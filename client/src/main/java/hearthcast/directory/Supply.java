@@ -1,12 +1,18 @@
 package hearthcast.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.admin.Access;
 import hearthcast.admin.AdminServer;
 import hearthcast.admin.Listener;
 import hearthcast.admin.Reply;
 import hearthcast.admin.Request;
+import hearthcast.cluster.Rotation;
+import hearthcast.cluster.TrustStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,19 +34,27 @@ public final class Supply {
      * The answer to a poll.
      *
      * @param head empty if the caller's version is as new
+     * @param rotations all of them, or empty if the caller has as many
      */
-    record Offer(byte[] head, long pollAfterMs) {}
+    record Offer(
+            byte[] head,
+            long pollAfterMs,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Rotation> rotations) {}
 
     /** The parts include the previous version's, for callers who are in the middle of fetching that. */
     private record Stock(Listing listing, Map<String, byte[]> forServers, Map<String, byte[]> forHomes) {}
 
+    private final TrustStore trust;
     private final BooleanSupplier isCurrent;
     private final AtomicLong newestAtCallers = new AtomicLong();
     private volatile @Nullable Stock stock;
     private long lastPollSlotMs = Long.MIN_VALUE;
 
     /** Callers are turned away while {@code isCurrent} is false. */
-    public Supply(BooleanSupplier isCurrent) {
+    public Supply(TrustStore trust, BooleanSupplier isCurrent) {
+        this.trust = trust;
         this.isCurrent = isCurrent;
     }
 
@@ -66,6 +80,12 @@ public final class Supply {
     }
 
     public void serveHomes(Listener listener) {
+        listener.route(
+                "GET",
+                TrustStore.ROUTE,
+                Access.ANYONE,
+                0,
+                _ -> Reply.json(trust.now().rotations()));
         listener.route("GET", HEAD, Access.ANYONE, 0, request -> offer(request, nextPollInMs()));
         listener.route("GET", PART, Access.ANYONE, 0, request -> part(request, stock().forHomes));
     }
@@ -86,7 +106,10 @@ public final class Supply {
     private Reply offer(Request request, long pollAfterMs) throws IOException {
         Listing listing = stock().listing;
         boolean isNewer = listing.version() > request.number("after");
-        return Reply.json(new Offer(isNewer ? listing.signed() : new byte[0], pollAfterMs));
+        List<Rotation> rotations = trust.now().rotations();
+        boolean lacksSome = request.optional("rotations") != null && request.number("rotations") < rotations.size();
+        return Reply.json(
+                new Offer(isNewer ? listing.signed() : new byte[0], pollAfterMs, lacksSome ? rotations : List.of()));
     }
 
     private static Reply part(Request request, Map<String, byte[]> parts) throws IOException {

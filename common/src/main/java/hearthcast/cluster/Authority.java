@@ -13,7 +13,6 @@ import java.security.spec.ECPrivateKeySpec;
 import java.security.spec.ECPublicKeySpec;
 import java.time.Instant;
 import java.util.Date;
-import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -29,13 +28,13 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
- * A cluster's certificate authority, which exists only while {@code init} runs. Keys are P-256, which every TLS stack
+ * A cluster's certificate authority, which exists only while {@code init} or {@code rotate-keys} runs. Keys are P-256, which every TLS stack
  * accepts, and are computed from given bytes so that hosts sharing a seed reach the same ones.
  */
 final class Authority {
     private static final String CURVE = "secp256r1";
 
-    /** Nothing renews certificates, so expiry could only cause an outage. The end is RFC 5280's "no expiry". */
+    /** Nothing renews certificates by itself, so expiry could only cause an outage. The end is RFC 5280's "no expiry". */
     private static final Instant VALID_FROM = Instant.parse("2020-01-01T00:00:00Z");
 
     private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
@@ -43,9 +42,9 @@ final class Authority {
     private final KeyPair own;
     private final X500Name name;
 
-    Authority(UUID cluster, byte[] secret) throws GeneralSecurityException {
+    Authority(String label, byte[] secret) throws GeneralSecurityException {
         own = keyPair(secret);
-        name = new X500Name("CN=Hearthcast authority " + cluster);
+        name = new X500Name("CN=Hearthcast authority " + label);
     }
 
     static KeyPair keyPair(byte[] secret) throws GeneralSecurityException {

@@ -40,7 +40,7 @@ final class ExplainCommand extends OperatorCommand {
             throw new BadInput("give either --title or --box");
         }
         try (AdminClient client = AdminClient.operator(cluster)) {
-            Listing listing = new Fetcher(client, cluster.join().directoryKey(), true)
+            Listing listing = new Fetcher(client, cluster.trust(), true)
                     .newestAmong(Survey.of(client, cluster.spec().servers(), TIMEOUT));
             if (listing == null) {
                 throw new IOException("no server has a directory; see `hearthcast status`");

@@ -1,12 +1,15 @@
 package hearthcast.cli;
 
 import hearthcast.BadInput;
+import hearthcast.admin.AdminClient;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.KeyKind;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
 import hearthcast.directory.Listing;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -56,11 +59,26 @@ final class KeyCommands {
                         "Homes change over at random within this time; each box lends nothing for half a minute. Default: ${DEFAULT-VALUE}.")
         int overS = 21_600;
 
-        @Option(names = "--force", description = "Starts the epoch even if some servers have not received its key.")
+        @Option(names = "--certificate", description = "Instead, replaces the servers' certificate and its authority.")
+        boolean certificate;
+
+        @Option(names = "--directory-key", description = "Instead, replaces the key that signs the directory.")
+        boolean directoryKey;
+
+        @Option(
+                names = "--manifest-key",
+                description =
+                        "Instead, replaces the key that signs segments. With --retire: signs all titles again, and stops accepting earlier keys.")
+        boolean manifestKey;
+
+        @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
         boolean force;
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
+            if (certificate || directoryKey || manifestKey) {
+                return replace(cluster, control);
+            }
             if (retire && enrolmentToken) {
                 throw new BadInput("give --retire or --enrolment-token, not both");
             }
@@ -82,6 +100,26 @@ final class KeyCommands {
                         "Only the current epoch is accepted. Receipts of earlier ones " + receipts);
             }
             return enrolmentToken ? replaceToken(cluster, control) : startEpoch(control);
+        }
+
+        private int replace(ClusterDir cluster, ControlClient control) throws IOException {
+            if (Stream.of(certificate, directoryKey, manifestKey, enrolmentToken)
+                            .filter(given -> given)
+                            .count()
+                    > 1) {
+                throw new BadInput("replace one key at a time");
+            }
+            if (stolen || command.commandLine().getParseResult().hasMatchedOption("--over-s")) {
+                throw new BadInput("--stolen and --over-s go only with master keys");
+            }
+            if (retire && !manifestKey) {
+                throw new BadInput("leave out --retire: replacing this key retires the earlier one");
+            }
+            KeyKind kind = certificate ? KeyKind.CERTIFICATE : directoryKey ? KeyKind.DIRECTORY : KeyKind.MANIFEST;
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                KeyReplacement replacement = new KeyReplacement(this, cluster, control, client, kind, force);
+                return retire ? replacement.retireManifestKeys() : replacement.replace();
+            }
         }
 
         private int replaceToken(ClusterDir cluster, ControlClient control) throws IOException {

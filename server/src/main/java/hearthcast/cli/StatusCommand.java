@@ -5,8 +5,10 @@ import hearthcast.admin.ServerStatus;
 import hearthcast.admin.Survey;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.KeyKind;
 import hearthcast.cluster.Mbps;
 import hearthcast.cluster.Server;
+import hearthcast.cluster.Trust;
 import hearthcast.control.ControlClient;
 import hearthcast.control.Rollout;
 import hearthcast.directory.Fetcher;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 /** Asks the servers themselves and not control's leader, so that it works while control is down. */
@@ -39,9 +42,9 @@ final class StatusCommand extends OperatorCommand {
                 throw new IOException("no server answers; "
                         + survey.failures().get(spec.controls().getFirst()));
             }
-            Listing listing = new Fetcher(client, cluster.join().directoryKey(), true).newestAmong(survey);
+            Listing listing = new Fetcher(client, cluster.trust(), true).newestAmong(survey);
             if (listing != null) {
-                summarise(listing);
+                summarise(listing, cluster.trust().now());
                 if (!listing.settings().spec().equals(spec)) {
                     say(cluster.specFile() + " differs from what is in force; `hearthcast apply` applies it.");
                     spec = listing.settings().spec();
@@ -62,7 +65,7 @@ final class StatusCommand extends OperatorCommand {
         }
     }
 
-    private void summarise(Listing listing) {
+    private void summarise(Listing listing, Trust trust) {
         Settings settings = listing.settings();
         long held = settings.cap().heldBytesPerS();
         say("Titles       " + listing.titles().size());
@@ -76,6 +79,17 @@ final class StatusCommand extends OperatorCommand {
                         settings.keys().epoch(),
                         settings.keys().masters().size(),
                         settings.keys().revoked().size()));
+        for (KeyKind kind : KeyKind.values()) {
+            if (trust.accepted(kind).size() > 1) {
+                say("             %s is in use; also accepted: %s"
+                        .formatted(
+                                kind.fileName(trust.inUse(kind).number()),
+                                trust.accepted(kind).stream()
+                                        .filter(key -> !key.equals(trust.inUse(kind)))
+                                        .map(key -> kind.fileName(key.number()))
+                                        .collect(Collectors.joining(", "))));
+            }
+        }
     }
 
     private int tabulate(

@@ -15,7 +15,7 @@ public final class NewCluster {
 
     /** The same, keeping the operator's own text as {@code cluster.toml}. */
     public static ClusterDir init(Path path, String toml) {
-        return ClusterDir.create(path, toml, _ -> ClusterDir.randomSecret(), Replicas::create);
+        return ClusterDir.create(path, toml, _ -> KeyFolder.randomSecret(), Replicas::create);
     }
 
     /** For drills only: anyone who knows the seed has every key, which lets hosts agree without talking. */

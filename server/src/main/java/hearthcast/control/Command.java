@@ -2,6 +2,7 @@ package hearthcast.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Rotation;
 import hearthcast.core.auth.Key;
 import hearthcast.core.catalog.Title;
 import hearthcast.directory.Page;
@@ -101,6 +102,13 @@ sealed interface Command {
     record RetireEpochs() implements OfSettings {}
 
     record RetireKeepingReceipts() implements OfSettings {}
+
+    /** Every rotation of the public keys so far, and new ones. */
+    record Rotate(List<Rotation> all) implements OfSettings {
+        public Rotate {
+            all = List.copyOf(all);
+        }
+    }
 
     record SetEnrolmentToken(String hash) implements OfSettings {}
 }

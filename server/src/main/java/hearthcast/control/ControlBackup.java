@@ -27,7 +27,7 @@ public final class ControlBackup {
     private static final int FORMAT = 1;
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
 
-    private record Content(int format, UUID cluster, ControlState.Image state) {}
+    record Content(int format, UUID cluster, ControlState.Image state) {}
 
     private ControlBackup() {}
 
@@ -66,7 +66,7 @@ public final class ControlBackup {
         return bytes.toByteArray();
     }
 
-    private static Content read(Path file) throws IOException {
+    static Content read(Path file) throws IOException {
         if (Files.isDirectory(file)) {
             throw new BadInput(file + " is a folder, not a backup of control");
         }

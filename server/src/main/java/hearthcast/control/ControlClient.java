@@ -6,6 +6,7 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Server;
 import hearthcast.cluster.Sha256;
+import hearthcast.cluster.Trust;
 import hearthcast.core.catalog.Title;
 import hearthcast.directory.Fetcher;
 import hearthcast.directory.Listing;
@@ -62,7 +63,7 @@ public final class ControlClient implements AutoCloseable {
         this.controls = cluster.spec().controls();
         this.patience = patience;
         this.client = AdminClient.operator(cluster).withTimeout(CALL_TIMEOUT);
-        this.fetcher = new Fetcher(client, cluster.join().directoryKey(), true);
+        this.fetcher = new Fetcher(client, cluster.trust(), true);
     }
 
     /** Refuses a name that {@link #commit} would refuse, before any work has been done for it. */
@@ -177,6 +178,10 @@ public final class ControlClient implements AutoCloseable {
     /** Stops accepting every epoch but the current one. The ledger still credits their receipts, unless stolen. */
     public long retireEpochs(boolean stolen) throws IOException {
         return change(stolen ? new Command.RetireEpochs() : new Command.RetireKeepingReceipts());
+    }
+
+    public long rotate(Trust next) throws IOException {
+        return change(new Command.Rotate(next.rotations()));
     }
 
     public long setEnrolmentToken(String token) throws IOException {

@@ -10,6 +10,7 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Replicas;
 import hearthcast.cluster.Role;
+import hearthcast.cluster.Rotation;
 import hearthcast.cluster.Server;
 import hearthcast.cluster.Sha256;
 import hearthcast.directory.DirectorySync;
@@ -23,7 +24,6 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -52,9 +52,8 @@ public final class ControlServer implements AutoCloseable {
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Resources resources;
-    private final UUID clusterId;
     private final Command.Found founding;
-    private final PrivateKey signingKey;
+    private final ClusterDir cluster;
     private final AdminServer admin;
     private final Listener homes;
     private final Replica replica;
@@ -72,12 +71,13 @@ public final class ControlServer implements AutoCloseable {
             Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers)
             throws IOException {
         this.resources = resources;
-        clusterId = cluster.clusterId();
         founding = new Command.Found(
                 cluster.spec(),
                 cluster.initialMasterKey(),
                 Sha256.ofToken(cluster.join().enrolmentToken()));
-        signingKey = cluster.directorySigningKey();
+        this.cluster = cluster;
+        cluster.trust().keepIn(dataDir);
+        var _ = cluster.directorySigningKey();
         admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory",
@@ -87,7 +87,7 @@ public final class ControlServer implements AutoCloseable {
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started);
-        supply = new Supply(() -> started.health().isServing());
+        supply = new Supply(cluster.trust(), () -> started.health().isServing());
         lookups = new Lookups(log);
         resources.add(new Housekeeper(cluster, log, () -> listing));
         recall = resources.add(new Recall(cluster, log));
@@ -159,6 +159,13 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.CatchUp || command instanceof Command.CatchUpPage) {
             throw new BadInput("only control itself gives this command");
         }
+        if (command instanceof Command.Rotate(List<Rotation> all)) {
+            try {
+                var _ = cluster.trust().now().following(all);
+            } catch (IllegalArgumentException e) {
+                throw new BadInput(String.valueOf(e.getMessage()), e);
+            }
+        }
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             lookups.prepare(view.settings(), spec);
         }
@@ -186,7 +193,8 @@ public final class ControlServer implements AutoCloseable {
 
     private Reply backup() throws IOException, InterruptedException {
         view();
-        return Reply.bytes(ControlBackup.encode(clusterId, log.read(() -> state.toBackup(System.currentTimeMillis()))));
+        return Reply.bytes(
+                ControlBackup.encode(cluster.clusterId(), log.read(() -> state.toBackup(System.currentTimeMillis()))));
     }
 
     /** A replica that is replaying its log, or is cut off, could give out keys and settings that no longer hold. */
@@ -204,7 +212,7 @@ public final class ControlServer implements AutoCloseable {
             while (!Thread.currentThread().isInterrupted()) {
                 try {
                     step.run();
-                } catch (IOException e) {
+                } catch (IOException | BadInput e) {
                     LOG.trace("Not yet: {}", e.getMessage());
                 }
             }
@@ -222,9 +230,18 @@ public final class ControlServer implements AutoCloseable {
         ControlState.View view = view();
         Listing previous = listing;
         if (previous == null || view.version() > previous.version()) {
-            Listing next = Listing.sign(view.version(), view.settings(), view.pages(), signingKey, previous);
+            Listing next = Listing.sign(view.version(), view.settings(), view.pages(), signingKey(view), previous);
             supply.publish(next);
             listing = next;
+        }
+    }
+
+    private PrivateKey signingKey(ControlState.View view) throws IOException {
+        try {
+            cluster.trust().learn(view.settings().rotations());
+            return cluster.directorySigningKey();
+        } catch (BadInput | IllegalArgumentException notCopiedYet) {
+            throw new IOException(notCopiedYet.getMessage(), notCopiedYet);
         }
     }
 
@@ -235,6 +252,7 @@ public final class ControlServer implements AutoCloseable {
             return;
         }
         ControlState.View restored = state.restored();
+        List<Rotation> rotations = cluster.trust().now().rotations();
         long newestAtServers = supply.takeNewestAtCallers();
         ControlState.View view = state.view();
         if (view == null) {
@@ -243,6 +261,8 @@ public final class ControlServer implements AutoCloseable {
             }
         } else if (newestAtServers > view.version()) {
             recall.afterSetback(view);
+        } else if (rotations.size() > view.settings().rotations().size()) {
+            log.commit(Entry.REPEATABLE, new Command.Rotate(rotations));
         } else {
             lookups.refresh(view.settings());
         }

@@ -40,7 +40,7 @@ final class Recall implements AutoCloseable {
         this.configured = cluster.spec();
         this.log = log;
         client = AdminClient.server(cluster);
-        fetcher = new Fetcher(client, cluster.join().directoryKey(), true);
+        fetcher = new Fetcher(client, cluster.trust(), true);
     }
 
     /**

@@ -5,6 +5,7 @@ import static hearthcast.control.Titles.require;
 import hearthcast.cluster.ClusterFile;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Mbps;
+import hearthcast.cluster.Rotation;
 import hearthcast.cluster.Server;
 import hearthcast.core.auth.Key;
 import hearthcast.directory.CapSplit;
@@ -40,6 +41,13 @@ final class SettingsRules {
         return switch (command) {
             case Command.Apply(ClusterSpec spec) -> reshape(old, spec, version);
             case Command.SetLookups(Map<String, List<String>> found) -> old.withLookups(found);
+            case Command.Rotate(List<Rotation> all) -> {
+                int made = old.rotations().size();
+                require(
+                        all.size() >= made && all.subList(0, made).equals(old.rotations()),
+                        "another rotation of keys came first; run this again");
+                yield old.withRotations(all);
+            }
             case Command.SetCap(long bytesPerS) -> {
                 long most = Mbps.toBytesPerS(BigDecimal.valueOf(Mbps.MAX));
                 require(bytesPerS >= 0 && bytesPerS <= most, "the cap must be from 0 to " + Mbps.MAX + " Mbps");
@@ -50,7 +58,7 @@ final class SettingsRules {
                 yield old.with(old.cap().confirm(origin, stored));
             }
             case Command.SetPeerUpload(boolean on) ->
-                new Settings(old.spec(), on, old.drained(), old.cap(), keys, old.lookups());
+                new Settings(old.spec(), on, old.drained(), old.cap(), keys, old.lookups(), old.rotations());
             case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
             case Command.Revoke(long home, boolean on) -> old.with(revoke(old, home, on));
             case Command.PrepareEpoch(Key master) -> old.with(prepareEpoch(keys, master));
@@ -97,7 +105,7 @@ final class SettingsRules {
             }
         }
         CapSplit split = old.cap().change(cap, spec.origins().size(), version);
-        return new Settings(spec, old.peerUpload(), drained, split, old.keys(), old.lookups());
+        return new Settings(spec, old.peerUpload(), drained, split, old.keys(), old.lookups(), old.rotations());
     }
 
     private static Settings drain(Settings old, String scheduler, boolean on) {
@@ -110,7 +118,8 @@ final class SettingsRules {
         require(
                 !on || !drained.containsAll(regions.getFirst()),
                 scheduler + " is the last scheduler at work in its region, so nothing could take over from it");
-        return new Settings(old.spec(), old.peerUpload(), drained, old.cap(), old.keys(), old.lookups());
+        return new Settings(
+                old.spec(), old.peerUpload(), drained, old.cap(), old.keys(), old.lookups(), old.rotations());
     }
 
     private static Keys revoke(Settings old, long home, boolean on) {

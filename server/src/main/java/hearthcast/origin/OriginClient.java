@@ -136,8 +136,8 @@ public final class OriginClient implements AutoCloseable {
     public Map<Long, Manifest> manifests(int title) throws IOException {
         Map<Long, Manifest> manifests = new HashMap<>();
         for (byte[] series : onEach("GET", OriginRoutes.MANIFESTS + "?title=" + title, new byte[0])) {
-            for (int at = 0; at < series.length; at += Manifest.BYTES) {
-                Manifest manifest = Manifest.parse(Arrays.copyOfRange(series, at, at + Manifest.BYTES));
+            for (byte[] signed : Manifest.split(series)) {
+                Manifest manifest = Manifest.parse(signed);
                 if (manifest != null) {
                     manifests.put(manifest.segment(), manifest);
                 }

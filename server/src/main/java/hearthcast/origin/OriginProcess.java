@@ -99,7 +99,7 @@ public final class OriginProcess implements AutoCloseable {
         resources.add(FolderLock.take(dataDir));
         loop = resources.add(new Loop("origin"));
         directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
-        Verifier verifier = Verifier.of(cluster.join().manifestPublicKey());
+        Verifier verifier = directory.verifier();
         store = resources.add(new OriginStore(dataDir.resolve("segments"), verifier, directory::isPurged));
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
         Peers peers = new Peers(watch);

@@ -81,6 +81,7 @@ final class OriginRoutes {
         admin.route("DELETE", SEGMENTS, Access.ADMIN, small, on(routes, OriginRoutes::trim));
         admin.route("DELETE", TITLE, Access.ADMIN, small, on(routes, OriginRoutes::purge));
         admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
+        admin.route("PUT", MANIFESTS, Access.ADMIN, small, on(routes, OriginRoutes::resign));
         admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
         admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
         admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
@@ -186,6 +187,13 @@ final class OriginRoutes {
                 out.write(signed);
             }
         });
+    }
+
+    private Reply resign(Request request) throws IOException {
+        for (byte[] signed : Manifest.split(request.body())) {
+            store.resign(signed);
+        }
+        return Reply.empty();
     }
 
     private Reply newest(Request request) throws IOException {

@@ -30,7 +30,7 @@ class ClusterDirTest {
         assertThat(a.initialKeyring().credentials(5))
                 .isEqualTo(b.initialKeyring().credentials(5));
         assertThat(a.adminToken()).isEqualTo(b.adminToken());
-        assertThat(Ed25519.verify(b.join().directoryKey(), message, Ed25519.sign(a.directorySigningKey(), message)))
+        assertThat(b.trust().now().isDirectorySignature(message, Ed25519.sign(a.directorySigningKey(), message)))
                 .isTrue();
     }
 

@@ -111,7 +111,9 @@ public final class TestCluster implements AutoCloseable {
     public void startControl() throws IOException {
         for (Server server : dir.spec().controls()) {
             if (!replicas.containsKey(server.index())) {
-                replicas.put(server.index(), ControlServer.start(dir, server.index(), dir.dataDir(server)));
+                replicas.put(
+                        server.index(),
+                        ControlServer.start(ClusterDir.open(dir.path()), server.index(), dir.dataDir(server)));
             }
         }
     }

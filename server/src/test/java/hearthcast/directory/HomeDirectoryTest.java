@@ -14,16 +14,23 @@ import hearthcast.admin.ServerStatus;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Json;
+import hearthcast.cluster.KeyFolder;
+import hearthcast.cluster.KeyKind;
 import hearthcast.cluster.NewCluster;
+import hearthcast.cluster.Rotation;
 import hearthcast.cluster.Server;
+import hearthcast.cluster.Trust;
 import hearthcast.control.TestCluster;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.media.Signer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +49,7 @@ class HomeDirectoryTest {
     private final Server scheduler = spec.regions().getFirst().schedulers().getFirst();
     private final Metrics metrics = new Metrics();
     private final List<String> partsFetched = new CopyOnWriteArrayList<>();
+    private volatile List<Rotation> rotations = List.of();
     private final AtomicInteger polls = new AtomicInteger();
 
     @TempDir
@@ -109,6 +117,53 @@ class HomeDirectoryTest {
             assertThat(home.listing().version()).isEqualTo(5);
             assertThat(home.catalog().titles()).containsExactly(title(0, "real"));
         }
+    }
+
+    @Test
+    void aHomeLeavesAThiefsDirectoryOnceItsKeyIsRetiredAndNeverTakesItAgain() throws Exception {
+        Listing stolen = signed(cluster, Long.MAX_VALUE / 2, title(0, "forged"));
+        offer(stolen, part -> part);
+        try (HomeDirectory home = home()) {
+            byte[] next = cluster.keys().make(cluster.clusterId(), KeyKind.DIRECTORY, 1, _ -> KeyFolder.randomSecret());
+            for (Rotation.Step step : Rotation.Step.values()) {
+                cluster.trust()
+                        .learn(cluster.trust()
+                                .now()
+                                .then(
+                                        KeyKind.DIRECTORY,
+                                        step,
+                                        next,
+                                        cluster.directorySigningKey(),
+                                        cluster.manifestSigningKey())
+                                .rotations());
+            }
+            rotations = cluster.trust().now().rotations();
+            offer(signed(cluster, 2, title(0, "real")), part -> part);
+            assertThat(home.findTitle("real")).isNotNull();
+        }
+        rotations = List.of();
+        offer(stolen, part -> part);
+        try (HomeDirectory restarted = home()) {
+            eventually("the retired key is refused", () -> rejected() > 0);
+            assertThat(restarted.catalog().titles()).containsExactly(title(0, "real"));
+        }
+    }
+
+    @Test
+    void oneKeyAloneCannotNameASuccessor() {
+        Trust trust = cluster.trust().now();
+        PrivateKey directory = cluster.directorySigningKey();
+        PrivateKey manifest = cluster.manifestSigningKey();
+        byte[] own = new Signer(Signer.newSeed()).publicKey();
+
+        for (PrivateKey stolen : List.of(directory, manifest)) {
+            assertThatThrownBy(() -> trust.then(KeyKind.DIRECTORY, Rotation.Step.ADD, own, stolen, stolen))
+                    .hasMessageContaining("did not sign");
+        }
+        Rotation genuine = trust.then(KeyKind.DIRECTORY, Rotation.Step.ADD, own, directory, manifest)
+                .rotations()
+                .getFirst();
+        assertThatThrownBy(() -> trust.following(List.of(genuine, genuine))).hasMessageContaining("did not sign");
     }
 
     @Test
@@ -191,13 +246,13 @@ class HomeDirectoryTest {
     @Test
     void homesCannotFetchTheSettingsAndAreSpreadOutAsTheyMultiply() throws IOException {
         Listing listing = signed(cluster, 1, title(0, "public"));
-        Supply supply = new Supply(() -> true);
+        Supply supply = new Supply(cluster.trust(), () -> true);
         supply.publish(listing);
         supply.serveHomes(source);
         URI uri = cluster.join().regions().getFirst().getFirst();
 
         try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
-            Fetcher greedy = new Fetcher(client, cluster.join().directoryKey(), true);
+            Fetcher greedy = new Fetcher(client, cluster.trust(), true);
             assertThatThrownBy(() -> greedy.newest(uri, null)).hasMessageContaining("no such part");
 
             long startNs = System.nanoTime();
@@ -210,7 +265,7 @@ class HomeDirectoryTest {
     }
 
     private HomeDirectory home() throws IOException {
-        HomeDirectory home = HomeDirectory.start(cluster.join(), 0, temp.resolve("box"));
+        HomeDirectory home = HomeDirectory.start(JoinFile.read(cluster.joinFile()), 0, temp.resolve("box"));
         home.reportTo(metrics);
         return home;
     }
@@ -226,7 +281,7 @@ class HomeDirectoryTest {
         });
         source.route("GET", Supply.HEAD, Access.ANYONE, 0, _ -> {
             polls.incrementAndGet();
-            return Reply.json(new Supply.Offer(listing.signed(), Supply.MAX_POLL_MS));
+            return Reply.json(new Supply.Offer(listing.signed(), Supply.MAX_POLL_MS, rotations));
         });
     }
 

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,13 @@ public record Manifest(long segment, int size, byte[] sha256, byte[] chunkHashes
         byte[] chunkHashes = new byte[Chunks.COUNT * CHUNK_HASH_BYTES];
         in.get(sha256).get(chunkHashes);
         return size < 0 || size > MAX_SEGMENT_BYTES ? null : new Manifest(segment, size, sha256, chunkHashes);
+    }
+
+    /** Cuts a series of signed forms apart. */
+    public static List<byte[]> split(byte[] series) {
+        return IntStream.range(0, series.length / BYTES)
+                .mapToObj(index -> Arrays.copyOfRange(series, index * BYTES, (index + 1) * BYTES))
+                .toList();
     }
 
     /** Whether two signed forms differ in nothing but their signatures. */

@@ -40,8 +40,13 @@ public final class Signer {
             throw new BadInput(
                     "a segment of " + content.length + " bytes is over the limit of " + Manifest.MAX_SEGMENT_BYTES);
         }
-        byte[] signed = Manifest.of(segment, content).unsigned();
+        return new Segment(sign(Manifest.of(segment, content)), content);
+    }
+
+    /** The signed form. */
+    public byte[] sign(Manifest manifest) {
+        byte[] signed = manifest.unsigned();
         Ed25519.sign(seed, 0, publicKey, 0, signed, 0, Manifest.STATEMENT_BYTES, signed, Manifest.STATEMENT_BYTES);
-        return new Segment(signed, content);
+        return signed;
     }
 }

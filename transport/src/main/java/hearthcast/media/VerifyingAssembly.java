@@ -62,10 +62,11 @@ final class VerifyingAssembly implements Assembly {
         return new Segment(signed, Arrays.copyOfRange(content, manifest.offset(first), manifest.offset(end)));
     }
 
-    /** Signatures are deterministic, so every honest source sends the very bytes that the first one did. */
+    /** Every honest source sends the very bytes that the first one did, unless the segment has been signed again. */
     private boolean acceptManifest(byte[] candidate) {
         if (manifest != null) {
-            return Arrays.equals(candidate, signed);
+            return Arrays.equals(candidate, signed)
+                    || (Manifest.stateTheSame(candidate, signed) && verifier.verify(candidate, segment) != null);
         }
         manifest = verifier.verify(candidate, segment);
         if (manifest == null) {

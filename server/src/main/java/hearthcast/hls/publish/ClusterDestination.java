@@ -23,7 +23,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** The titles of a library share one look at the catalogue for this long. */
     private static final Duration LISTING_HOLDS = Duration.ofSeconds(5);
 
-    private final Signer signer;
+    private final ClusterDir cluster;
     private final OriginClient origins;
     private final ControlClient control;
     private final AtomicLong listedVersion = new AtomicLong();
@@ -31,7 +31,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private long listingNs;
 
     public ClusterDestination(ClusterDir cluster, ControlClient control) {
-        signer = Signer.of(cluster.manifestSigningKey());
+        this.cluster = cluster;
+        var _ = signer();
         origins = OriginClient.open(cluster);
         this.control = control;
     }
@@ -127,7 +128,13 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         return listing;
     }
 
+    /** Read each time, since a live stream can outlast a key. */
+    private Signer signer() {
+        return Signer.of(cluster.manifestSigningKey());
+    }
+
     private List<Segment> sign(SequencedMap<Long, byte[]> segments) {
+        Signer signer = signer();
         return segments.entrySet().stream()
                 .map(segment -> signer.sign(segment.getKey(), segment.getValue()))
                 .toList();

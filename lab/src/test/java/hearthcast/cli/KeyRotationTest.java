@@ -1,0 +1,134 @@
+package hearthcast.cli;
+
+import static hearthcast.control.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.admin.AdminClient;
+import hearthcast.admin.AdminServer;
+import hearthcast.admin.ServerStatus;
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.JoinFile;
+import hearthcast.cluster.Role;
+import hearthcast.cluster.Server;
+import hearthcast.cluster.Tls;
+import hearthcast.control.Enrolment;
+import hearthcast.control.TestCluster;
+import hearthcast.core.auth.Credentials;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Segment;
+import hearthcast.directory.DirectorySync;
+import hearthcast.directory.HomeDirectory;
+import hearthcast.media.Signer;
+import hearthcast.origin.OriginClient;
+import hearthcast.origin.OriginProcess;
+import hearthcast.process.Resources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replacing the keys that homes know. The operator's folder is not the servers', so nothing arrives by sharing a disk. */
+@Timeout(240)
+class KeyRotationTest {
+    private static final long SEGMENT = SegmentKey.of(0, 0, 0);
+
+    @TempDir
+    Path temp;
+
+    private Path operator;
+
+    @Test
+    void everyKeyIsRetiredWithoutLosingAHomeOrATitle() throws Exception {
+        try (Resources running = new Resources()) {
+            TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
+            ClusterDir servers = cluster.dir();
+            operator = copy(servers.path(), temp.resolve("operator"));
+            ClusterDir thief = ClusterDir.open(copy(servers.path(), temp.resolve("thief")));
+            JoinFile oldJoin = thief.join();
+            Server origin = servers.spec().origins().getFirst();
+            for (Server server : servers.spec().servers()) {
+                if (server.role() == Role.LEDGER || server.role() == Role.SCHEDULER) {
+                    ClusterDir own = ClusterDir.open(servers.path());
+                    running.add(DirectorySync.start(
+                            own, server, own.dataDir(server), running.add(AdminServer.start(own, server))));
+                }
+            }
+            running.add(OriginProcess.start(
+                    ClusterDir.open(servers.path()), origin, servers.dataDir(origin), OriginProcess.Hooks.NONE));
+            Segment before = Signer.of(thief.manifestSigningKey()).sign(SEGMENT, new byte[1_000]);
+            OriginClient origins = running.add(OriginClient.open(ClusterDir.open(thief.path())));
+            origins.put(List.of(before));
+            cluster.control()
+                    .load(List.of(
+                            new Title(0, "film", List.of(new Track(8, 1_000, 1_000, 1, Track.NONE)), false, 0, 0)));
+            Path asleep = temp.resolve("asleep");
+            long id = Enrolment.credentials(oldJoin, null, asleep).id();
+            HomeDirectory.start(oldJoin, 0, asleep).close();
+            HomeDirectory awake = running.add(HomeDirectory.start(oldJoin, 0, temp.resolve("awake")));
+            AdminClient intruder = running.add(AdminClient.of(
+                    new Tls(thief.tls().keyManager(), servers.trust().tls().trustManager()), null));
+            intruder.get(origin, "/status", ServerStatus.class);
+
+            for (String key : List.of("--certificate", "--directory-key")) {
+                Program waiting = run("rotate-keys", key);
+                assertThat(waiting.status()).isOne();
+                assertThat(waiting.err()).contains("needs a copy of", "control-2");
+                copy(operator.resolve("keys"), servers.path().resolve("keys"));
+                run("rotate-keys", key).output();
+            }
+            run("rotate-keys", "--manifest-key").output();
+            assertThat(awake.verifier().isGenuine(SEGMENT, before)).isTrue();
+            run("rotate-keys", "--manifest-key", "--retire").output();
+            run("rotate-keys", "--over-s", "0").output();
+            long version = cluster.control().announce("film", 7);
+
+            assertThatThrownBy(() -> intruder.get(origin, "/status", ServerStatus.class))
+                    .hasMessageContaining("does not accept");
+            assertThatThrownBy(() -> origins.put(
+                            List.of(Signer.of(thief.manifestSigningKey()).sign(SEGMENT + 1, new byte[1]))))
+                    .hasMessageContaining("not signed with this cluster's key");
+            assertThat(operator.resolve("keys").toFile().list())
+                    .contains("server.1.pem")
+                    .doesNotContain("server.key", "directory.key", "manifest.key");
+
+            assertThat(Enrolment.rekey(oldJoin, asleep))
+                    .extracting(Credentials::id, Credentials::epoch)
+                    .containsExactly(id, 1);
+            assertThat(Enrolment.credentials(oldJoin, null, temp.resolve("new")).epoch())
+                    .isOne();
+            Segment after = origins.read(SEGMENT);
+            for (HomeDirectory home : List.of(awake, running.add(HomeDirectory.start(oldJoin, 0, asleep)))) {
+                eventually("the home follows", () -> home.listing().version() >= version);
+                assertThat(home.verifier().isGenuine(SEGMENT, before)).isFalse();
+                assertThat(home.verifier().isGenuine(SEGMENT, after)).isTrue();
+            }
+            assertThat(run("status").output()).contains("All servers are healthy");
+        }
+    }
+
+    private Program run(String... args) {
+        return Program.hearthcast(Stream.concat(Stream.of(args), Stream.of("--cluster", operator.toString()))
+                .toArray(String[]::new));
+    }
+
+    /** All but the servers' data. */
+    private static Path copy(Path from, Path to) throws IOException {
+        Files.createDirectories(to);
+        for (String name : from.toFile().list((_, entry) -> !entry.equals("data"))) {
+            if (Files.isDirectory(from.resolve(name))) {
+                copy(from.resolve(name), to.resolve(name));
+            } else {
+                DurableFiles.write(to.resolve(name), Files.readAllBytes(from.resolve(name)));
+            }
+        }
+        return to;
+    }
+}
