@@ -172,7 +172,7 @@ public final class ClusterDir {
     }
 
     /** The join file goes last: until it is there the folder is not a cluster. */
-    static ClusterDir create(
+    public static ClusterDir create(
             Path path, String toml, Function<String, byte[]> secrets, BiConsumer<Server, Path> createReplica) {
         ClusterSpec spec = ClusterFile.parse(SPEC, toml);
         if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {

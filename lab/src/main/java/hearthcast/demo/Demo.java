@@ -2,11 +2,11 @@ package hearthcast.demo;
 
 import hearthcast.BadInput;
 import hearthcast.admin.Listener;
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.cluster.Json;
-import hearthcast.cluster.NewCluster;
 import hearthcast.cluster.Role;
 import hearthcast.control.ControlClient;
 import hearthcast.core.catalog.Region;

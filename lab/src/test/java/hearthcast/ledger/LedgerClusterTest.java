@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.admin.AdminClient;
 import hearthcast.admin.Survey;
+import hearthcast.bootstrap.NewCluster;
+import hearthcast.bootstrap.Replicas;
 import hearthcast.cli.Main;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterFile;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
-import hearthcast.cluster.Replicas;
 import hearthcast.control.TestCluster;
 import hearthcast.core.Address;
 import hearthcast.core.auth.HomeId;

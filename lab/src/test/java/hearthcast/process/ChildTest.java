@@ -2,9 +2,9 @@ package hearthcast.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
 import hearthcast.core.catalog.Region;
 import java.io.IOException;
 import java.nio.file.Path;

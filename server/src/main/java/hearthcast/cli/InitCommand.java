@@ -1,9 +1,9 @@
 package hearthcast.cli;
 
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterFile;
-import hearthcast.cluster.NewCluster;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.core.catalog.Region;

@@ -1,8 +1,8 @@
 package hearthcast.cli;
 
 import hearthcast.BadInput;
+import hearthcast.bootstrap.Replicas;
 import hearthcast.cluster.ClusterDir;
-import hearthcast.cluster.Replicas;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.replica.Replica;

@@ -1,9 +1,9 @@
 package hearthcast.ledger;
 
 import hearthcast.admin.AdminServer;
+import hearthcast.bootstrap.Replicas;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.Replicas;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.core.auth.Keyring;

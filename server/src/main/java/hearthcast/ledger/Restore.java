@@ -1,10 +1,10 @@
 package hearthcast.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.bootstrap.Refounding;
+import hearthcast.bootstrap.Replicas;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.Refounding;
-import hearthcast.cluster.Replicas;
 import hearthcast.cluster.Server;
 import hearthcast.core.ledger.Accounts;
 import java.io.IOException;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.BadInput;
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
 import hearthcast.cluster.Server;
 import hearthcast.cluster.Tls;
 import hearthcast.control.TestCluster;

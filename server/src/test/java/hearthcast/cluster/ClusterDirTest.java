@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.control.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package hearthcast.control;
 
 import hearthcast.admin.AdminServer;
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.core.catalog.Region;

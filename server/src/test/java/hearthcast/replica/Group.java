@@ -1,8 +1,8 @@
 package hearthcast.replica;
 
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
-import hearthcast.cluster.NewCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

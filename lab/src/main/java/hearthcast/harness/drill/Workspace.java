@@ -1,9 +1,9 @@
 package hearthcast.harness.drill;
 
 import hearthcast.BadInput;
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
 import hearthcast.harness.record.CsvRecorder;
 import hearthcast.harness.rig.DrillDir;
 import hearthcast.harness.rig.Plan;

@@ -1,8 +1,8 @@
 package hearthcast.harness.bench.placement;
 
 import hearthcast.BadInput;
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
 import hearthcast.cluster.Role;
 import hearthcast.core.Scatter;
 import hearthcast.harness.bench.BenchCluster;

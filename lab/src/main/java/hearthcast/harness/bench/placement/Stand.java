@@ -1,8 +1,8 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterSpec;
-import hearthcast.cluster.NewCluster;
 import hearthcast.cluster.Role;
 import hearthcast.control.ControlClient;
 import hearthcast.harness.bench.BenchCluster;

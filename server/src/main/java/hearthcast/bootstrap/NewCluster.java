@@ -1,7 +1,12 @@
-package hearthcast.cluster;
+package hearthcast.bootstrap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterFile;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.KeyFolder;
+import hearthcast.cluster.Sha256;
 import java.nio.file.Path;
 
 /** Makes a cluster's folder: its configuration, its keys, and the first state of each replica. */

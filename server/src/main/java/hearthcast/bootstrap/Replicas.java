@@ -1,5 +1,9 @@
-package hearthcast.cluster;
+package hearthcast.bootstrap;
 
+import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Role;
+import hearthcast.cluster.Server;
 import hearthcast.replica.Replica;
 import hearthcast.replica.ReplicaConfig;
 import hearthcast.replica.StateMachine;

@@ -1,5 +1,8 @@
-package hearthcast.cluster;
+package hearthcast.bootstrap;
 
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.DurableFiles;
+import hearthcast.cluster.Server;
 import hearthcast.replica.Replica;
 import hearthcast.replica.StateMachine;
 import java.io.IOException;
