@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +44,6 @@ public final class OriginClient implements AutoCloseable {
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int MAX_SEGMENTS_PER_UPLOAD = 256;
 
-    /** Slices double or halve until each takes between these times, whatever the line. */
-    private static final Duration QUICK_SLICE = Duration.ofSeconds(1);
-
-    private static final Duration SLOW_SLICE = Duration.ofSeconds(4);
-    private static final int SMALLEST_SLICE_BYTES = 16 << 10;
-    private static final int FIRST_SLICE_BYTES = 256 << 10;
-    private static final int LARGEST_SLICE_BYTES = 8 << 20;
-
     /** Something to try with the origins. */
     public interface Attempt<T> {
         T run() throws IOException;
@@ -64,7 +55,7 @@ public final class OriginClient implements AutoCloseable {
 
     private final OriginWatch watch;
     private final long openedNs = System.nanoTime();
-    private final AtomicInteger sliceBytes = new AtomicInteger(FIRST_SLICE_BYTES);
+    private final SliceSize sliceSize = new SliceSize();
     private final Map<Server, Long> failedNs = new ConcurrentHashMap<>();
     private volatile boolean answered;
     private volatile long progressNs = openedNs;
@@ -186,13 +177,14 @@ public final class OriginClient implements AutoCloseable {
         String path = OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + "&of=" + body.length + "&at=";
         int held = 0;
         while (held < body.length) {
-            int size = sliceBytes.get();
+            int size = sliceSize.bytes();
             byte[] slice = Arrays.copyOfRange(body, held, Math.min(body.length, held + size));
+            int before = held;
             long startNs = System.nanoTime();
             try {
                 held = Json.MAPPER.readValue(call(origin, "PUT", path + held, slice), Integer.class);
             } finally {
-                resize(size, slice.length, Duration.ofNanos(System.nanoTime() - startNs));
+                sliceSize.onAnswer(size, held - before, Duration.ofNanos(System.nanoTime() - startNs));
             }
             if (held == body.length) {
                 progressNs = System.nanoTime();
@@ -202,22 +194,9 @@ public final class OriginClient implements AutoCloseable {
         return held;
     }
 
-    private void resize(int size, int sentBytes, Duration took) {
-        if (took.compareTo(SLOW_SLICE) > 0) {
-            sliceBytes.compareAndSet(size, Math.max(SMALLEST_SLICE_BYTES, size / 2));
-        } else if (took.compareTo(QUICK_SLICE) < 0 && sentBytes == size) {
-            sliceBytes.compareAndSet(size, Math.min(LARGEST_SLICE_BYTES, size * 2));
-        }
-    }
-
     /** While no origin answers probes, the line may only be full, so the call is left to run. */
     private byte[] call(Server origin, String method, String path, byte[] body) throws IOException {
-        return watch.call(
-                origin,
-                method,
-                path,
-                body,
-                () -> watch.isSilent(origin) && !watch.standings().isEmpty());
+        return watch.call(origin, method, path, body, () -> watch.isDown(origin));
     }
 
     /** Tries origins in the order of the cluster's file, so that two publishers of one stream meet at the same one. */
@@ -237,6 +216,8 @@ public final class OriginClient implements AutoCloseable {
                     failures.add(String.valueOf(e.getMessage()));
                 }
             }
+            // The line is at fault, and the first origin still has the part that arrived.
+            failedNs.clear();
             throw noOrigin(failures);
         });
     }
@@ -271,8 +252,9 @@ public final class OriginClient implements AutoCloseable {
     }
 
     private List<Server> candidates() {
-        List<Server> reachable = watch.reachable();
-        return reachable.isEmpty() ? watch.all() : reachable;
+        List<Server> usable =
+                watch.all().stream().filter(origin -> !watch.isDown(origin)).toList();
+        return usable.isEmpty() ? watch.all() : usable;
     }
 
     private <T> T onceStarted(Attempt<T> attempt) throws IOException {

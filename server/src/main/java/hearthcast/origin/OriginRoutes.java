@@ -122,7 +122,9 @@ final class OriginRoutes {
     }
 
     private Reply putCopies(Request request) throws IOException {
-        store(request.body()).forEach(onStored::accept);
+        List<Segment> segments = decode(request.body());
+        store.put(segments);
+        segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
         return Reply.empty();
     }
 
@@ -148,20 +150,26 @@ final class OriginRoutes {
 
     /** Stores first, so that what this origin refuses goes no further. */
     private void storeAndShare(byte[] body) throws IOException {
-        List<Long> keys = store(body);
-        peers.share(COPIES, body, keys.stream().anyMatch(this::isLive) ? LIVE_PATIENCE : PATIENCE);
+        List<Segment> segments = decode(body);
+        List<Long> written = store.put(segments);
+        List<Long> keys = segments.stream().map(SegmentCodec::key).toList();
+        keys.forEach(key -> uploading.touch(SegmentKey.title(key)));
+        try {
+            peers.share(COPIES, body, keys.stream().anyMatch(this::isLive) ? LIVE_PATIENCE : PATIENCE);
+        } catch (BadInput taken) {
+            store.retract(written);
+            keys.forEach(key -> repair.suspect(SegmentKey.title(key)));
+            throw taken;
+        }
         keys.forEach(onStored::accept);
     }
 
-    private List<Long> store(byte[] body) throws IOException {
+    private static List<Segment> decode(byte[] body) {
         List<Segment> segments = SegmentCodec.decode(body);
         if (segments == null) {
             throw new BadInput("the body is not a series of signed segments");
         }
-        store.put(segments);
-        List<Long> keys = segments.stream().map(SegmentCodec::key).toList();
-        keys.forEach(key -> uploading.touch(SegmentKey.title(key)));
-        return keys;
+        return segments;
     }
 
     private boolean isLive(long key) {

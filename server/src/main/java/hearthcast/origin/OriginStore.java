@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * look corrupt to a viewer that mixes them. That outlasts a purge, since a box that missed it still has the old bytes.
  */
 final class OriginStore implements AutoCloseable {
+    /** How the refusal of other bytes under a used key ends. */
+    static final String TAKEN = " is already published with other bytes";
+
     private static final Logger LOG = LoggerFactory.getLogger(OriginStore.class);
     private static final int LOCKS = 509;
 
@@ -74,8 +77,12 @@ final class OriginStore implements AutoCloseable {
         sweeper = Thread.ofPlatform().daemon().name("origin-sweep").start(() -> sweep(abandonedBefore));
     }
 
-    /** Stores all of them durably, or none if one is not the publisher's. Putting again mends a damaged file. */
-    void put(List<Segment> segments) throws IOException {
+    /**
+     * Stores all of them durably, or none if one is not the publisher's. Putting again mends a damaged file. Returns the
+     * keys that it had to write.
+     */
+    List<Long> put(List<Segment> segments) throws IOException {
+        List<Long> written = new ArrayList<>();
         for (Segment segment : segments) {
             long key = SegmentCodec.key(segment);
             if (!verifier.isGenuine(key, segment)) {
@@ -89,12 +96,21 @@ final class OriginStore implements AutoCloseable {
                 Segment stored = files.read(key);
                 if (stored == null) {
                     files.write(key, segment);
+                    written.add(key);
                 } else if (!Manifest.stateTheSame(stored.manifest(), segment.manifest())) {
                     throw taken(key);
                 }
                 damaged.remove(key);
             }
             refuseIfPurged(SegmentKey.title(key));
+        }
+        return written;
+    }
+
+    /** Undoes a write that another origin has refused. */
+    void retract(List<Long> keys) throws IOException {
+        for (long key : keys) {
+            files.delete(key);
         }
     }
 
@@ -140,7 +156,7 @@ final class OriginStore implements AutoCloseable {
         refuseIfPurged(sent.title());
     }
 
-    /** The links that it has for these keys of one title. */
+    /** The links that it has for these keys of one title, if a key that is still accepted signed them. */
     Links links(int title, List<Long> keys) throws IOException {
         synchronized (titleLock(title)) {
             Links.Permit permit = links.permit(title);
@@ -148,7 +164,12 @@ final class OriginStore implements AutoCloseable {
                     keys.stream().filter(key -> SegmentKey.title(key) == title).toList();
             return permit == null
                     ? new Links(title, Links.Permit.NONE, List.of())
-                    : new Links(title, permit, List.copyOf(links.read(own).values()));
+                    : new Links(
+                            title,
+                            permit,
+                            links.read(own).values().stream()
+                                    .filter(link -> verifier.verify(link.manifest(), link.key()) != null)
+                                    .toList());
         }
     }
 
@@ -338,7 +359,7 @@ final class OriginStore implements AutoCloseable {
     }
 
     private static BadInput taken(long key) {
-        return new BadInput("segment " + SegmentKey.format(key) + " is already published with other bytes");
+        return new BadInput("segment " + SegmentKey.format(key) + TAKEN);
     }
 
     private Path tombstone(int title) {

@@ -42,7 +42,12 @@ final class OriginWatch implements AutoCloseable {
     private final AdminClient http;
     private final Supplier<List<Server>> origins;
     private final Map<Server, Standing> standings = new ConcurrentHashMap<>();
-    private final Set<Server> silent = ConcurrentHashMap.newKeySet();
+
+    /** The round of each silent origin's last probe, and the round since which each of the others has answered. */
+    private final Map<Server, Long> silentIn = new ConcurrentHashMap<>();
+
+    private final Map<Server, Long> answeringSince = new ConcurrentHashMap<>();
+
     private final Set<Server> probing = ConcurrentHashMap.newKeySet();
     private final Thread prober;
 
@@ -63,7 +68,13 @@ final class OriginWatch implements AutoCloseable {
     }
 
     boolean isSilent(Server origin) {
-        return silent.contains(origin);
+        return silentIn.containsKey(origin);
+    }
+
+    /** Whether it was silent while another answered, which a full or broken line of the caller's does not explain. */
+    boolean isDown(Server origin) {
+        Long round = silentIn.get(origin);
+        return round != null && answeringSince.values().stream().anyMatch(since -> since <= round);
     }
 
     /** Of those that answered their last probe. */
@@ -127,10 +138,13 @@ final class OriginWatch implements AutoCloseable {
 
     private void keepProbing() {
         try {
-            while (true) {
+            for (long next = 0; ; next++) {
+                long round = next;
                 List<Server> listed = all();
                 standings.keySet().retainAll(listed);
-                listed.stream().filter(probing::add).forEach(origin -> Thread.startVirtualThread(() -> probe(origin)));
+                listed.stream()
+                        .filter(probing::add)
+                        .forEach(origin -> Thread.startVirtualThread(() -> probe(origin, round)));
                 Thread.sleep(PROBE_EVERY);
             }
         } catch (InterruptedException closing) {
@@ -138,12 +152,14 @@ final class OriginWatch implements AutoCloseable {
         }
     }
 
-    private void probe(Server origin) {
+    private void probe(Server origin, long round) {
         try {
             standings.put(origin, http.withTimeout(PROBE_TIMEOUT).get(origin, OriginRoutes.STANDING, Standing.class));
-            silent.remove(origin);
+            silentIn.remove(origin);
+            answeringSince.putIfAbsent(origin, round);
         } catch (IOException | BadInput e) {
-            silent.add(origin);
+            answeringSince.remove(origin);
+            silentIn.put(origin, round);
             standings.remove(origin);
         } finally {
             probing.remove(origin);

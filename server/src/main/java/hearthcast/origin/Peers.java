@@ -12,8 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,16 +50,20 @@ final class Peers {
         return unshared.get();
     }
 
-    /** Passes an upload on to all of them at once. One that fails or takes too long is left to catch up. */
-    void share(String path, byte[] body, Duration patience) {
+    /**
+     * Passes an upload on to all of them at once. One that fails or takes too long is left to catch up.
+     *
+     * @throws BadInput if one holds other bytes under its keys, as when two publishers of a stream use different origins
+     */
+    void share(String path, byte[] body, Duration patience) throws IOException {
         long untilNs = System.nanoTime() + patience.toNanos();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Server peer : watch.all()) {
-                threads.execute(() -> {
-                    if (!send(peer, path, body, untilNs)) {
-                        unshared.incrementAndGet();
-                    }
-                });
+        List<FutureTask<Boolean>> sends = watch.all().stream()
+                .map(peer -> new FutureTask<>(() -> send(peer, path, body, untilNs)))
+                .toList();
+        sends.forEach(Thread::startVirtualThread);
+        for (FutureTask<Boolean> sent : sends) {
+            if (!OriginWatch.await(sent, () -> false)) {
+                unshared.incrementAndGet();
             }
         }
     }
@@ -100,6 +103,9 @@ final class Peers {
             watch.call(peer, "PUT", path, body, () -> watch.isSilent(peer) || System.nanoTime() - untilNs > 0);
             return true;
         } catch (IOException | BadInput e) {
+            if (e instanceof BadInput refusal && String.valueOf(e.getMessage()).endsWith(OriginStore.TAKEN)) {
+                throw refusal;
+            }
             restingUntilNs.put(peer, System.nanoTime() + REST.toNanos());
             LOG.warn("cannot pass an upload on: {}", e.getMessage());
             return false;

@@ -19,6 +19,7 @@ import hearthcast.hls.publish.Edition;
 import hearthcast.hls.publish.Upload;
 import hearthcast.media.Location;
 import hearthcast.media.SegmentCodec;
+import hearthcast.media.Signer;
 import hearthcast.media.TestSegments;
 import hearthcast.source.SourceAccess;
 import java.io.IOException;
@@ -183,6 +184,20 @@ class OriginsTest {
         publisher.put(List.of(cluster.sign(first + 1)));
         cluster.awaitHealthy(0);
         cluster.awaitHealthy(1);
+    }
+
+    @Test
+    void anOriginRefusesOtherBytesUnderAKeyThatOnlyTheOtherOriginHolds() throws Exception {
+        long key = SegmentKey.of(cluster.control.begin("tv", "", false), 0, 0);
+        cluster.stop(0);
+        publisher.put(List.of(cluster.sign(key)));
+        cluster.start(0);
+        byte[] rival = SegmentCodec.encode(
+                List.of(Signer.of(cluster.dir.manifestSigningKey()).sign(key, new byte[9])));
+
+        assertThatThrownBy(() -> cluster.admin.send(cluster.origin(0), "PUT", OriginRoutes.SEGMENTS, rival))
+                .hasMessageContaining("other bytes");
+        assertThat(cluster.file(0, key)).doesNotExist();
     }
 
     @Test
