@@ -15,20 +15,40 @@ import org.jspecify.annotations.Nullable;
 public record Link(int end, @Nullable String query) {
     private static final Pattern LINE = Pattern.compile("[^\r\n]+");
 
+    /** A segment's URL in an attribute, or a BaseURL that names a file, as the publisher writes them. */
+    private static final Pattern MPD_URL = Pattern.compile(
+            "(?<= (?:media|initialization|sourceURL)=\")[^\"<]+(?=\")|(?<=>)\\s*+[^<>]*[^<>/\\s](?=\\s*</(\\w+:)?BaseURL>)");
+
+    /** Those of an MPD, in order. The publisher leaves no BaseURL in it that leads to another host. */
+    public static List<Link> inMpd(String text) {
+        List<Link> links = new ArrayList<>();
+        for (Matcher found = MPD_URL.matcher(text); found.find(); ) {
+            add(
+                    links,
+                    found.group().strip(),
+                    found.end() - found.group().strip().length());
+        }
+        return links;
+    }
+
     /** Those of an HLS playlist, in order. */
     public static List<Link> inPlaylist(String text) {
         List<Link> links = new ArrayList<>();
         for (Matcher found = LINE.matcher(text); found.find(); ) {
             Line line = new Line(0, found.group());
             String uri = line.uri();
-            if (uri != null && Uris.isPlainRelative(uri)) {
-                int pathEnd = Uris.path(uri).length();
-                int end = uri.contains("#") ? uri.indexOf('#') : uri.length();
-                links.add(new Link(
-                        found.start() + line.uriStart() + end,
-                        end == pathEnd ? null : uri.substring(pathEnd + 1, end)));
+            if (uri != null) {
+                add(links, uri, found.start() + line.uriStart());
             }
         }
         return links;
+    }
+
+    private static void add(List<Link> links, String uri, int start) {
+        if (Uris.isPlainRelative(uri)) {
+            int pathEnd = Uris.path(uri).length();
+            int end = uri.contains("#") ? uri.indexOf('#') : uri.length();
+            links.add(new Link(start + end, end == pathEnd ? null : uri.substring(pathEnd + 1, end)));
+        }
     }
 }

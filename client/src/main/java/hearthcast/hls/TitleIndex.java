@@ -36,6 +36,17 @@ public record TitleIndex(
     /** A variant's track, its declared bandwidth, and whether its ladder has a rung below it. */
     public record Rung(int track, int kbps, boolean hasLower) {}
 
+    /** Whether a live title's publisher has told players that it is over. */
+    public boolean hasEnded() {
+        return playlists.values().stream()
+                .anyMatch(text -> isMpd(text) ? text.contains(" type=\"static\"") : text.endsWith("#EXT-X-ENDLIST\n"));
+    }
+
+    /** Whether one of the {@link #playlists} is a DASH manifest. */
+    public static boolean isMpd(String text) {
+        return text.startsWith("<");
+    }
+
     /** A format byte, then the deflated fields. Equal indexes give equal bytes. */
     public byte[] toBytes() {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -65,7 +65,7 @@ public final class Demo implements AutoCloseable {
             progress.accept("No box may lend: peer uploads are off, or every scheduler is drained");
         } else if (!sample.live()) {
             progress.accept("Waiting for boxes to hold it");
-            Preheat.await(cluster, sample.id(), PREHEAT_LIMIT, _ -> {});
+            Preheat.await(cluster, List.of(sample.id()), PREHEAT_LIMIT, _ -> {});
         }
 
         String sampleUrl = processes.gateway() + "/" + Sample.TITLE + "/" + Sample.PLAYLIST;

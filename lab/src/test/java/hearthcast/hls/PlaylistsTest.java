@@ -90,15 +90,13 @@ class PlaylistsTest {
             #EXTINF:4,;{$where}.ts                              | line 3 (URI of EXTINF): no EXT-X-DEFINE defines {$where}
             a.ts                                                | line 2: no EXTINF
             #EXTINF:soon,;a.ts                                  | line 2 (EXTINF): the duration
-            #EXTINF:4,;a.ts;#EXTINF:4,                          | line 4 (EXTINF): no URI follows
             #EXTINF:4,;#EXT-X-BYTERANGE:2@;a.ts                 | line 3 (EXT-X-BYTERANGE): the range is not
             #EXTINF:4,;#EXT-X-BYTERANGE:4@1;a.ts                | line 3 (EXT-X-BYTERANGE): the range ends at byte 5, but a.ts has 4
             #EXT-X-MAP:URI="a.ts                                | line 2 (EXT-X-MAP): URI is missing
-            #EXT-X-PART:DURATION=1,URI="a.ts"                   | line 2 (EXT-X-PART): low-latency
-            #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES          | line 2 (EXT-X-SERVER-CONTROL): low-latency
-            #EXT-X-STREAM-INF:BANDWIDTH=much;a.ts               | line 2 (EXT-X-STREAM-INF): BANDWIDTH must be
             #EXT-X-STREAM-INF:BANDWIDTH=1;index.m3u8            | line 3 (URI of EXT-X-STREAM-INF): index.m3u8 lists playlists
             #EXT-X-KEY:METHOD=AES-128,URI="a.ts";#EXTINF:4,;a.ts | line 4 (URI of EXTINF): a.ts is also a key
+            #EXT-X-SKIP:SKIPPED-SEGMENTS=3;#EXTINF:4,;a.ts      | line 2 (EXT-X-SKIP): this is a delta update
+            #EXT-X-STREAM-INF:BANDWIDTH=1;none.m3u8             | line 3 (URI of EXT-X-STREAM-INF): no such file: none.m3u8
             #EXT-X-ENDLIST                                      | lists no segments
             """)
     void whatCannotBePublishedIsNamedByLineAndTag(String lines, String message) throws Exception {
@@ -110,11 +108,71 @@ class PlaylistsTest {
         assertThat(cluster.stored).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#EXT-X-TARGETDURATION:4.000;#EXTINF:4,;a.ts",
+                "#EXT-X-TARGETDURATION: 4 ;#EXT-X-MEDIA-SEQUENCE:12.0;#EXTINF: 4.0e0 tvg-id=\"x\",;a.ts",
+                "#EXT-X-TARGETDURATION:4;#EXTINF:4,000,;a.ts;#EXTINF:4,",
+                "#EXT-X-TARGETDURATION:4;#EXTINF:9,;#EXTINF:4,;#EXT-X-BYTERANGE: 4 @ 0;a.ts"
+            })
+    void numbersAndStrayTagsAreReadAsPlayersReadThem(String lines) throws Exception {
+        String text = "#EXTM3U x-tvg-url=\"\"\n" + lines.replace(';', '\n') + "\n";
+        var title = cluster.publish(write("index.m3u8", text), "show");
+
+        assertThat(cluster.text("show/index.m3u8")).isEqualTo(text);
+        assertThat(cluster.text("show/a.ts")).isEqualTo("aaaa");
+        assertThat(title.tracks().getLast().segmentMs()).isEqualTo(4000);
+    }
+
     @Test
-    void otherEncodingsAreNamed() throws Exception {
+    void aLadderIsPublishedWithoutWhatPlayingDoesNotNeed() throws Exception {
+        write("subs.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-ENDLIST\n");
+        write("v/one.m3u8", "#EXTM3U\n#EXTINF:4,\n../a.ts\n#EXT-X-ENDLIST\n");
+        write("v/two.m3u8", "#EXTM3U\n#EXTINF:4,\n../b.ts\n#EXT-X-ENDLIST\n");
+        String kept = """
+                #EXTM3U
+                #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="none yet",URI="subs.m3u8"
+                #EXT-X-STREAM-INF:BANDWIDTH=512000.5,SUBTITLES="s"
+                v/one.m3u8
+                #EXT-X-STREAM-INF:PROGRAM-ID=1
+                v/two.m3u8
+                """;
+        Path master = write(
+                "master.m3u8",
+                kept.replace("v/two", "v\\two") + "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1,URI=\"frames.m3u8\"\n");
+        var title = cluster.publish(master, "show");
+
+        assertThat(cluster.text("show/master.m3u8")).isEqualTo(kept);
+        assertThat(cluster.text("show/subs.m3u8")).endsWith("#EXT-X-ENDLIST\n");
+        assertThat(title.tracks()).extracting(Track::segments).containsExactly(1, 0, 0, 1, 1);
+        assertThat(new Edition(master).notices()).singleElement().asString().contains("frames.m3u8");
+    }
+
+    @Test
+    void aLowLatencyPlaylistIsPublishedAsItsWholeSegments() throws Exception {
+        cluster.publish(write("index.m3u8", """
+                #EXTM3U
+                #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=3
+                #EXT-X-PART-INF:PART-TARGET=1
+                #EXT-X-PART:DURATION=1,URI="a.0.ts"
+                #EXTINF:4,
+                a.ts
+                #EXT-X-PRELOAD-HINT:TYPE=PART,URI="b.0.ts"
+                #EXT-X-RENDITION-REPORT:URI="../low/index.m3u8",LAST-MSN=0
+                """), "show");
+
+        assertThat(cluster.text("show/index.m3u8")).isEqualTo("#EXTM3U\n#EXTINF:4,\na.ts\n");
+    }
+
+    @Test
+    void otherEncodingsAreNamedWhereTheyMatter() throws Exception {
         Path playlist = folder.resolve("index.m3u8");
         Files.writeString(playlist, RICH, ISO_8859_1);
-        assertThatThrownBy(() -> new Edition(playlist)).hasMessageContaining("line 4: not UTF-8");
+        cluster.publish(playlist, "show");
+        assertThat(cluster.text("show/index.m3u8")).isEqualTo(RICH.replace('ç', '\uFFFD'));
+        Files.writeString(playlist, "#EXTM3U\n#EXTINF:4,\nspår.ts\n", ISO_8859_1);
+        assertThatThrownBy(() -> new Edition(playlist)).hasMessageContainingAll("line 3", "not UTF-8");
         Files.writeString(playlist, RICH, UTF_16);
         assertThatThrownBy(() -> new Edition(playlist)).hasMessageContaining("line 1: not UTF-8");
     }

@@ -8,37 +8,55 @@ import hearthcast.hls.Uris;
 import hearthcast.hls.publish.ClusterDestination;
 import hearthcast.hls.publish.Destination;
 import hearthcast.hls.publish.Edition;
+import hearthcast.hls.publish.Library;
+import hearthcast.hls.publish.LiveChannel;
 import hearthcast.hls.publish.LiveStream;
 import hearthcast.hls.publish.Preheat;
 import hearthcast.hls.publish.Upload;
+import hearthcast.hls.publish.Upload.Result;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "publish",
         sortOptions = false,
-        description = "Publishes a local HLS package, in place of any title of the same name.",
-        footer = "%nIt prints the path at which every gateway then plays it. No URI in a playlist is ever fetched.")
+        description = "Publishes an HLS or DASH package, in place of any title of the same name.",
+        footer = "%nIt prints the path at which every gateway then plays it.")
 final class PublishCommand extends OperatorCommand {
-    private static final Duration POLL = Duration.ofMillis(50);
-    private static final Duration LISTING_CHECK = Duration.ofSeconds(2);
-    private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final Duration ENCODER_START = Duration.ofSeconds(20);
+    /** A library's titles are read and sent in groups of about so many segments, which bounds memory. */
+    private static final int GROUP_SEGMENTS = 100_000;
 
     @Parameters(
             paramLabel = "PLAYLIST",
-            description = "A multivariant or media playlist, with its files in or below its folder.")
-    Path playlist;
+            arity = "0..*",
+            description = "The path or URL of a playlist or MPD. Several make one title, and share their segments.")
+    List<String> manifests = new ArrayList<>();
 
-    @Option(names = "--title", required = true, paramLabel = "NAME", description = "The name that it plays under.")
+    @Option(names = "--title", paramLabel = "NAME", description = "The name that it plays under.")
+    @Nullable
     String name;
+
+    @Option(
+            names = "--library",
+            paramLabel = "PATH",
+            description = "Publishes every title in a folder, or in a CSV file with the columns title and playlist.")
+    @Nullable
+    Path library;
 
     @Option(names = "--preheat", description = "Returns once boxes hold the title.")
     boolean preheat;
@@ -53,119 +71,159 @@ final class PublishCommand extends OperatorCommand {
     boolean live;
 
     @Option(
+            names = "--standby",
+            description = "Like --live, but takes a running channel over only when it stands still.")
+    boolean standby;
+
+    @Option(
             names = "--end-after-s",
             paramLabel = "S",
-            description =
-                    "How long EXT-X-ENDLIST is held back in case the encoder restarts. Default: ${DEFAULT-VALUE}.")
-    int endAfterS = 6;
+            description = "How long the end is held back in case the encoder restarts. Default: 10 plus two segments.")
+    @Nullable
+    Integer endAfterS;
+
+    @Mixin
+    SourceOptions source = new SourceOptions();
 
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
-        if (preheatTimeoutS < 0 || endAfterS < 0) {
-            throw new BadInput((endAfterS < 0 ? "--end-after-s" : "--preheat-timeout-s") + " cannot be negative");
+        checkOptions();
+        try (ClusterDestination destination = new ClusterDestination(cluster, control)) {
+            if (name != null && (live || standby)) {
+                follow(control, destination, name);
+                return DONE;
+            }
+            List<Title> titles = new ArrayList<>();
+            int status;
+            try (var _ = Signals.interruptThisThread()) {
+                try {
+                    status = library != null
+                            ? publishLibrary(destination, Library.read(library), titles)
+                            : publishOne(destination, String.valueOf(name), titles);
+                } catch (InterruptedException _) {
+                    warn(library == null ? "interrupted; nothing was published" : "interrupted; run it again to go on");
+                    return INCOMPLETE;
+                }
+            }
+            if (preheat) {
+                Preheat.await(
+                        cluster,
+                        control.listing().settings(),
+                        titles.stream().map(Title::id).toList(),
+                        Duration.ofSeconds(preheatTimeoutS),
+                        new ProgressLines(err(), Duration.ofSeconds(2)));
+            }
+            return status;
         }
+    }
+
+    private void checkOptions() {
+        if (preheatTimeoutS < 0 || (endAfterS != null && endAfterS < 0)) {
+            throw new BadInput((preheatTimeoutS < 0 ? "--preheat-timeout-s" : "--end-after-s") + " cannot be negative");
+        }
+        if (library != null && (!manifests.isEmpty() || name != null || live || standby)) {
+            throw new BadInput("--library goes without a PLAYLIST, --title, --live or --standby");
+        }
+        if (library == null && (manifests.isEmpty() || name == null)) {
+            throw new BadInput("give a PLAYLIST and --title NAME, or --library PATH");
+        }
+        if (name != null) {
+            checkName(name);
+        }
+    }
+
+    private static void checkName(String name) {
         ControlClient.checkTitleName(name);
         if (name.isBlank() || name.contains("/") || name.equals(".") || name.equals("..")) {
-            throw new BadInput("--title is one step of a URL's path, so it cannot be '" + name + "'");
+            throw new BadInput("a title's name is one step of a URL's path, so it cannot be '" + name + "'");
         }
-        try (ClusterDestination destination = new ClusterDestination(cluster, control)) {
-            if (live) {
-                follow(control, destination);
-            } else {
-                publish(cluster, destination);
-            }
+    }
+
+    private int publishOne(Destination destination, String title, List<Title> titles)
+            throws IOException, InterruptedException {
+        Edition edition = new Edition(source.input(manifests));
+        edition.notices().forEach(err()::println);
+        ProgressBar bar = ProgressBar.on(err());
+        try {
+            titles.add(upload(destination, bar).publish(edition, title));
+        } finally {
+            bar.clear();
         }
+        printPaths(title, edition.entries());
         return DONE;
     }
 
-    private void publish(ClusterDir cluster, Destination destination) throws IOException, InterruptedException {
-        Edition edition = new Edition(playlist);
-        edition.unendedPlaylists().stream()
-                .findFirst()
-                .ifPresent(path -> err().println(
-                                path + " has no EXT-X-ENDLIST. It is published as it stands; --live would follow it."));
-        ProgressLines progress = new ProgressLines(err(), Duration.ofSeconds(2));
-        Title title;
-        try (var _ = Signals.interruptThisThread()) {
+    /** A title that fails does not stop the others. */
+    private int publishLibrary(Destination destination, SequencedMap<String, List<String>> found, List<Title> titles)
+            throws IOException, InterruptedException {
+        ProgressBar bar = ProgressBar.on(err());
+        Upload upload = upload(destination, bar);
+        List<Result> results = new ArrayList<>();
+        SequencedMap<String, Edition> group = new LinkedHashMap<>();
+        int segments = 0;
+        for (Map.Entry<String, List<String>> title : found.entrySet()) {
             try {
-                title = new Upload(
-                                destination,
-                                (sent, total) -> progress.accept("Uploaded %,.1f of %,.1f MB (%d%%)"
-                                        .formatted(sent / 1e6, total / 1e6, 100 * sent / total)))
-                        .publish(edition, name);
-            } catch (InterruptedException _) {
-                warn("interrupted; nothing was published");
-                return;
+                checkName(title.getKey());
+                Edition edition = new Edition(source.input(title.getValue()));
+                edition.notices().forEach(notice -> err().println(title.getKey() + ": " + notice));
+                group.put(title.getKey(), edition);
+                segments += edition.segments();
+            } catch (BadInput | UncheckedIOException e) {
+                results.add(report(new Result(title.getKey(), null, false, e), List.of()));
+            }
+            if (segments >= GROUP_SEGMENTS
+                    || title.getKey().equals(found.lastEntry().getKey())) {
+                List<Result> sent = upload.publishAll(group);
+                bar.clear();
+                sent.forEach(
+                        one -> results.add(report(one, group.remove(one.name()).entries())));
+                segments = 0;
             }
         }
-        if (preheat) {
-            Preheat.await(cluster, title.id(), Duration.ofSeconds(preheatTimeoutS), progress);
-        }
-        printPath(edition.entry());
+        results.stream().filter(one -> one.title() != null).forEach(one -> titles.add(one.title()));
+        long unchanged = results.stream().filter(Result::unchanged).count();
+        long failed = results.size() - titles.size();
+        err().println("%,d published, %,d unchanged, %,d failed."
+                .formatted(titles.size() - unchanged, unchanged, failed));
+        boolean refused = results.stream().anyMatch(one -> one.failure() instanceof BadInput);
+        return refused ? ExitCode.USAGE : failed > 0 ? INCOMPLETE : DONE;
     }
 
-    private void follow(ControlClient control, Destination destination) throws IOException, InterruptedException {
+    private Upload upload(Destination destination, ProgressBar bar) {
+        return new Upload(destination, bar);
+    }
+
+    private Result report(Result result, List<String> entries) {
+        if (result.failure() != null) {
+            warn((result.name() + ": " + result.failure().getMessage()).replaceAll("\\p{Cc}", "?"));
+        } else if (!result.unchanged()) {
+            printPaths(result.name(), entries);
+        }
+        return result;
+    }
+
+    private void follow(ControlClient control, Destination destination, String title)
+            throws IOException, InterruptedException {
         if (preheat) {
             err().println(
                             "--preheat adds nothing to --live: segments spread as they are published. See `hearthcast announce`.");
         }
-        awaitPlaylist();
-        LiveStream stream = new LiveStream(playlist, TimeUnit.SECONDS.toMillis(endAfterS), err()::println);
-        ProgressLines progress = new ProgressLines(err(), Duration.ofSeconds(10));
-
-        Title title = stream.start(destination, name, nowMs());
-        Thread listed = Thread.startVirtualThread(() -> awaitWithdrawal(control, title));
-        printPath(stream.entry());
-        boolean running = true;
-        while (running && listed.isAlive()) {
-            try {
-                Thread.sleep(POLL);
-                running = stream.poll(destination, nowMs());
-                progress.accept(stream.status());
-            } catch (IOException e) {
-                err().println("Trying again: " + e.getMessage());
-                Thread.sleep(RETRY);
-            }
-        }
-        listed.interrupt();
-        err().println(running ? name + " has been unpublished or replaced." : "The stream has ended.");
+        long endAfterMs = endAfterS == null ? LiveStream.USUAL_END : TimeUnit.SECONDS.toMillis(endAfterS);
+        LiveChannel channel =
+                new LiveChannel(destination, title, source.input(manifests), endAfterMs, standby, err()::println);
+        LiveChannel.State last = LiveLoop.run(
+                channel, () -> control.listing().titleNamed(title), err(), () -> printPaths(title, channel.entries()));
+        err().println(
+                        last == LiveChannel.State.ENDED
+                                ? "The stream has ended."
+                                : title + " has been unpublished or replaced.");
     }
 
-    /** On a thread of its own, since the stream carries on while control is down. */
-    private static void awaitWithdrawal(ControlClient control, Title title) {
-        while (true) {
-            try {
-                Thread.sleep(LISTING_CHECK);
-                if (!control.listing().isCurrent(title)) {
-                    return;
-                }
-            } catch (IOException _) {
-                // Nothing can be withdrawn meanwhile.
-            } catch (InterruptedException _) {
-                return;
-            }
-        }
-    }
-
-    /** An encoder that was started a moment ago writes its playlist only with the first segment. */
-    private void awaitPlaylist() throws InterruptedException {
-        Path folder = playlist.toAbsolutePath().getParent();
-        if (folder != null && Files.isDirectory(folder)) {
-            for (long left = ENCODER_START.dividedBy(POLL); left > 0 && !Files.exists(playlist); left--) {
-                Thread.sleep(POLL);
-            }
-        }
-    }
-
-    private void printPath(String entry) {
-        say("/" + Uris.encodePath(name + "/" + entry));
+    private void printPaths(String title, List<String> entries) {
+        entries.forEach(entry -> say("/" + Uris.encodePath(title + "/" + entry)));
     }
 
     private PrintWriter err() {
         return command.commandLine().getErr();
-    }
-
-    private static long nowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

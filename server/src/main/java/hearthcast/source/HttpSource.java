@@ -61,11 +61,16 @@ public final class HttpSource {
         }
     }
 
-    /** A file's size, and text that changes when the file does, as far as the server tells. */
-    public record Stat(long size, String version) {}
+    /**
+     * What is known of a file without reading it.
+     *
+     * @param version changes when the file does; empty if the server does not tell
+     * @param modifiedMs since 1970, or 0 likewise
+     */
+    public record Stat(long size, String version, long modifiedMs) {}
 
     /** A whole file, and its URL after redirects. */
-    public record Body(URI url, byte[] bytes, String version) {}
+    public record Body(URI url, byte[] bytes, Stat stat) {}
 
     private interface Reader<T> {
         T read(URI url, HttpURLConnection reply) throws IOException;
@@ -91,7 +96,7 @@ public final class HttpSource {
     public Stat stat(URI url) throws IOException {
         return get(url, "bytes=0-0", (_, reply) -> {
             if (reply.getResponseCode() == UNSATISFIABLE) {
-                return new Stat(0, version(reply));
+                return stat(0, reply);
             }
             Matcher range = contentRange(reply);
             try (InputStream body = reply.getInputStream()) {
@@ -101,7 +106,7 @@ public final class HttpSource {
                 if (range != null) {
                     body.readNBytes(2); // So that the connection can be used again.
                 }
-                return new Stat(size < 0 || isGzip(reply) ? count(url) : size, version(reply));
+                return stat(size < 0 || isGzip(reply) ? count(url) : size, reply);
             }
         });
     }
@@ -116,7 +121,7 @@ public final class HttpSource {
                 if (!isGzip(reply) && bytes.length < reply.getContentLengthLong()) {
                     throw new IOException("the answer was cut short");
                 }
-                return new Body(reached, bytes, version(reply));
+                return new Body(reached, bytes, stat(bytes.length, reply));
             }
         });
     }
@@ -185,7 +190,7 @@ public final class HttpSource {
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
             if (!access.allows(url)) {
                 String how = redirects == 0 ? "" : "it redirects to " + shown(url) + ", and ";
-                throw new Refused(how + hostOf(url) + " is not among the allowed hosts", 0);
+                throw new Refused(how + hostOf(url) + " is not among the allowed hosts (see --allow-host)", 0);
             }
             if (SourceAccess.isTls(start) && !SourceAccess.isTls(url)) {
                 throw new Refused("it redirects from HTTPS to plain HTTP", 0);
@@ -268,9 +273,10 @@ public final class HttpSource {
         return range;
     }
 
-    private static String version(HttpURLConnection reply) {
-        return Objects.requireNonNullElse(reply.getHeaderField("ETag"), "")
+    private static Stat stat(long size, HttpURLConnection reply) {
+        String version = Objects.requireNonNullElse(reply.getHeaderField("ETag"), "")
                 + Objects.requireNonNullElse(reply.getHeaderField("Last-Modified"), "");
+        return new Stat(size, version, reply.getLastModified());
     }
 
     private static Refused tooShort() {

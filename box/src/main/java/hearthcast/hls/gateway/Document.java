@@ -3,6 +3,7 @@ package hearthcast.hls.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.hls.Link;
+import hearthcast.hls.TitleIndex;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,8 @@ final class Document {
     }
 
     static Document of(String text) {
-        return new Document(text, Link.inPlaylist(text), false);
+        boolean isXml = TitleIndex.isMpd(text);
+        return new Document(text, isXml ? Link.inMpd(text) : Link.inPlaylist(text), isXml);
     }
 
     String contentType() {

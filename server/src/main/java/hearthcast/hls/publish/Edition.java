@@ -6,6 +6,12 @@ import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
 import hearthcast.hls.TitleIndex;
 import hearthcast.hls.publish.Reference.Kind;
+import hearthcast.hls.publish.Rendition.Grade;
+import hearthcast.hls.publish.Rendition.Segment;
+import hearthcast.media.Location;
+import hearthcast.source.HttpSource.Stat;
+import hearthcast.source.SourceAccess;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,68 +20,122 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An on-demand package, checked in full and cut into segments, before anything has been sent.
  *
- * <p>Every byte of every file belongs to exactly one segment. Media playlists claim their segments first, in order.
- * What they leave over (initialisation segments, the gaps between byte ranges) goes on the asset track, so that the
- * gateway can answer for any range of any file.
+ * <p>Every byte of every file belongs to exactly one segment, however many manifests name it. Renditions claim their
+ * segments first, in order. What they leave over (initialisation segments, the gaps between byte ranges) goes on the
+ * asset track, so that the gateway can answer for any range of any file.
  */
 public final class Edition {
-    static final int MAX_KEY_BYTES = 4096;
-
-    /** Small enough for one home to deliver within a lease. */
-    private static final int FILLER_BYTES = 2 << 20;
-
     /** The pace that the catalogue states for tracks that have no timing of their own. */
     static final int NOMINAL_SEGMENT_MS = 4000;
 
-    /** One segment to send. Its content is read only when asked for. */
-    record Part(int track, int sequence, int length, Supplier<byte[]> content) {}
+    /** Small enough for one home to deliver within a lease. */
+    static final int FILLER_BYTES = 2 << 20;
 
-    private final PackageFolder folder;
-    private final HlsPackage source;
-    private final Map<String, Long> sizes = new LinkedHashMap<>();
+    private static final int REQUESTS_AT_ONCE = 16;
+
+    /**
+     * One segment to send. Its content is read only when asked for.
+     *
+     * @param location null unless it is media that was fetched over HTTP
+     */
+    record Part(
+            int track,
+            int sequence,
+            int length,
+            Supplier<byte[]> content,
+            @Nullable Location location) {
+        Part(int track, int sequence, byte[] content) {
+            this(track, sequence, content.length, () -> content, null);
+        }
+    }
+
+    private record File(Reference reference, Stat stat) {}
+
+    private final PackageFiles source;
+    private final SourceAccess access;
+    private final Map<String, String> texts = new HashMap<>();
+    private final List<String> entries = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private final Map<String, File> files = new LinkedHashMap<>();
     private final Map<String, NavigableMap<Long, Piece>> pieces = new HashMap<>();
     private final Set<String> keys = new HashSet<>();
     private final List<Part> parts = new ArrayList<>();
     private final int[] segments = new int[Layout.KEY_TRACK + 1];
     private final long[] bytes = new long[Layout.KEY_TRACK + 1];
     private final int[] largestBytes = new int[Layout.KEY_TRACK + 1];
+
+    /** Each media track's segments, as its manifest lists them. */
+    private final List<List<Segment>> media = new ArrayList<>();
+
+    private final Map<Integer, Grade> grades = new HashMap<>();
+
+    /** The tracks whose nth segment is their manifest's nth. */
     private final Set<Integer> numbered = new HashSet<>();
 
-    /** Reads the package whose top playlist this is. Throws {@link BadInput} if any of it cannot be published. */
-    public Edition(Path playlist) {
-        folder = new PackageFolder(playlist);
-        source = HlsPackage.read(folder);
-        references(Kind.KEY).forEach(this::addKey);
-        for (int i = 0; i < source.media().size(); i++) {
-            addSegments(source.media().get(i), Layout.FIRST_MEDIA_TRACK + i);
-        }
-        references(Kind.ASSET).forEach(asset -> claim(asset, Layout.ASSET_TRACK));
-        sizes.keySet().forEach(this::fillGaps);
-        byte[] index = index().toBytes();
+    public Edition(Path manifest) {
+        this(Input.of(manifest));
+    }
+
+    /** Throws {@link BadInput} if any of it cannot be published. */
+    public Edition(Input input) {
+        source = new PackageFiles(input, false);
+        access = input.access();
+        List<Presentation> presentations =
+                source.tops().stream().map(this::readTop).toList();
+        List<Reference> others =
+                presentations.stream().flatMap(one -> one.others().stream()).toList();
+        others.stream().filter(other -> other.kind() == Kind.KEY).forEach(this::addKey);
+        presentations.forEach(one -> addRenditions(one, one != presentations.getFirst()));
+        others.stream().filter(other -> other.kind() != Kind.KEY).forEach(asset -> claim(asset, Layout.ASSET_TRACK));
+        files.values().forEach(this::fillGaps);
+        Companions.of(source, texts.keySet(), this::holds).forEach((path, companion) -> {
+            entries.add(path);
+            companion.texts().forEach(texts::putIfAbsent);
+        });
+
+        Map<String, List<Piece>> listed = new HashMap<>();
+        pieces.forEach((path, ofFile) -> listed.put(path, List.copyOf(ofFile.values())));
+        byte[] index = new TitleIndex(entry(), texts, listed, new Ladder(grades).rungs()).toBytes();
         if (index.length > Layout.MAX_PIECE_BYTES) {
-            throw new BadInput(folder.entry() + " has too many segments for one title: " + parts.size());
+            throw new BadInput(entry() + " has too many segments for one title: " + parts.size());
         }
-        addPart(Layout.INDEX_TRACK, index.length, () -> index);
+        addPart(Layout.INDEX_TRACK, index.length, () -> index, null);
     }
 
-    /** The path of the top playlist, under the title's URL. */
+    /** The path of the first top manifest, under the title's URL. */
     public String entry() {
-        return folder.entry();
+        return entries.getFirst();
     }
 
-    /** Media playlists that lack EXT-X-ENDLIST, which players will keep reloading. */
-    public List<String> unendedPlaylists() {
-        return source.media().stream()
-                .filter(playlist -> !playlist.isEnded())
-                .map(Playlist::path)
-                .toList();
+    /** The paths of all of them. */
+    public List<String> entries() {
+        return entries;
+    }
+
+    /** What the operator should know of the package. */
+    public List<String> notices() {
+        return notices;
+    }
+
+    /** Null unless some of it is fetched over HTTP. */
+    public @Nullable SourceAccess access() {
+        return parts.stream().anyMatch(part -> part.location != null) ? access : null;
+    }
+
+    /** How many it is cut into. */
+    public int segments() {
+        return parts.size();
     }
 
     List<Part> parts() {
@@ -83,21 +143,23 @@ public final class Edition {
     }
 
     List<Track> tracks() {
+        Ladder ladder = new Ladder(grades);
         List<Track> tracks = new ArrayList<>();
         tracks.add(track(Layout.INDEX_TRACK, NOMINAL_SEGMENT_MS, Track.NONE));
         tracks.add(track(Layout.ASSET_TRACK, NOMINAL_SEGMENT_MS, Track.NONE));
-        for (Playlist playlist : source.media()) {
+        for (List<Segment> listed : media) {
             int track = tracks.size();
-            tracks.add(track(track, meanSegmentMs(playlist), Ladder.lower(source, track, numbered)));
+            int lower = ladder.lower(
+                    track,
+                    other -> numbered.containsAll(List.of(track, other))
+                            && Ladder.isAligned(listed, media.get(other - Layout.FIRST_MEDIA_TRACK)));
+            tracks.add(track(track, meanSegmentMs(listed), lower));
         }
         return tracks;
     }
 
-    static int meanSegmentMs(Playlist playlist) {
-        double mean = playlist.segments().stream()
-                .mapToInt(Playlist.Item::durationMs)
-                .average()
-                .orElse(NOMINAL_SEGMENT_MS);
+    static int meanSegmentMs(List<Segment> listed) {
+        double mean = listed.stream().mapToInt(Segment::durationMs).average().orElse(NOMINAL_SEGMENT_MS);
         return (int) Math.max(1, Math.round(mean));
     }
 
@@ -106,16 +168,13 @@ public final class Edition {
         return new Track(Math.max(1, size * Byte.SIZE / segmentMs), size, segmentMs, segments, lower, largestBytes);
     }
 
-    /** A key's bytes, wherever they were written. */
-    static byte[] readKey(PackageFolder folder, Reference key) {
-        byte[] embedded = key.embedded();
-        long size = embedded != null
-                ? embedded.length
-                : folder.attributes(key.path()).size();
-        if (size == 0 || size > MAX_KEY_BYTES) {
-            throw new BadInput(key.where() + ": " + key.path() + " is no key: it has " + size + " bytes");
+    static void checkTracks(String where, int mediaTracks) {
+        if (mediaTracks > Layout.MAX_MEDIA_TRACKS) {
+            throw PackageFiles.bad(
+                    where,
+                    "a title has at most " + Layout.MAX_MEDIA_TRACKS + " media playlists or representations",
+                    null);
         }
-        return embedded != null ? embedded : folder.read(key.path(), 0, (int) size);
     }
 
     private Track track(int track, int segmentMs, int lower) {
@@ -123,75 +182,149 @@ public final class Edition {
                 bytes[track] / Math.max(1, segments[track]), largestBytes[track], segmentMs, segments[track], lower);
     }
 
-    private List<Reference> references(Kind kind) {
-        return source.playlists()
-                .flatMap(Playlist::references)
-                .filter(reference -> reference.kind() == kind)
-                .toList();
+    private Presentation readTop(Reference top) {
+        Presentation read = Presentation.read(source, top);
+        if (read.renditions().stream().allMatch(one -> one.segments().isEmpty())) {
+            throw new BadInput(top.path() + " lists no segments");
+        }
+        entries.add(top.path());
+        read.texts().forEach(texts::putIfAbsent);
+        notices.addAll(read.notices());
+        findFiles(read);
+        return read;
+    }
+
+    /** Over HTTP each size costs a round trip, so several are asked for at once. */
+    private void findFiles(Presentation presentation) {
+        Map<String, Segment> wanted = new LinkedHashMap<>();
+        Stream.concat(
+                        presentation.renditions().stream().flatMap(one -> one.segments().stream()),
+                        presentation.others().stream()
+                                .filter(other -> other.kind() != Kind.KEY)
+                                .map(other -> new Segment(other, 0, 0, false)))
+                .forEach(one -> {
+                    if (one.reference() != null
+                            && !files.containsKey(one.reference().path())) {
+                        wanted.merge(one.reference().path(), one, (a, b) -> a.optional() ? b : a);
+                    }
+                });
+        Stream<Segment> all = wanted.values().stream();
+        (access.hosts().isEmpty()
+                        ? all.map(this::find)
+                        : all.gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, this::find)))
+                .flatMap(List::stream)
+                .forEach(file -> files.put(file.reference.path(), file));
+    }
+
+    /** Empty if an optional file is not there, which object stores say with a 403. */
+    private List<File> find(Segment segment) {
+        Reference file = Objects.requireNonNull(segment.reference());
+        try {
+            return List.of(new File(file, source.stat(file)));
+        } catch (BadInput e) {
+            if (segment.optional()) {
+                return List.of();
+            }
+            throw e;
+        }
     }
 
     private void addKey(Reference key) {
         if (keys.add(key.path())) {
-            byte[] content = readKey(folder, key);
-            int sequence = addPart(Layout.KEY_TRACK, content.length, () -> content);
+            byte[] content = source.readKey(key);
+            int sequence = addPart(Layout.KEY_TRACK, content.length, () -> content, null);
             piecesOf(key.path()).put(0L, new Piece(0, content.length, Layout.KEY_TRACK, sequence));
         }
     }
 
-    private void addSegments(Playlist playlist, int track) {
-        List<Playlist.Item> listed = playlist.segments();
-        if (listed.isEmpty()) {
-            throw new BadInput(playlist.path() + " lists no segments (no EXTINF)");
-        }
-        boolean inStep = true;
-        for (Playlist.Item item : listed) {
-            int before = segments[track];
-            Reference segment = item.reference();
-            if (segment != null) {
-                claim(segment, track);
+    /** @param shares whether a rendition needs no track if another manifest's has its segments */
+    private void addRenditions(Presentation presentation, boolean shares) {
+        for (Rendition rendition : presentation.renditions()) {
+            List<Segment> listed = new ArrayList<>(rendition.segments());
+            while (!listed.isEmpty() && !isThere(listed.getLast())) {
+                listed.removeLast();
             }
-            inStep &= segments[track] == before + 1;
-        }
-        if (inStep) {
-            numbered.add(track);
+            if (shares && listed.stream().allMatch(one -> !isThere(one) || isClaimed(one.reference()))) {
+                continue;
+            }
+            int track = Layout.FIRST_MEDIA_TRACK + media.size();
+            media.add(listed);
+            checkTracks(entry(), media.size());
+            boolean inStep = true;
+            for (Segment segment : listed) {
+                int before = segments[track];
+                if (segment.reference() != null && isThere(segment)) {
+                    claim(segment.reference(), track);
+                }
+                inStep &= segments[track] == before + 1;
+            }
+            if (inStep) {
+                numbered.add(track);
+            }
+            if (rendition.grade() != null && segments[track] > 0) {
+                grades.put(track, rendition.grade());
+            }
         }
     }
 
-    /** Puts the referenced bytes on this track, unless some of them already have a place. */
+    private boolean isThere(Segment segment) {
+        return segment.reference() != null && holds(segment.reference());
+    }
+
+    private boolean holds(Reference reference) {
+        return (reference.kind() == Kind.KEY ? keys : files.keySet()).contains(reference.path());
+    }
+
+    /** Whether some of the bytes have a place. */
+    private boolean isClaimed(@Nullable Reference reference) {
+        Map.Entry<Long, Piece> before =
+                reference == null ? null : piecesOf(reference.path()).lowerEntry(end(reference));
+        return reference != null && before != null && before.getValue().end() > reference.offset();
+    }
+
     private void claim(Reference reference, int track) {
-        String path = reference.path();
-        if (keys.contains(path)) {
-            throw new BadInput(reference.where() + ": " + path + " is also a key, and keys never go through peers");
+        if (keys.contains(reference.path())) {
+            throw PackageFiles.bad(
+                    reference.where(), reference.path() + " is also a key, and keys never go through peers", null);
         }
-        long size = sizes.computeIfAbsent(path, _ -> folder.attributes(path).size());
-        long end = reference.length() == Reference.WHOLE ? size : reference.offset() + reference.length();
-        Map.Entry<Long, Piece> before = piecesOf(path).lowerEntry(end);
-        if (before == null || before.getValue().end() <= reference.offset()) {
-            cut(path, reference.offset(), end, track, end - reference.offset() > Layout.MAX_PIECE_BYTES);
+        if (!isClaimed(reference)) {
+            long end = end(reference);
+            cut(reference, reference.offset(), end, track, end - reference.offset() > Layout.MAX_PIECE_BYTES);
         }
     }
 
-    private void fillGaps(String path) {
+    private long end(Reference reference) {
+        return PackageFiles.end(
+                reference,
+                Objects.requireNonNull(files.get(reference.path())).stat.size());
+    }
+
+    private void fillGaps(File file) {
         long at = 0;
-        for (Piece piece : List.copyOf(piecesOf(path).values())) {
-            cut(path, at, piece.offset(), Layout.ASSET_TRACK, true);
+        for (Piece piece : List.copyOf(piecesOf(file.reference.path()).values())) {
+            cut(file.reference, at, piece.offset(), Layout.ASSET_TRACK, true);
             at = piece.end();
         }
-        cut(path, at, sizes.getOrDefault(path, at), Layout.ASSET_TRACK, true);
+        cut(file.reference, at, file.stat.size(), Layout.ASSET_TRACK, true);
     }
 
-    private void cut(String path, long from, long to, int track, boolean split) {
+    private void cut(Reference file, long from, long to, int track, boolean split) {
         long step = split ? FILLER_BYTES : to - from;
+        URI url = source.url(file);
         for (long at = from; at < to; at += step) {
             long offset = at;
             int length = (int) Math.min(step, to - at);
-            int sequence = addPart(track, length, () -> folder.read(path, offset, length));
-            piecesOf(path).put(offset, new Piece(offset, length, track, sequence));
+            int sequence = addPart(
+                    track,
+                    length,
+                    () -> source.read(file, offset, length),
+                    url == null ? null : new Location(url, offset));
+            piecesOf(file.path()).put(offset, new Piece(offset, length, track, sequence));
         }
     }
 
-    private int addPart(int track, int length, Supplier<byte[]> content) {
-        parts.add(new Part(track, segments[track], length, content));
+    private int addPart(int track, int length, Supplier<byte[]> content, @Nullable Location location) {
+        parts.add(new Part(track, segments[track], length, content, location));
         bytes[track] += length;
         largestBytes[track] = Math.max(largestBytes[track], length);
         return segments[track]++;
@@ -199,13 +332,5 @@ public final class Edition {
 
     private NavigableMap<Long, Piece> piecesOf(String path) {
         return pieces.computeIfAbsent(path, _ -> new TreeMap<>());
-    }
-
-    private TitleIndex index() {
-        Map<String, String> playlists = new HashMap<>();
-        source.playlists().forEach(playlist -> playlists.put(playlist.path(), playlist.text()));
-        Map<String, List<Piece>> files = new HashMap<>();
-        pieces.forEach((path, ofFile) -> files.put(path, List.copyOf(ofFile.values())));
-        return new TitleIndex(folder.entry(), playlists, files, source.rungs());
     }
 }

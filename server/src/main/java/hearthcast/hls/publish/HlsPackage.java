@@ -1,99 +1,87 @@
 package hearthcast.hls.publish;
 
 import hearthcast.BadInput;
-import hearthcast.hls.Layout;
-import hearthcast.hls.Line;
-import hearthcast.hls.TitleIndex.Rung;
+import hearthcast.hls.publish.PackageFiles.Content;
+import hearthcast.hls.publish.Playlist.Item;
 import hearthcast.hls.publish.Reference.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The playlists of one package.
- *
- * @param multivariant null if the package is a single media playlist
- * @param media in the order of their tracks
- */
-record HlsPackage(@Nullable Playlist multivariant, List<Playlist> media) {
-    private static final int MAX_KBPS = 1 << 30;
+/** Reads the playlists of an on-demand package. */
+final class HlsPackage {
+    private HlsPackage() {}
 
-    /** A playlist that EXT-X-STREAM-INF lists. */
-    record Variant(int track, Line tag) {
-        int kbps() {
-            long bitsPerS = Long.parseLong(Objects.requireNonNull(tag.attribute("BANDWIDTH")));
-            return Math.clamp(bitsPerS / 1000, 1, MAX_KBPS);
-        }
+    static Presentation read(PackageFiles files, Reference top, Content content) {
+        List<String> notices = new ArrayList<>();
+        Playlist written = PlaylistReader.read(files, top, content, Map.of());
+        List<Item> lacking = written.items().stream()
+                .filter(item -> isMissingExtra(files, item, notices::add))
+                .toList();
+        Playlist entry = lacking.isEmpty() ? written : written.without(lacking::contains);
+        List<Playlist> media = entry.isMultivariant() ? readMedia(files, entry) : List.of(entry);
+
+        Map<String, String> texts = new HashMap<>();
+        List<Reference> others = new ArrayList<>();
+        Stream.concat(Stream.of(entry), media.stream()).forEach(playlist -> {
+            if (texts.put(playlist.path(), playlist.text()) == null) {
+                playlist.references()
+                        .filter(reference -> reference.kind() == Kind.KEY || reference.kind() == Kind.ASSET)
+                        .forEach(others::add);
+            }
+        });
+        media.stream()
+                .filter(playlist -> !playlist.isEnded())
+                .limit(1)
+                .forEach(playlist -> notices.add(playlist.path()
+                        + " has no EXT-X-ENDLIST. It is published as it stands; --live would follow it."));
+        List<Rendition> renditions = media.stream()
+                .map(playlist -> new Rendition(playlist.segments(), entry.gradeOf(playlist.path())))
+                .toList();
+        return new Presentation(texts, renditions, others, notices);
     }
 
-    static HlsPackage read(PackageFolder folder) {
-        Playlist entry = PlaylistReader.read(folder, folder.entry(), Map.of());
-        if (!entry.isMultivariant()) {
-            return new HlsPackage(null, List.of(entry));
+    /** One of the media playlists that a multivariant playlist lists. */
+    static Playlist readMedia(PackageFiles files, Reference listed, Content content, Map<String, String> imports) {
+        Playlist playlist = PlaylistReader.read(files, listed, content, imports);
+        if (playlist.isMultivariant()) {
+            throw PackageFiles.bad(listed.where(), listed.path() + " lists playlists, not segments", null);
         }
+        return playlist;
+    }
+
+    private static List<Playlist> readMedia(PackageFiles files, Playlist entry) {
         Map<String, Playlist> media = new LinkedHashMap<>();
-        for (Reference listed : entry.references().toList()) {
-            if (listed.kind() != Kind.PLAYLIST || media.containsKey(listed.path())) {
-                continue;
-            }
-            if (media.size() == Layout.MAX_MEDIA_TRACKS) {
-                throw new BadInput(listed.where() + ": a title has at most " + media.size() + " media playlists");
-            }
-            Playlist playlist = PlaylistReader.read(folder, listed.path(), entry.variables());
-            if (playlist.isMultivariant()) {
-                throw new BadInput(listed.where() + ": " + listed.path() + " lists playlists, not segments");
-            }
-            media.put(listed.path(), playlist);
-        }
+        entry.references()
+                .filter(listed -> listed.kind() == Kind.PLAYLIST)
+                .forEach(listed -> media.computeIfAbsent(listed.path(), _ -> {
+                    Edition.checkTracks(listed.where(), media.size() + 1);
+                    return readMedia(files, listed, files.readManifest(listed), entry.variables());
+                }));
         // I-frame playlists point into other playlists' segments, so those have to be cut first.
-        return new HlsPackage(
-                entry,
-                media.values().stream()
-                        .sorted(Comparator.comparing(playlist -> playlist.has("EXT-X-I-FRAMES-ONLY")))
-                        .toList());
-    }
-
-    Stream<Playlist> playlists() {
-        return Stream.concat(Stream.ofNullable(multivariant), media.stream());
-    }
-
-    /** Lowest bandwidth first. */
-    List<Variant> variants() {
-        List<String> paths = media.stream().map(Playlist::path).toList();
-        List<Variant> variants = new ArrayList<>();
-        for (Playlist.Item item : multivariant == null ? List.<Playlist.Item>of() : multivariant.items()) {
-            Reference listed = item.reference();
-            Line tag = item.described();
-            if (listed != null && tag != null) {
-                variants.add(new Variant(Layout.FIRST_MEDIA_TRACK + paths.indexOf(listed.path()), tag));
-            }
-        }
-        variants.sort(Comparator.comparingInt(Variant::kbps));
-        return variants;
-    }
-
-    List<Rung> rungs() {
-        List<Variant> variants = variants();
-        return variants.stream()
-                .filter(variant -> !isAudioRendition(variant))
-                .map(upper -> new Rung(
-                        upper.track(), upper.kbps(), variants.stream().anyMatch(other -> Ladder.isBelow(other, upper))))
+        return media.values().stream()
+                .sorted(Comparator.comparing(playlist -> playlist.has("EXT-X-I-FRAMES-ONLY")))
                 .toList();
     }
 
-    /** ffmpeg lists a group's audio as a variant too, although it is played beside the picture and not in its place. */
-    private boolean isAudioRendition(Variant variant) {
-        String path = media.get(variant.track() - Layout.FIRST_MEDIA_TRACK).path();
-        return multivariant != null
-                && multivariant.items().stream()
-                        .filter(item -> item.line().tag().equals("EXT-X-MEDIA")
-                                && "AUDIO".equals(item.line().attribute("TYPE")))
-                        .flatMap(item -> Stream.ofNullable(item.reference()))
-                        .anyMatch(listed -> listed.path().equals(path));
+    /** Whether the item points to something that playing does not need, and that is not there. */
+    static boolean isMissingExtra(PackageFiles files, Item item, Consumer<String> notices) {
+        try {
+            if (item.isExtra() && item.reference() != null) {
+                files.stat(item.reference());
+            }
+            return false;
+        } catch (BadInput e) {
+            if (!PackageFiles.isMissing(e)) {
+                throw e;
+            }
+            notices.accept(e.getMessage() + ". The line is left out.");
+            return true;
+        }
     }
 }

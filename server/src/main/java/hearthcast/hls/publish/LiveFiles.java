@@ -1,6 +1,5 @@
 package hearthcast.hls.publish;
 
-import hearthcast.BadInput;
 import hearthcast.cluster.Sha256;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
@@ -13,16 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a live title that players may still ask for.
+ * The files of a live title that players may still ask for, and the segments that carry them. Thread-safe.
  *
  * <p>A segment's identity is its hash, not its name: a restarted encoder writes new pictures under old names. A name
  * that comes back with other bytes gets a new version, which its URI carries, so both can be in the window at once.
  */
 final class LiveFiles {
-    /** RFC 8216 keeps a segment available for about a window's length after it has left the playlist. */
-    static final long RETENTION_MS = 120_000;
+    static final int MAX_FILE_BYTES = 128 << 20;
+
+    /** However short the playlist, a player that was paused this long can carry on. */
+    private static final long LEAST_RETENTION_MS = 120_000;
+
+    /** A gateway that is cut off goes on serving its last playlist, for less than this. */
+    private static final long GATEWAY_LAG_MS = 20_000;
 
     /**
      * Schedulers spread only a live track's newest segments, so every late joiner would get an initialisation segment
@@ -30,123 +35,284 @@ final class LiveFiles {
      */
     private static final int MAX_INLINE_BYTES = 16 << 10;
 
+    /** Stands where the encoder lost a segment, so that whoever reads a track in order finds no hole. */
+    private static final byte[] FILLER = new byte[1];
+
+    private static final long LISTED = Long.MAX_VALUE;
+
     /** Bytes that have been given a place in the title. */
     static final class Placed {
-        private final Piece piece;
-        private final byte[] sha256;
-        private final int version;
-        private long listedAtMs;
+        /** With offsets from 0. Only the first is on a media track. */
+        private final List<Piece> pieces = new ArrayList<>();
 
-        private Placed(Piece piece, byte[] sha256, int version) {
-            this.piece = piece;
-            this.sha256 = sha256;
-            this.version = version;
-        }
+        /** Of its first {@link #hashedBytes}, which are all of them unless another publisher placed it. */
+        private byte[] sha256 = new byte[0];
+
+        private int hashedBytes;
+        private int version;
+        private long keepMs = LEAST_RETENTION_MS;
+        private long listedIn = -1;
+        private long expiresMs = LISTED;
 
         /** 0 for a name's first content. */
         int version() {
             return version;
         }
 
-        void listedAt(long nowMs) {
-            listedAtMs = nowMs;
+        Piece first() {
+            return pieces.getFirst();
+        }
+
+        int size() {
+            return (int) pieces.getLast().end();
+        }
+
+        /** Whether the content is these bytes, perhaps with more after them. */
+        boolean begins(byte[] content) {
+            return content.length >= size() && Arrays.equals(sha256, Sha256.of(Arrays.copyOf(content, hashedBytes)));
+        }
+
+        private void hash(byte[] content) {
+            sha256 = Sha256.of(content);
+            hashedBytes = content.length;
+        }
+
+        boolean is(byte[] content) {
+            return content.length == size() && begins(content);
         }
     }
 
-    private final PackageFolder folder;
+    /** By the index's name, then offset. */
+    private final Map<String, NavigableMap<Long, Placed>> named = new HashMap<>();
 
-    /** By path, then version, then offset. */
-    private final Map<String, NavigableMap<Integer, NavigableMap<Long, Placed>>> files = new HashMap<>();
+    private final Map<String, Integer> newestVersions = new HashMap<>();
+
+    /** What another publisher stored, and did not live to list. */
+    private final List<Placed> orphans = new ArrayList<>();
 
     private final int[] nextSequence = new int[Layout.KEY_TRACK + 1];
     private final List<Part> unsent = new ArrayList<>();
+    private long snapshots;
 
-    LiveFiles(PackageFolder folder) {
-        this.folder = folder;
+    /** Takes on the files of another publisher's index, which stay for {@code playlistMs} unless they are listed. */
+    synchronized void adopt(Map<String, List<Piece>> files, long playlistMs) {
+        Map<List<Integer>, Placed> bySegment = new HashMap<>();
+        files.forEach((name, pieces) -> {
+            String[] pathAndVersion = name.split("//", 2);
+            int version = pathAndVersion.length == 1 ? 0 : Integer.parseInt(pathAndVersion[1]);
+            newestVersions.merge(pathAndVersion[0], version, Math::max);
+            NavigableMap<Long, Placed> ofName = named.computeIfAbsent(name, _ -> new TreeMap<>());
+            for (Piece piece : pieces) {
+                onStored(piece.track(), piece.sequence());
+                var before = ofName.lastEntry();
+                boolean isRest = before != null
+                        && piece.track() == Layout.ASSET_TRACK
+                        && before.getKey() + before.getValue().size() >= piece.offset();
+                long offset = isRest ? before.getKey() : piece.offset();
+                Placed placed = isRest
+                        ? before.getValue()
+                        : bySegment.computeIfAbsent(List.of(piece.track(), piece.sequence()), _ -> new Placed());
+                if (placed.pieces.isEmpty() || piece.offset() - offset == placed.size()) {
+                    placed.pieces.add(shifted(piece, -offset));
+                }
+                placed.version = Math.max(placed.version, version);
+                if (piece.inline() != null) {
+                    placed.hash(piece.inline());
+                }
+                placed.keepMs = retentionMs(playlistMs);
+                ofName.put(offset, placed);
+            }
+        });
     }
 
-    /** Reads the referenced bytes and, unless they already have a place, queues them on {@code mediaTrack} or their kind's. */
-    Placed place(Reference reference, int mediaTrack) {
-        byte[] content = read(reference);
-        byte[] sha256 = Sha256.of(content);
-        var versions = files.computeIfAbsent(reference.path(), _ -> new TreeMap<>(Map.of(0, new TreeMap<>())));
-        int version = versions.lastKey();
-        Map.Entry<Long, Placed> nearest =
-                versions.lastEntry().getValue().lowerEntry(reference.offset() + Math.max(1, content.length));
-        if (nearest != null
-                && (nearest.getKey() == reference.offset()
-                        || nearest.getValue().piece.end() > reference.offset())) {
-            Placed known = nearest.getValue();
-            if ((known.piece.track() == Layout.KEY_TRACK) != (reference.kind() == Kind.KEY)) {
-                throw new BadInput(reference.where() + ": " + reference.path()
-                        + " is both a key and media, and keys never go through peers");
-            }
-            if (known.piece.offset() == reference.offset() && Arrays.equals(known.sha256, sha256)) {
-                return known;
-            }
-            version++;
+    /** Tells what another publisher stored as this segment, so that it can be recognised and need not be sent again. */
+    synchronized void adopt(int track, int sequence, byte[] content) {
+        onStored(track, sequence);
+        Placed placed = named.values().stream()
+                .flatMap(ofName -> ofName.values().stream())
+                .filter(one -> one.first().track() == track && one.first().sequence() == sequence)
+                .findFirst()
+                .orElse(null);
+        if (placed == null) {
+            placed = new Placed();
+            placed.pieces.add(new Piece(0, content.length, track, sequence));
+            orphans.add(placed);
         }
-        Placed placed = new Placed(newPiece(reference, content, mediaTrack), sha256, version);
-        versions.computeIfAbsent(version, _ -> new TreeMap<>()).put(reference.offset(), placed);
-        return placed;
+        placed.hash(content);
     }
 
-    /** Whether the reference still leads to these bytes. */
-    boolean matches(Reference reference, Placed placed) {
-        return reference.offset() == placed.piece.offset() && Arrays.equals(Sha256.of(read(reference)), placed.sha256);
+    synchronized void onStored(int track, int sequence) {
+        nextSequence[track] = Math.max(nextSequence[track], sequence + 1);
+    }
+
+    synchronized int nextSequence(int track) {
+        return nextSequence[track];
+    }
+
+    /** By the index's name. */
+    synchronized @Nullable Placed find(String name, long offset) {
+        return named.getOrDefault(name, new TreeMap<>()).get(offset);
+    }
+
+    /** The place that these bytes have under this name's newest version, if they have one. */
+    synchronized @Nullable Placed known(Reference reference, byte[] content) {
+        Placed placed =
+                find(name(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), reference.offset());
+        return placed != null && placed.is(content) ? placed : null;
+    }
+
+    /** Throws if the file is a key to one line and media to another, since keys never go through peers. */
+    synchronized void checkKind(Reference reference) {
+        Placed placed = find(name(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), 0);
+        if (placed != null && (placed.first().track() == Layout.KEY_TRACK) != (reference.kind() == Kind.KEY)) {
+            throw PackageFiles.bad(
+                    reference.where(),
+                    reference.path() + " is both a key and media, and keys never go through peers",
+                    null);
+        }
+    }
+
+    /** Places a key, an initialisation segment or a side file, unless it has a place. */
+    synchronized Placed place(Reference reference, byte[] content) {
+        checkKind(reference);
+        Placed placed = known(reference, content);
+        if (placed == null) {
+            placed = new Placed();
+            if (reference.kind() == Kind.KEY) {
+                placed.pieces.add(send(Layout.KEY_TRACK, 0, content));
+            } else if (content.length <= MAX_INLINE_BYTES) {
+                placed.pieces.add(inline(content));
+            }
+        }
+        return register(reference, placed, content);
+    }
+
+    /**
+     * Places a segment on its track, at {@code sequence} unless that is taken. One that already lies there or later,
+     * from the title's other manifest or another publisher, stays where it is.
+     */
+    synchronized Placed placeSegment(Reference reference, byte[] content, int track, int sequence) {
+        List<Placed> candidates = new ArrayList<>(orphans);
+        candidates.add(known(reference, content));
+        for (Placed one : candidates) {
+            if (one != null && one.first().track() == track && one.first().sequence() >= sequence && one.is(content)) {
+                orphans.remove(one);
+                return register(reference, one, content);
+            }
+        }
+        Placed placed = new Placed();
+        fill(track, content.length == 0 ? sequence + 1 : sequence);
+        placed.pieces.add(
+                content.length == 0
+                        ? inline(content)
+                        : send(track, 0, Arrays.copyOf(content, Math.min(content.length, Layout.MAX_PIECE_BYTES))));
+        return register(reference, placed, content);
+    }
+
+    /** Leaves no hole on the track below this sequence. A track may start anywhere. */
+    synchronized void fill(int track, int untilSequence) {
+        if (nextSequence[track] == 0) {
+            nextSequence[track] = Math.max(0, untilSequence);
+        }
+        while (nextSequence[track] < untilSequence) {
+            send(track, 0, FILLER);
+        }
+    }
+
+    /** Adds what the content has beyond the bytes that are placed. */
+    synchronized void extend(Placed placed, byte[] content) {
+        for (int at = placed.pieces.isEmpty() ? 0 : placed.size(); at < content.length; at = placed.size()) {
+            int end = Math.min(content.length, at + Edition.FILLER_BYTES);
+            placed.pieces.add(send(Layout.ASSET_TRACK, at, Arrays.copyOfRange(content, at, end)));
+        }
+        placed.hash(content);
+    }
+
+    /** Makes the bytes a whole file under a further name. */
+    synchronized void alias(String name, Placed placed) {
+        named.put(name, new TreeMap<>(Map.of(0L, placed)));
+    }
+
+    /**
+     * Keeps the bytes through the next {@link #retained}, and for as long after they are last listed as RFC 8216, 6.2.2,
+     * asks: their own duration plus that of the longest playlist that listed them, which {@code playlistMs} adds up.
+     */
+    synchronized void list(Placed placed, long playlistMs) {
+        placed.listedIn = snapshots;
+        placed.keepMs = Math.max(placed.keepMs, retentionMs(playlistMs));
     }
 
     /** The segments placed since the last call, in order. */
-    List<Part> takeUnsent() {
+    synchronized List<Part> takeUnsent() {
         List<Part> taken = List.copyOf(unsent);
         unsent.clear();
         return taken;
     }
 
-    /** Forgets what no playlist has listed for a while, and returns the rest as the index names it. */
-    Map<String, List<Piece>> retained(long nowMs) {
+    synchronized boolean hasUnsent() {
+        return !unsent.isEmpty();
+    }
+
+    /** Forgets what has been out of the playlists for long enough, and returns the rest as the index names it. */
+    synchronized Map<String, List<Piece>> retained(long nowMs) {
         Map<String, List<Piece>> retained = new HashMap<>();
-        files.forEach((path, versions) -> {
-            versions.values()
-                    .forEach(pieces -> pieces.values().removeIf(placed -> nowMs - placed.listedAtMs > RETENTION_MS));
-            versions.values().removeIf(Map::isEmpty);
-            versions.descendingMap().forEach((version, placed) -> {
-                List<Piece> pieces =
-                        placed.values().stream().map(one -> one.piece).toList();
-                retained.put(version == 0 ? path : Layout.versioned(path, version.toString()), pieces);
-                retained.putIfAbsent(path, pieces);
-            });
+        named.forEach((name, ofName) -> {
+            ofName.values().removeIf(placed -> hasExpired(placed, nowMs));
+            ofName.forEach((offset, placed) -> placed.pieces.forEach(piece ->
+                    retained.computeIfAbsent(name, _ -> new ArrayList<>()).add(shifted(piece, offset))));
         });
-        files.values().removeIf(Map::isEmpty);
+        named.values().removeIf(Map::isEmpty);
+        newestVersions.entrySet().removeIf(one -> !named.containsKey(name(one.getKey(), one.getValue())));
+        newestVersions.forEach((path, version) -> retained.putIfAbsent(path, retained.get(name(path, version))));
+        snapshots++;
         return retained;
     }
 
-    private Piece newPiece(Reference reference, byte[] content, int mediaTrack) {
-        if (content.length == 0 || (reference.kind() == Kind.ASSET && content.length <= MAX_INLINE_BYTES)) {
-            int serial = nextSequence[Layout.INDEX_TRACK]++;
-            return new Piece(reference.offset(), content.length, Layout.INDEX_TRACK, serial, content);
+    private boolean hasExpired(Placed placed, long nowMs) {
+        if (placed.listedIn == snapshots) {
+            placed.expiresMs = LISTED;
+        } else if (placed.expiresMs == LISTED) {
+            placed.expiresMs = nowMs + placed.keepMs;
         }
-        int track = switch (reference.kind()) {
-            case KEY -> Layout.KEY_TRACK;
-            case SEGMENT -> mediaTrack;
-            case ASSET, PLAYLIST -> Layout.ASSET_TRACK;
-        };
-        int sequence = nextSequence[track]++;
-        unsent.add(new Part(track, sequence, content.length, () -> content));
-        return new Piece(reference.offset(), content.length, track, sequence);
+        return nowMs > placed.expiresMs;
     }
 
-    private byte[] read(Reference reference) {
-        if (reference.kind() == Kind.KEY) {
-            return Edition.readKey(folder, reference);
+    private Placed register(Reference reference, Placed placed, byte[] content) {
+        String path = reference.path();
+        int version = newestVersions.getOrDefault(path, 0);
+        var nearest = named.getOrDefault(name(path, version), new TreeMap<>())
+                .lowerEntry(reference.offset() + Math.max(1, content.length));
+        if (nearest != null && nearest.getKey() + Math.max(1, nearest.getValue().size()) > reference.offset()) {
+            version +=
+                    nearest.getKey() == reference.offset() && nearest.getValue().is(content) ? 0 : 1;
         }
-        long length = reference.length() == Reference.WHOLE
-                ? folder.attributes(reference.path()).size()
-                : reference.length();
-        if (length > Layout.MAX_PIECE_BYTES) {
-            throw new BadInput(
-                    reference.where() + ": a live segment can have at most " + (Layout.MAX_PIECE_BYTES >> 20) + " MiB");
-        }
-        return folder.read(reference.path(), reference.offset(), (int) length);
+        extend(placed, content);
+        placed.version = version;
+        newestVersions.put(path, version);
+        named.computeIfAbsent(name(path, version), _ -> new TreeMap<>()).put(reference.offset(), placed);
+        return placed;
+    }
+
+    private Piece send(int track, long offset, byte[] content) {
+        int sequence = nextSequence[track]++;
+        unsent.add(new Part(track, sequence, content));
+        return new Piece(offset, content.length, track, sequence);
+    }
+
+    /** Its number only tells it from others, for the gateway's entity tags. */
+    private Piece inline(byte[] content) {
+        return new Piece(0, content.length, Layout.INDEX_TRACK, nextSequence[Layout.INDEX_TRACK]++, content);
+    }
+
+    private static long retentionMs(long playlistMs) {
+        return Math.max(LEAST_RETENTION_MS, playlistMs + GATEWAY_LAG_MS);
+    }
+
+    private static String name(String path, int version) {
+        return version == 0 ? path : Layout.versioned(path, Integer.toString(version));
+    }
+
+    private static Piece shifted(Piece piece, long by) {
+        return new Piece(piece.offset() + by, piece.length(), piece.track(), piece.sequence(), piece.inline());
     }
 }

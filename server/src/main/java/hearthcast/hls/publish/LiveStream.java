@@ -1,6 +1,7 @@
 package hearthcast.hls.publish;
 
 import hearthcast.BadInput;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.hls.Layout;
@@ -8,136 +9,209 @@ import hearthcast.hls.Line;
 import hearthcast.hls.Piece;
 import hearthcast.hls.TitleIndex;
 import hearthcast.hls.publish.Edition.Part;
-import hearthcast.hls.publish.LiveFiles.Placed;
-import hearthcast.hls.publish.Reference.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the playlists that an encoder keeps writing. Each change sends the new segments, then an index that lists
- * them, so no playlist ever names a segment that the origin lacks. The caller supplies the time and calls
+ * Follows the manifests that an encoder keeps writing. Each change sends the new segments, then an index that lists
+ * them, so no manifest ever names a segment that the origin lacks. The caller supplies the time and calls
  * {@link #poll} again and again, from one thread.
  */
 public final class LiveStream {
+    /** Holds the end back for {@link #BREAK_MS} and the time that a restarted encoder needs for its first segment. */
+    public static final long USUAL_END = -1;
+
+    private static final long BREAK_MS = 10_000;
+
+    /** How long renditions that have not appeared are waited for, before players are offered the others. */
+    private static final long LADDER_PATIENCE_MS = 20_000;
+
     private static final long TRIM_EVERY_MS = 30_000;
 
     /** Enough that a gateway which has just heard of an index can still fetch it. */
     private static final int INDEXES_KEPT = 64;
 
-    private final PackageFolder folder;
-    private final HlsPackage source;
-    private final LiveFiles files;
-    private final List<Followed> followed = new ArrayList<>();
-    private final List<Placed> sessionFiles = new ArrayList<>();
+    /** Another publisher has written to the title. */
+    static final class Superseded extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Superseded() {
+            super("another publisher has taken the channel over");
+        }
+    }
+
+    private final LiveTitle live;
+    private final List<Watched> tops;
+    private final Map<Watched, LiveManifest> manifests = new LinkedHashMap<>();
     private final Deque<List<Part>> unsent = new ArrayDeque<>();
     private final long endAfterMs;
-    private final Consumer<String> notices;
 
-    private int title = -1;
-    private int indexes;
-    private long changedAtMs;
-    private long trimmedAtMs;
-    private boolean ended;
+    private @Nullable LiveListing listing;
+    private @Nullable TitleIndex adopted;
+    private Map<String, String> published = Map.of();
     private Map<String, List<Piece>> retained = Map.of();
+    private int indexes;
+    private int offeredIndexes;
+    private int offeredTracks;
+    private @Nullable Long playableSinceMs;
+    private long changedAtMs;
+    private long sentAtMs;
+    private long trimmedAtMs;
+    private boolean dirty;
+    private boolean ended;
 
-    /** One media playlist. */
-    private static final class Followed {
-        final LiveWindow window;
-        Playlist latest;
-        List<Object> stamp = List.of();
-
-        @Nullable
-        String problem;
-
-        Followed(LiveWindow window, Playlist latest) {
-            this.window = window;
-            this.latest = latest;
-        }
+    public LiveStream(Path manifest, long endAfterMs, Consumer<String> notices) {
+        this(Input.of(manifest), endAfterMs, notices);
     }
 
     /**
-     * Reads the package as it stands. Throws {@link BadInput} if it cannot be followed.
-     *
-     * @param endAfterMs how long EXT-X-ENDLIST is held back, in case the encoder is only restarting
-     * @param notices hears of restarts, and of playlists that could not be read
+     * @param endAfterMs how long the encoder's end is held back, in case it is only restarting, or {@link #USUAL_END}
+     * @param notices hears of restarts, gaps and files that could not be read, from any thread
      */
-    public LiveStream(Path playlist, long endAfterMs, Consumer<String> notices) {
-        this.folder = new PackageFolder(playlist);
-        this.source = HlsPackage.read(folder);
-        this.files = new LiveFiles(folder);
+    public LiveStream(Input input, long endAfterMs, Consumer<String> notices) {
+        this.live = new LiveTitle(input, notices);
+        this.tops =
+                live.source.tops().stream().map(top -> new Watched(live, top)).toList();
         this.endAfterMs = endAfterMs;
-        this.notices = notices;
-        for (Playlist media : source.media()) {
-            Line trickPlay = media.find("EXT-X-I-FRAMES-ONLY");
-            if (trickPlay != null) {
-                throw new BadInput(media.path() + " line " + trickPlay.number() + " (" + trickPlay.tag()
-                        + "): not supported in a live stream");
+    }
+
+    /** The paths of the top manifests, under the title's URL. */
+    public List<String> entries() {
+        return tops.stream().map(top -> top.file().path()).toList();
+    }
+
+    /** Reads the package without sending anything, and tells whether players could start on it. */
+    boolean prepare(long nowMs) {
+        for (Watched top : tops) {
+            if (!manifests.containsKey(top)) {
+                open(top, nowMs);
             }
-            LiveWindow window = new LiveWindow(files, Layout.FIRST_MEDIA_TRACK + followed.size());
-            window.update(media);
-            followed.add(new Followed(window, media));
         }
-        Playlist multivariant = source.multivariant();
-        if (multivariant != null) {
-            multivariant
-                    .references()
-                    .filter(reference -> reference.kind() != Kind.PLAYLIST)
-                    .forEach(reference -> sessionFiles.add(files.place(reference, Layout.ASSET_TRACK)));
+        for (LiveManifest manifest : manifests.values()) {
+            if (manifest.refresh(nowMs)) {
+                dirty = true;
+                changedAtMs = nowMs;
+            }
         }
+        if (manifests.size() < tops.size() || !manifests.values().stream().allMatch(one -> one.isReady(true))) {
+            return false;
+        }
+        playableSinceMs = playableSinceMs == null ? Long.valueOf(nowMs) : playableSinceMs;
+        return nowMs - playableSinceMs >= LADDER_PATIENCE_MS
+                || manifests.values().stream().allMatch(one -> one.isReady(false));
     }
 
-    /** The path of the top playlist, under the title's URL. */
-    public String entry() {
-        return folder.entry();
+    /** Why none of it can be played, if something cannot be read. */
+    @Nullable
+    RuntimeException problem() {
+        return playableSinceMs != null
+                ? null
+                : Stream.concat(
+                                tops.stream().map(Watched::problem),
+                                manifests.values().stream().map(LiveManifest::problem))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
     }
 
-    /** Sends the first window and lists the title. */
+    /** Whether every top manifest has been seen. */
+    boolean isOpen() {
+        return manifests.size() == tops.size();
+    }
+
+    /** Sends the first window and lists the title, as a new edition. */
     public Title start(Destination destination, String name, long nowMs) throws IOException {
-        title = destination.newTitleId(name);
+        if (playableSinceMs == null && !prepare(nowMs) && playableSinceMs == null) {
+            throw Objects.requireNonNullElse(problem(), new BadInput(entries().getFirst() + " lists no segments"));
+        }
+        int id = destination.newTitleId(name);
+        Title title = new Title(id, name, LiveListing.describe(live.tracks(), tracks(), List.of()), true, 0, 0);
+        listing = new LiveListing(title, live.notices);
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
+        sentAtMs = nowMs;
         snapshot(nowMs);
-        Title live = new Title(
-                title, name, tracks(unsent.stream().flatMap(List::stream).toList()), true, 0, 0);
         try {
-            flush(destination);
+            flush(destination, nowMs);
         } catch (IOException e) {
-            Upload.discard(destination, title, e);
+            Upload.discard(destination, id, e);
             throw e;
         }
-        destination.commit(live);
-        return live;
+        destination.commit(title);
+        return title;
+    }
+
+    /**
+     * Takes up another publisher's edition where that left off, in place of {@link #start}. Nothing is sent yet.
+     *
+     * @param newest the key of the last segment that the origins hold of each track
+     */
+    void adopt(Destination destination, Title title, TitleIndex index, Map<Integer, Long> newest, long nowMs)
+            throws IOException {
+        live.reserveTracks(title.tracks().size());
+        live.files.adopt(index.files(), longestPlaylistMs(index));
+        for (long key : newest.values()) {
+            int track = SegmentKey.track(key);
+            if (track == Layout.INDEX_TRACK) {
+                indexes = SegmentKey.sequence(key) + 1;
+            } else if (track == Layout.ASSET_TRACK || track == Layout.KEY_TRACK) {
+                live.files.onStored(track, SegmentKey.sequence(key));
+            } else {
+                live.reserveTracks(track + 1);
+                adoptNewest(destination, index, key);
+            }
+        }
+        listing = new LiveListing(title, live.notices);
+        adopted = index;
+        offeredIndexes = indexes;
+        changedAtMs = nowMs;
+        trimmedAtMs = nowMs;
+        sentAtMs = nowMs;
+    }
+
+    /** Whether it has something for players that they have not had: a segment, or the end. */
+    boolean hasNews(long nowMs) {
+        return tracks().stream().anyMatch(track -> !track.run().isEmpty()) || isEnding(nowMs);
+    }
+
+    /** Whether the encoder says that it has finished. */
+    boolean hasEncoderEnded() {
+        return isOpen() && manifests.values().stream().allMatch(LiveManifest::isEnded);
+    }
+
+    /** The longest that a segment lasts. */
+    int segmentMs() {
+        return manifests.values().stream()
+                .mapToInt(LiveManifest::segmentMs)
+                .max()
+                .orElse(0);
     }
 
     /** Publishes whatever is new, and tells whether the stream goes on. After a failure, the next call takes up where it left off. */
     public boolean poll(Destination destination, long nowMs) throws IOException {
-        flush(destination);
+        flush(destination, nowMs);
         if (ended) {
             return false;
         }
-        boolean changed = false;
-        for (Followed playlist : followed) {
-            changed |= reread(playlist);
-        }
-        if (changed) {
-            changedAtMs = nowMs;
-        }
-        boolean ending = nowMs - changedAtMs >= endAfterMs && followed.stream().allMatch(one -> one.latest.isEnded());
-        if (changed || ending) {
-            ended = ending;
+        prepare(nowMs);
+        ended = isEnding(nowMs);
+        if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
-            flush(destination);
+            flush(destination, nowMs);
         }
+        listing().update(destination, live.tracks(), tracks(), segmentMs(), nowMs);
         if (nowMs - trimmedAtMs >= TRIM_EVERY_MS) {
             trimmedAtMs = nowMs;
             trim(destination);
@@ -147,90 +221,141 @@ public final class LiveStream {
 
     /** A line for the operator. */
     public String status() {
-        Playlist first = followed.getFirst().latest;
-        return "Live: " + first.path() + " has reached segment "
-                + (first.number("EXT-X-MEDIA-SEQUENCE") + first.segments().size() - 1);
+        long newest = tracks().stream()
+                .filter(track -> !track.run().isEmpty())
+                .mapToLong(track -> track.run().lastKey())
+                .findFirst()
+                .orElse(0);
+        return "Live: " + entries().getFirst() + " has reached segment " + newest;
     }
 
-    /** A playlist that cannot be read is tried again at every poll: the encoder may be halfway through writing it. */
-    private boolean reread(Followed playlist) {
-        String path = playlist.latest.path();
-        try {
-            BasicFileAttributes file = folder.attributes(path);
-            List<Object> stamp = List.of(file.lastModifiedTime(), file.size(), String.valueOf(file.fileKey()));
-            if (stamp.equals(playlist.stamp)) {
-                return false;
+    private void open(Watched top, long nowMs) {
+        Boolean isMpd = top.poll(nowMs, content -> {
+            if (content.bytes().length == 0) {
+                throw new BadInput(top.file().path() + " is empty");
             }
-            Playlist multivariant = source.multivariant();
-            Playlist read =
-                    PlaylistReader.read(folder, path, multivariant == null ? Map.of() : multivariant.variables());
-            if (read.isMultivariant()) {
-                throw new BadInput(path + " now lists playlists, not segments");
+            return Mpd.isMpd(top.file(), content);
+        });
+        if (isMpd != null) {
+            top.forget();
+            LiveManifest manifest = isMpd ? new LiveDash(live, top) : new LiveHls(live, top, tops.size() > 1);
+            if (adopted != null) {
+                manifest.adopt(adopted);
             }
-            boolean first = playlist.stamp.isEmpty();
-            if (playlist.window.update(read)) {
-                notices.accept(path + " started over or skipped ahead; players will see a discontinuity");
-            }
-            boolean changed = !first || !read.text().equals(playlist.latest.text());
-            playlist.latest = read;
-            playlist.stamp = stamp;
-            playlist.problem = null;
-            return changed;
-        } catch (BadInput e) {
-            if (!String.valueOf(e.getMessage()).equals(playlist.problem)) {
-                playlist.problem = e.getMessage();
-                notices.accept("Waiting: " + e.getMessage());
-            }
-            return false;
+            manifests.put(top, manifest);
         }
     }
 
-    private void snapshot(long nowMs) {
-        Map<String, String> playlists = new HashMap<>();
-        source.playlists().forEach(playlist -> playlists.put(playlist.path(), playlist.text()));
-        followed.forEach(one -> playlists.put(one.latest.path(), one.window.render(ended, nowMs)));
-        sessionFiles.forEach(placed -> placed.listedAt(nowMs));
-        retained = files.retained(nowMs);
-        byte[] index = new TitleIndex(folder.entry(), playlists, retained, source.rungs()).toBytes();
-        unsent.addAll(Upload.batches(files.takeUnsent()));
-        unsent.add(List.of(new Part(Layout.INDEX_TRACK, indexes++, index.length, () -> index)));
+    /** The last segment that players got shows where the encoder goes on. Later ones were stored and never listed. */
+    private void adoptNewest(Destination destination, TitleIndex index, long newest) throws IOException {
+        int track = SegmentKey.track(newest);
+        int listed = index.files().values().stream()
+                .flatMap(List::stream)
+                .filter(piece -> piece.track() == track)
+                .mapToInt(Piece::sequence)
+                .max()
+                .orElse(SegmentKey.sequence(newest));
+        live.files.onStored(track, SegmentKey.sequence(newest));
+        for (int sequence = listed; sequence <= SegmentKey.sequence(newest); sequence++) {
+            byte[] content = destination.read(SegmentKey.withSequence(newest, sequence));
+            if (content != null) {
+                live.files.adopt(track, sequence, content);
+            }
+        }
     }
 
-    private void flush(Destination destination) throws IOException {
+    private static long longestPlaylistMs(TitleIndex index) {
+        return index.playlists().values().stream()
+                .map(text -> Line.split(text).stream()
+                        .filter(line -> line.tag().equals("EXTINF"))
+                        .mapToDouble(line -> 1000 * PlaylistReader.number(line.value()))
+                        .summaryStatistics())
+                .mapToLong(durations -> Math.round(durations.getSum() + Math.max(0, durations.getMax())))
+                .max()
+                .orElse(0);
+    }
+
+    private boolean isEnding(long nowMs) {
+        return hasEncoderEnded()
+                && nowMs - changedAtMs >= (endAfterMs == USUAL_END ? BREAK_MS + 2L * segmentMs() : endAfterMs);
+    }
+
+    private List<LiveTrack> tracks() {
+        return manifests.values().stream()
+                .flatMap(manifest -> manifest.tracks().stream())
+                .filter(track -> track.track() != Track.NONE)
+                .toList();
+    }
+
+    private LiveListing listing() {
+        return Objects.requireNonNull(listing, "the stream has not been started");
+    }
+
+    private void snapshot(long nowMs) {
+        dirty = false;
+        offeredTracks = listing().title().tracks().size();
+        Map<String, String> texts = new HashMap<>();
+        manifests
+                .values()
+                .forEach(manifest -> manifest.render(ended, offeredTracks).forEach(texts::putIfAbsent));
+        retained = live.files.retained(nowMs);
+        if (texts.equals(published) && !live.files.hasUnsent()) {
+            return;
+        }
+        published = texts;
+        List<TitleIndex.Rung> rungs = LiveListing.ladder(tracks()).rungs().stream()
+                .filter(rung -> rung.track() < offeredTracks)
+                .toList();
+        byte[] index = new TitleIndex(entries().getFirst(), texts, retained, rungs).toBytes();
+        unsent.addAll(Upload.batches(live.files.takeUnsent()));
+        unsent.add(List.of(new Part(Layout.INDEX_TRACK, indexes++, index)));
+    }
+
+    /**
+     * An origin takes a key only once, so of two publishers one finds its next segment taken. After a long silence the
+     * other's may have been trimmed again, so then it asks first.
+     */
+    private void flush(Destination destination, long nowMs) throws IOException {
+        int id = listing().title().id();
+        if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(segmentMs())) {
+            Long newest = destination.newest(id).get(Layout.INDEX_TRACK);
+            if (newest != null && SegmentKey.sequence(newest) >= offeredIndexes) {
+                throw new Superseded();
+            }
+        }
         while (!unsent.isEmpty()) {
-            destination.put(Upload.read(title, unsent.getFirst()));
+            Part first = unsent.getFirst().getFirst();
+            offeredIndexes = first.track() == Layout.INDEX_TRACK ? first.sequence() + 1 : offeredIndexes;
+            put(destination, Upload.read(id, unsent.getFirst()));
             unsent.removeFirst();
+            sentAtMs = nowMs;
+        }
+    }
+
+    private static void put(Destination destination, SequencedMap<Long, byte[]> segments) throws IOException {
+        try {
+            destination.put(segments);
+        } catch (BadInput refused) {
+            for (var segment : segments.entrySet()) {
+                byte[] stored = destination.read(segment.getKey());
+                if (stored != null && !Arrays.equals(stored, segment.getValue())) {
+                    throw new Superseded();
+                }
+            }
+            throw refused;
         }
     }
 
     private void trim(Destination destination) throws IOException {
-        int[] oldest = new int[Layout.KEY_TRACK + 1];
-        Arrays.fill(oldest, Integer.MAX_VALUE);
+        Map<Integer, Integer> oldest = new HashMap<>();
         retained.values().stream()
                 .flatMap(List::stream)
-                .forEach(piece -> oldest[piece.track()] = Math.min(oldest[piece.track()], piece.sequence()));
-        oldest[Layout.INDEX_TRACK] = indexes - INDEXES_KEPT;
-        for (int track = 0; track < oldest.length; track++) {
-            if (oldest[track] > 0 && oldest[track] < Integer.MAX_VALUE) {
-                destination.trim(title, track, oldest[track]);
+                .forEach(piece -> oldest.merge(piece.track(), piece.sequence(), Math::min));
+        oldest.put(Layout.INDEX_TRACK, indexes - INDEXES_KEPT);
+        for (var track : oldest.entrySet()) {
+            if (track.getValue() > 0) {
+                destination.trim(listing().title().id(), track.getKey(), track.getValue());
             }
         }
-    }
-
-    /** No rung stands in for another: nobody can know beforehand that an encoder will keep them in step. */
-    private List<Track> tracks(List<Part> firstWindow) {
-        List<Track> tracks = new ArrayList<>();
-        for (int track = 0; track < Layout.FIRST_MEDIA_TRACK + followed.size(); track++) {
-            int number = track;
-            double meanBytes = firstWindow.stream()
-                    .filter(part -> part.track() == number)
-                    .mapToInt(Part::length)
-                    .average()
-                    .orElse(1);
-            Playlist pace = source.media().get(Math.max(0, track - Layout.FIRST_MEDIA_TRACK));
-            tracks.add(Edition.track(
-                    (long) meanBytes, Layout.MAX_PIECE_BYTES, Edition.meanSegmentMs(pace), 0, Track.NONE));
-        }
-        return tracks;
     }
 }

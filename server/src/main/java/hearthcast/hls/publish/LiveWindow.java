@@ -1,17 +1,26 @@
 package hearthcast.hls.publish;
 
+import hearthcast.BadInput;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Line;
 import hearthcast.hls.Uris;
 import hearthcast.hls.publish.LiveFiles.Placed;
+import hearthcast.hls.publish.LiveTrack.Taken;
 import hearthcast.hls.publish.Playlist.Item;
+import hearthcast.hls.publish.Rendition.Segment;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the encoder runs, that is the encoder's own text. A restarted encoder begins a new <em>run</em> with its own
  * numbering, which players would take for an error or a rewind. From then on the window is spliced: the old run slides
- * out as the new one comes in, a discontinuity divides them, and the numbering carries on.
+ * out as the new one comes in, a discontinuity divides them, and the numbering carries on. A standby that takes over
+ * splices in the same way onto the window that players have.
  */
 final class LiveWindow {
     private static final String DISCONTINUITY = "EXT-X-DISCONTINUITY";
+    private static final String GAP = "#EXT-X-GAP";
     private static final String MAP = "EXT-X-MAP";
     private static final String KEY = "EXT-X-KEY";
     private static final Set<String> RENUMBERED = Set.of(
@@ -54,10 +65,11 @@ final class LiveWindow {
             List<Listed> state,
             List<Line> lines,
             Listed uri,
-            @Nullable String path) {}
+            Segment segment) {}
 
-    private final LiveFiles files;
-    private final int track;
+    private static final Pattern VERSION = Pattern.compile("[?&]" + Layout.VERSION_PARAMETER + "=([0-9]+)");
+
+    private final LiveTitle title;
 
     private List<Entry> carried = List.of();
     private List<Entry> run = List.of();
@@ -67,68 +79,175 @@ final class LiveWindow {
     private long targetDurationS;
     private boolean spliced;
 
-    LiveWindow(LiveFiles files, int track) {
-        this.files = files;
-        this.track = track;
+    private Map<String, Placed> tags = Map.of();
+
+    /** The encoder's number of the first segment that players get of this run. */
+    private long runStart = Long.MAX_VALUE;
+
+    LiveWindow(LiveTitle title) {
+        this.title = title;
     }
 
-    /** Takes in the encoder's latest playlist, and tells whether it begins a new run. If this throws, nothing has changed. */
-    boolean update(Playlist source) {
-        List<Item> segments = source.segments();
-        long first = source.number("EXT-X-MEDIA-SEQUENCE");
-        boolean restarted = !run.isEmpty() && !segments.isEmpty() && !continues(first, segments);
-        if (!run.isEmpty()
-                && !restarted
-                && (segments.isEmpty() || first + segments.size() <= run.getLast().sourceSequence)) {
-            return false; // Caught half written.
-        }
-        Reading reading = new Reading(source, restarted);
-        source.items().forEach(reading::add);
+    /** The newest segment that is no gap. */
+    @Nullable
+    Placed newest() {
+        Entry entry = newestEntry();
+        return entry == null ? null : entry.uri.placed;
+    }
 
+    /** Whether that segment has this name. */
+    boolean endsWith(Reference file) {
+        Entry entry = newestEntry();
+        Reference own = entry == null ? null : entry.segment.reference();
+        return own != null
+                && own.offset() == file.offset()
+                && own.path().split("//", 2)[0].equals(file.path());
+    }
+
+    /** Places the playlist's keys and maps, by line. One that can no longer be read keeps the place that it had. */
+    Map<String, Placed> placeTags(Playlist source, boolean restarted) {
+        Map<String, Placed> placed = new HashMap<>();
+        List<Item> items = source.items().stream()
+                .filter(item -> item.reference() != null && !item.line().isUri())
+                .toList();
+        for (int i = 0; i < items.size(); i++) {
+            Reference file = Objects.requireNonNull(items.get(i).reference());
+            Placed before = restarted ? null : tags.get(items.get(i).line().text());
+            // Only the last key and map can apply to a new segment, under names that the encoder may have reused.
+            boolean settled = before != null && i < items.size() - 2;
+            placed.computeIfAbsent(items.get(i).line().text(), _ -> settled ? before : place(file, before));
+        }
+        return placed;
+    }
+
+    /**
+     * Takes in the encoder's latest playlist.
+     *
+     * @param taken its segments that are new
+     * @param until the number of the first segment that has not been taken
+     */
+    void update(Playlist source, Map<String, Placed> placedTags, List<Taken> taken, boolean restarted, long until) {
+        long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
         if (restarted) {
             older.addAll(run);
             length = older.size();
+            run = List.of();
             spliced = true;
-        } else if (!run.isEmpty() && first > run.getFirst().sourceSequence) {
-            older.clear();
         }
+        if (run.isEmpty() && !taken.isEmpty()) {
+            runStart = taken.getFirst().number;
+            spliced |= runStart > first;
+        }
+        Map<Long, Placed> fresh = new HashMap<>();
+        taken.forEach(one -> fresh.put(one.number, one.placed));
+        Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
+        Reading reading = new Reading(source, placedTags, fresh, last, restarted);
+        upTo(source, until - first).forEach(reading::add);
+        if (reading.entries.isEmpty() && last != null) {
+            return;
+        }
+
         Line type = source.find("EXT-X-PLAYLIST-TYPE");
         boolean keepsAll = type != null && type.value().equals("EVENT");
-        int room = keepsAll ? older.size() : Math.clamp((long) length - segments.size(), 0, older.size());
-        carried = List.copyOf(older.subList(older.size() - room, older.size()));
+        int room = keepsAll ? older.size() : Math.clamp((long) length - reading.entries.size(), 0, older.size());
+        carried = first > runStart ? List.of() : List.copyOf(older.subList(older.size() - room, older.size()));
         run = reading.entries;
         asWritten = reading.all;
         trailer = reading.lines;
+        tags = placedTags;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
-        return restarted;
     }
 
-    /** The playlist for players. Listing a file keeps it available. */
-    String render(boolean ended, long nowMs) {
+    /** Starts from the text that another publisher gave players, whose files have been adopted. */
+    void adopt(String path, String text) {
+        Playlist published = PlaylistReader.read(new PublishedNames(path), path, text, imported(text));
+        long number = published.number("EXT-X-MEDIA-SEQUENCE");
+        Map<String, Placed> placedTags = new HashMap<>();
+        Map<Long, Placed> segments = new HashMap<>();
+        for (Item item : published.items()) {
+            Reference file = item.reference();
+            Placed placed = file == null || item.gap() ? null : title.files.find(file.path(), file.offset());
+            if (item.line().isUri()) {
+                segments.put(number++, placed);
+            } else if (placed != null) {
+                placedTags.put(item.line().text(), placed);
+            }
+        }
+        Reading reading = new Reading(published, placedTags, segments, null, false);
+        published.items().forEach(reading::add);
+        carried = reading.entries;
+        asWritten = reading.all;
+        length = carried.size();
+        spliced = !carried.isEmpty();
+        targetDurationS = published.number("EXT-X-TARGETDURATION");
+    }
+
+    /**
+     * The playlist for players. Listing a file keeps it available.
+     *
+     * @param segmentMs for the target duration of a playlist that the encoder has not written yet
+     */
+    String render(boolean ended, int segmentMs) {
         List<Listed> listed = spliced ? splice() : asWritten;
+        IntSummaryStatistics durations = Stream.concat(carried.stream(), run.stream())
+                .mapToInt(entry -> entry.segment.durationMs())
+                .summaryStatistics();
         StringBuilder text = new StringBuilder();
         for (Listed one : listed) {
             if (one.placed != null) {
-                one.placed.listedAt(nowMs);
+                title.files.list(one.placed, durations.getSum() + Math.max(0, durations.getMax()));
             }
             if (!one.line.tag().equals("EXT-X-ENDLIST")) {
                 text.append(one.line.text()).append('\n');
             }
         }
+        if (listed.isEmpty()) {
+            text.append("#EXTM3U\n#EXT-X-TARGETDURATION:%d\n".formatted(Math.ceilDiv(segmentMs, 1000)));
+        }
         return ended ? text + "#EXT-X-ENDLIST\n" : text.toString();
     }
 
-    /** Whether the newest segment that both playlists number has the same name and bytes, or a window of one moves on. */
-    private boolean continues(long first, List<Item> segments) {
-        long shared = Math.min(first + segments.size() - 1, run.getLast().sourceSequence);
-        Entry known = inRun(shared);
-        if (known == null || first < run.getFirst().sourceSequence || shared < first) {
-            return run.size() == 1 && first == run.getLast().sourceSequence + 1;
+    private Placed place(Reference file, @Nullable Placed before) {
+        try {
+            return title.place(file);
+        } catch (BadInput | UncheckedIOException e) {
+            if (before == null) {
+                throw e;
+            }
+            return before;
         }
-        Reference now = segments.get((int) (shared - first)).reference();
-        Placed then = known.uri.placed;
-        return now == null || then == null || (now.path().equals(known.path) && files.matches(now, then));
+    }
+
+    /** A published playlist's URIs have their variables filled in, so what it imports no longer matters. */
+    private static Map<String, String> imported(String text) {
+        return Line.split(text).stream()
+                .flatMap(line -> Stream.ofNullable(line.attribute("IMPORT")))
+                .collect(Collectors.toMap(name -> name, _ -> "", (a, _) -> a));
+    }
+
+    private @Nullable Entry newestEntry() {
+        return Stream.concat(run.reversed().stream(), carried.reversed().stream())
+                .filter(entry -> entry.uri.placed != null)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The lines of so many segments, and those after them unless they belong to a further one. */
+    private static List<Item> upTo(Playlist source, long segments) {
+        List<Item> items = source.items();
+        int end = 0;
+        long seen = 0;
+        for (int i = 0; i < items.size(); i++) {
+            if (seen >= segments && items.get(i).line().tag().equals("EXTINF")) {
+                return items.subList(0, seen == 0 ? i : end);
+            }
+            if (items.get(i).line().isUri()) {
+                seen++;
+                end = i + 1;
+            }
+        }
+        return items;
     }
 
     private @Nullable Entry inRun(long sourceSequence) {
@@ -196,18 +315,30 @@ final class LiveWindow {
         private final List<Listed> all = new ArrayList<>();
         private final List<Entry> entries = new ArrayList<>();
         private final Map<String, Listed> state = new LinkedHashMap<>();
-        private final Map<String, Placed> placedTags = new HashMap<>();
         private final List<Line> lines = new ArrayList<>();
         private final Playlist source;
-        private final boolean restarted;
+        private final Map<String, Placed> placedTags;
+
+        /** By the encoder's number; null for a gap. */
+        private final Map<Long, Placed> fresh;
+
+        private @Nullable Entry before;
         private long sourceSequence;
+        private boolean restarted;
         private boolean discontinuous;
 
-        Reading(Playlist source, boolean restarted) {
+        Reading(
+                Playlist source,
+                Map<String, Placed> placedTags,
+                Map<Long, Placed> fresh,
+                @Nullable Entry before,
+                boolean restarted) {
             this.source = source;
+            this.placedTags = placedTags;
+            this.fresh = fresh;
+            this.before = before;
             this.restarted = restarted;
             this.sourceSequence = source.number("EXT-X-MEDIA-SEQUENCE");
-            this.discontinuous = restarted;
         }
 
         void add(Item item) {
@@ -215,11 +346,7 @@ final class LiveWindow {
                 addSegment(item);
                 return;
             }
-            Reference reference = item.reference();
-            Listed listed = reference == null
-                    ? new Listed(item.line(), null)
-                    : versioned(
-                            item, placedTags.computeIfAbsent(item.line().text(), _ -> files.place(reference, track)));
+            Listed listed = versioned(item, placedTags.get(item.line().text()));
             all.add(listed);
             String tag = item.line().tag();
             if (tag.equals(DISCONTINUITY)) {
@@ -238,32 +365,41 @@ final class LiveWindow {
         }
 
         private void addSegment(Item item) {
-            Entry entry = restarted ? null : inRun(sourceSequence);
-            if (entry == null) {
+            Entry entry = inRun(sourceSequence);
+            if (entry == null && fresh.containsKey(sourceSequence)) {
                 entry = newEntry(item);
             }
-            entries.add(entry);
-            all.add(entry.uri);
+            if (entry != null) {
+                if (entry.uri.placed == null && !item.gap()) {
+                    all.add(made(GAP));
+                }
+                entries.add(entry);
+                all.add(entry.uri);
+            }
             lines.clear();
             discontinuous = false;
             sourceSequence++;
         }
 
         private Entry newEntry(Item item) {
-            Reference reference = item.reference();
-            Listed uri =
-                    reference == null ? new Listed(item.line(), null) : versioned(item, files.place(reference, track));
-            Entry before = !entries.isEmpty() ? entries.getLast() : run.isEmpty() ? null : run.getLast();
+            Listed uri = versioned(item, fresh.get(sourceSequence));
+            if (uri.placed == null && !item.gap()) {
+                lines.add(new Line(0, GAP));
+            }
             long earlier = before == null ? source.number("EXT-X-DISCONTINUITY-SEQUENCE") : before.discontinuities;
-            return new Entry(
+            before = new Entry(
                     before == null ? sourceSequence : before.sequence + 1,
                     sourceSequence,
-                    earlier + (discontinuous ? 1 : 0),
-                    discontinuous,
+                    earlier + (discontinuous || restarted ? 1 : 0),
+                    discontinuous || restarted,
                     List.copyOf(state.values()),
-                    lines.stream().map(line -> withOffset(line, reference)).toList(),
+                    lines.stream()
+                            .map(line -> withOffset(line, item.reference()))
+                            .toList(),
                     uri,
-                    reference == null ? null : reference.path());
+                    item.segment());
+            restarted = false;
+            return before;
         }
 
         /** A range that leans on the one before it would lose its place when that slides out. */
@@ -273,11 +409,31 @@ final class LiveWindow {
             return leans && reference != null ? new Line(0, line.text().strip() + "@" + reference.offset()) : line;
         }
 
-        private static Listed versioned(Item item, Placed placed) {
-            String uri = Objects.requireNonNull(item.line().uri());
+        private static Listed versioned(Item item, @Nullable Placed placed) {
+            String uri = item.line().uri();
+            if (uri == null
+                    || placed == null
+                    || placed.version() == 0
+                    || VERSION.matcher(uri).find()) {
+                return new Listed(item.line(), placed);
+            }
             String version = Layout.VERSION_PARAMETER + "=" + placed.version();
-            return new Listed(
-                    placed.version() == 0 ? item.line() : item.line().withUri(Uris.withQuery(uri, version)), placed);
+            return new Listed(item.line().withUri(Uris.withQuery(uri, version)), placed);
+        }
+    }
+
+    /** Leads from the URIs of a playlist that has been published to the index's names. */
+    private record PublishedNames(String from) implements Locator {
+        @Override
+        public Found locate(String uri, Reference.Kind kind, boolean ranged) {
+            String path = Objects.requireNonNullElse(Locator.resolve(from, Uris.decode(Uris.path(uri))), "");
+            Matcher version = VERSION.matcher(uri);
+            return new Found(version.find() ? Layout.versioned(path, version.group(1)) : path, null, uri);
+        }
+
+        @Override
+        public @Nullable String elsewhere(String uri) {
+            return Uris.isAbsolute(uri) ? uri : null;
         }
     }
 }

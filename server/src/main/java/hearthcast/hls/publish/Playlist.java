@@ -1,14 +1,18 @@
 package hearthcast.hls.publish;
 
 import hearthcast.hls.Line;
+import hearthcast.hls.publish.Rendition.Grade;
+import hearthcast.hls.publish.Rendition.Segment;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A playlist that has been checked, with its URIs as the gateway will serve them.
+ * An HLS playlist, with its URIs as the gateway will serve them.
  *
  * @param variables what its EXT-X-DEFINE tags define, for its media playlists to import
  */
@@ -17,13 +21,25 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
      * A line and what it refers to.
      *
      * @param described for a URI line, the EXTINF or EXT-X-STREAM-INF tag that goes with it
+     * @param gap whether EXT-X-GAP marks this segment
      */
     record Item(
             Line line,
             @Nullable Reference reference,
-            @Nullable Line described) {
-        int durationMs() {
-            return described == null ? 0 : (int) Math.round(1000 * PlaylistReader.seconds(described));
+            @Nullable Line described,
+            boolean gap) {
+        Segment segment() {
+            int durationMs = described == null ? 0 : (int) Math.round(1000 * PlaylistReader.number(described.value()));
+            return new Segment(reference, 0, durationMs, gap);
+        }
+
+        boolean lists(String path) {
+            return reference != null && reference.path().equals(path);
+        }
+
+        /** Whether it points to something that playing does not need. */
+        boolean isExtra() {
+            return reference != null && line.tag().matches("EXT-X-(I-FRAME-.*|IMAGE-.*|SESSION-DATA|CONTENT-STEERING)");
         }
     }
 
@@ -36,8 +52,48 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
     }
 
     /** A media playlist's segments. */
-    List<Item> segments() {
-        return items.stream().filter(item -> item.line().isUri()).toList();
+    List<Segment> segments() {
+        return items.stream()
+                .filter(item -> item.line().isUri())
+                .map(Item::segment)
+                .toList();
+    }
+
+    /** Without these items and the tags that describe them. */
+    Playlist without(Predicate<Item> unwanted) {
+        List<Line> described = items.stream()
+                .filter(unwanted)
+                .flatMap(item -> Stream.ofNullable(item.described()))
+                .toList();
+        return new Playlist(
+                path,
+                items.stream()
+                        .filter(item -> !unwanted.test(item) && !described.contains(item.line()))
+                        .toList(),
+                variables);
+    }
+
+    /**
+     * What a multivariant playlist says of a media playlist as a rung. ffmpeg lists a group's audio as a variant too,
+     * although it is played beside the picture and not in its place.
+     */
+    @Nullable
+    Grade gradeOf(String media) {
+        List<Item> listing = items.stream().filter(item -> item.lists(media)).toList();
+        if (listing.stream().anyMatch(item -> "AUDIO".equals(item.line().attribute("TYPE")))) {
+            return null;
+        }
+        return listing.stream()
+                .flatMap(item -> Stream.ofNullable(item.described()))
+                .map(tag -> Grade.of(
+                        PlaylistReader.wholeNumber(tag.attribute("BANDWIDTH")),
+                        "%s %s %b"
+                                .formatted(
+                                        Ladder.codecFamilies(tag.attribute("CODECS")),
+                                        tag.attribute("VIDEO-RANGE"),
+                                        tag.attribute("RESOLUTION") == null)))
+                .min(Comparator.comparingInt(Grade::kbps))
+                .orElse(null);
     }
 
     @Nullable
@@ -53,10 +109,10 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
         return find(tag) != null;
     }
 
-    /** The value of a tag that the reader has checked to be a whole number, or 0 without the tag. */
+    /** The whole part of a tag's value, or 0. */
     long number(String tag) {
         Line line = find(tag);
-        return line == null ? 0 : Long.parseLong(line.value());
+        return line == null ? 0 : PlaylistReader.wholeNumber(line.value());
     }
 
     boolean isMultivariant() {

@@ -2,6 +2,7 @@ package hearthcast.hls.publish;
 
 import hearthcast.cluster.ClusterDir;
 import hearthcast.core.scheduler.TitleReport;
+import hearthcast.directory.Settings;
 import hearthcast.role.SchedulerClient;
 import hearthcast.role.SchedulerClient.Answer;
 import java.io.IOException;
@@ -18,19 +19,34 @@ public final class Preheat {
 
     private Preheat() {}
 
-    /** Returns once every shard that has boxes has its part of the title on them. */
-    public static void await(ClusterDir cluster, int title, Duration limit, Consumer<String> progress)
+    /** As {@link #await(ClusterDir, List, Duration, Consumer)}, but it fails at once if the settings let no box copy. */
+    public static void await(
+            ClusterDir cluster, Settings settings, List<Integer> titles, Duration limit, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        boolean drained = settings.spec().regions().stream()
+                .flatMap(region -> region.schedulers().stream())
+                .allMatch(scheduler -> settings.drained().contains(scheduler.name()));
+        if (!settings.peerUpload() || drained) {
+            throw new IOException("the title is published, but cannot be preheated: "
+                    + (drained ? "every scheduler is drained" : "peer upload is off"));
+        }
+        await(cluster, titles, limit, progress);
+    }
+
+    /** Returns once every shard that has boxes has its part of each title on them. */
+    public static void await(ClusterDir cluster, List<Integer> titles, Duration limit, Consumer<String> progress)
             throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         try (SchedulerClient schedulers = new SchedulerClient(cluster)) {
-            while (true) {
-                List<TitleReport> reports = schedulers.explainTitle(title).stream()
+            for (int warm = 0; warm < titles.size(); ) {
+                List<TitleReport> reports = schedulers.explainTitle(titles.get(warm)).stream()
                         .map(Answer::report)
                         .toList();
                 List<TitleReport> shards =
                         reports.stream().filter(shard -> shard.boxes() > 0).toList();
                 if (!shards.isEmpty() && shards.stream().allMatch(Preheat::isWarm)) {
-                    return;
+                    warm++;
+                    continue;
                 }
                 String state = reports.isEmpty()
                         ? "no scheduler answers"

@@ -1,16 +1,19 @@
 package hearthcast.hls.publish;
 
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a playlist's line points to in the package.
+ * Bytes that a manifest points to.
  *
+ * @param path the file's name under the title, and in the folder unless there is a {@code url}
  * @param offset where the bytes start in the file
  * @param length how many there are, or {@link #WHOLE}
  * @param embedded the content, for a key that was written into the playlist itself
- * @param where the playlist, line and tag, for messages
+ * @param where the manifest and the place in it, for messages
  */
-record Reference(Kind kind, String path, long offset, long length, byte @Nullable [] embedded, String where) {
+record Reference(
+        Kind kind, String path, @Nullable URI url, long offset, long length, byte @Nullable [] embedded, String where) {
     static final long WHOLE = -1;
 
     enum Kind {
@@ -18,5 +21,17 @@ record Reference(Kind kind, String path, long offset, long length, byte @Nullabl
         SEGMENT,
         ASSET,
         KEY
+    }
+
+    static Reference whole(Kind kind, String path, @Nullable URI url, String where) {
+        return new Reference(kind, path, url, 0, WHOLE, null, where);
+    }
+
+    Reference narrow(long from, long bytes, String writtenAt) {
+        return new Reference(kind, path, url, from, bytes, null, writtenAt);
+    }
+
+    boolean isWhole() {
+        return length == WHOLE;
     }
 }

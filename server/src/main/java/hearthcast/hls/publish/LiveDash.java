@@ -1,0 +1,433 @@
+package hearthcast.hls.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.hls.TitleIndex;
+import hearthcast.hls.Uris;
+import hearthcast.hls.publish.LiveFiles.Placed;
+import hearthcast.hls.publish.LivePeriod.Cut;
+import hearthcast.hls.publish.LivePeriod.Series;
+import hearthcast.hls.publish.LiveTrack.Ready;
+import hearthcast.hls.publish.LiveTrack.Taken;
+import hearthcast.hls.publish.PackageFiles.Content;
+import hearthcast.hls.publish.Reference.Kind;
+import hearthcast.hls.publish.Rendition.Segment;
+import hearthcast.hls.publish.Representation.Address;
+import hearthcast.hls.publish.Representation.Slot;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+
+/**
+ * A live MPD. Players keep one timeline, which starts when the first encoder's did. An encoder that restarts has a
+ * timeline of its own, which is shifted onto theirs as a new period.
+ */
+final class LiveDash implements LiveManifest {
+    /** Packagers that work the start time out afresh for each update get it this close. */
+    private static final long SAME_START_MS = 1000;
+
+    /** How far back segments are looked for if only the clock numbers them and the manifest names no depth. */
+    private static final long BACKLOG_MS = 3_600_000;
+
+    /** As in HLS, players keep this many segments from the edge, which covers the way through peers. */
+    private static final int DELAY_SEGMENTS = 3;
+
+    private record Source(Mpd mpd, Locator locator) {}
+
+    private final LiveTitle title;
+    private final Watched file;
+    private final Map<String, LiveTrack> tracks = new HashMap<>();
+    private final Map<String, LiveTitle.Trouble> troubles = new HashMap<>();
+    private final List<LivePeriod> periods = new ArrayList<>();
+
+    /** By representation: where its last segment of this run ends, on the encoder's timeline. */
+    private final Map<String, Long> takenUntilMs = new HashMap<>();
+
+    private @Nullable Source source;
+    private long playersStartMs = Mpd.UNKNOWN;
+    private long encoderStartMs = Mpd.UNKNOWN;
+
+    /** What turns a time on the encoder's timeline into one on the players'. */
+    private long shiftMs;
+
+    /** Players have seen the encoder's timeline up to here, from an earlier run. */
+    private long seenUntilMs = Long.MIN_VALUE / 2;
+
+    private boolean pending;
+    private int segmentMs;
+    private String rendered = "";
+    private long renderedMs;
+
+    LiveDash(LiveTitle title, Watched file) {
+        this.title = title;
+        this.file = file;
+    }
+
+    @Override
+    public boolean refresh(long nowMs) {
+        boolean changed = Boolean.TRUE.equals(file.poll(nowMs, this::onManifest));
+        boolean relisted = changed;
+        for (LiveTrack track : tracks.values()) {
+            changed |= track.mendGrown(relisted, nowMs);
+        }
+        Source current = source;
+        if (current != null && (relisted || pending)) {
+            pending = false;
+            for (Representation one : timed(current.mpd)) {
+                Integer taken = troubles.computeIfAbsent(one.key(), _ -> title.new Trouble())
+                        .attempt(() -> take(current, one, nowMs));
+                changed |= taken != null && taken > 0;
+                pending |= taken == null || one.isOpenEnded();
+            }
+        }
+        return changed;
+    }
+
+    @Override
+    public boolean isReady(boolean partly) {
+        return periods.stream().anyMatch(LivePeriod::isReady);
+    }
+
+    @Override
+    public @Nullable RuntimeException problem() {
+        return Stream.concat(
+                        Stream.ofNullable(file.problem()),
+                        troubles.values().stream().flatMap(one -> Stream.ofNullable(one.last())))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public boolean isEnded() {
+        return source != null && source.mpd.isEnded();
+    }
+
+    @Override
+    public int segmentMs() {
+        return segmentMs;
+    }
+
+    @Override
+    public List<LiveTrack> tracks() {
+        return periods.isEmpty()
+                ? List.of()
+                : periods.getLast().series.values().stream()
+                        .map(one -> one.track)
+                        .toList();
+    }
+
+    @Override
+    public Map<String, String> render(boolean ended, int listedTracks) {
+        Mpd mpd = Objects.requireNonNull(source).mpd;
+        Element root = (Element) mpd.root().cloneNode(true);
+        long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), (long) DELAY_SEGMENTS * segmentMs);
+        boolean slides = root.hasAttribute("timeShiftBufferDepth");
+        long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
+        long endMs = periods.getLast().endMs();
+        if (slides) {
+            periods.removeIf(period -> period.dropBefore(endMs - depthMs - segmentMs) && period.endMs() < endMs);
+            root.setAttribute("timeShiftBufferDepth", Mpd.duration(depthMs));
+        }
+        List<Element> theirs = Xml.children(root, "Period");
+        for (LivePeriod period : periods) {
+            if (period.isReady()) {
+                period.render(root, theirs.getFirst(), listedTracks, depthMs + 2L * segmentMs);
+            } else {
+                period.keep(depthMs);
+            }
+        }
+        theirs.forEach(root::removeChild);
+        // Low latency is not on offer, and a time that was right when it was written is wrong when it arrives.
+        Xml.remove(root, "BaseURL", "ServiceDescription");
+        Xml.children(root, "UTCTiming").stream()
+                .filter(timing -> timing.getAttribute("schemeIdUri").contains(":direct:"))
+                .forEach(root::removeChild);
+        root.setAttribute("profiles", "urn:mpeg:dash:profile:isoff-live:2011");
+        root.setAttribute("type", "dynamic");
+        root.setAttribute(
+                "availabilityStartTime", Instant.ofEpochMilli(playersStartMs).toString());
+        root.setAttribute("suggestedPresentationDelay", Mpd.duration(delayMs));
+        root.setAttribute("minimumUpdatePeriod", Mpd.duration(Math.max(1000, segmentMs / 2)));
+        root.removeAttribute("mediaPresentationDuration");
+        if (ended) {
+            Mpd.makeStatic(root, endMs);
+        }
+        return Map.of(mpd.path(), withPublishTime(root));
+    }
+
+    @Override
+    public void adopt(TitleIndex index) {
+        String path = file.file().path();
+        String text = index.playlists().get(path);
+        if (text == null) {
+            return;
+        }
+        Mpd published = new Mpd(path, text.getBytes(UTF_8));
+        playersStartMs = published.instantMs("availabilityStartTime");
+        renderedMs = published.instantMs("publishTime");
+        byPeriod(published).forEach((key, representations) -> {
+            LivePeriod period = new LivePeriod(
+                    title.files,
+                    path,
+                    Integer.parseInt(key),
+                    representations.getFirst().period().startMs(),
+                    representations);
+            periods.add(period);
+            for (Representation one : representations) {
+                List<Slot> slots = one.slots(Integer.MIN_VALUE, 0);
+                track(one).adopt(adopted(one.address(slots.getLast())));
+                Address initialization = one.initialization();
+                Series series = period.open(one, track(one), initialization == null ? null : adopted(initialization));
+                slots.forEach(slot -> period.add(series, slot, adopted(one.address(slot))));
+                noteDuration(one, slots.getLast());
+            }
+        });
+    }
+
+    private Placed adopted(Address address) {
+        String name = Locator.resolve(file.file().path(), Uris.decode(address.uri()));
+        return Objects.requireNonNull(title.files.find(String.valueOf(name), 0));
+    }
+
+    /** Players fetch it again only if that has moved, and the index is sent again only if the text has. */
+    private String withPublishTime(Element root) {
+        root.removeAttribute("publishTime");
+        String text = Xml.text(root);
+        renderedMs = text.equals(rendered) ? renderedMs : Math.max(renderedMs + 1, System.currentTimeMillis());
+        rendered = text;
+        root.setAttribute("publishTime", Instant.ofEpochMilli(renderedMs).toString());
+        return Xml.text(root);
+    }
+
+    /** False for a cache's old copy. */
+    private boolean onManifest(Content content) {
+        Source read =
+                new Source(new Mpd(file.file().path(), content.bytes()), title.source.locator(file.file(), content));
+        Mpd mpd = read.mpd;
+        long writtenMs = mpd.instantMs("publishTime");
+        if (timed(mpd).isEmpty()) {
+            throw PackageFiles.bad("", mpd.path() + " lists no segments", null);
+        }
+        if (source != null
+                && content.url() != null
+                && writtenMs != Mpd.UNKNOWN
+                && writtenMs < source.mpd.instantMs("publishTime")) {
+            return false;
+        }
+        long startMs = mpd.instantMs("availabilityStartTime");
+        List.of("suggestedPresentationDelay", "timeShiftBufferDepth").forEach(name -> mpd.millis(mpd.root(), name, 0));
+        if (source == null) {
+            encoderStartMs = startMs;
+            if (periods.isEmpty() || !continuesAdopted(read)) {
+                startRun(mpd, startMs);
+            }
+        } else if ((startMs != Mpd.UNKNOWN && Math.abs(startMs - encoderStartMs) > SAME_START_MS) || isRewound(mpd)) {
+            title.notices.accept(mpd.path() + " started over; players will see a new period");
+            startRun(mpd, startMs);
+        }
+        if (!mpd.isDynamic() && source != null && source.mpd.root().hasAttribute("timeShiftBufferDepth")) {
+            mpd.root().setAttribute("timeShiftBufferDepth", source.mpd.root().getAttribute("timeShiftBufferDepth"));
+        }
+        source = read;
+        byPeriod(mpd)
+                .forEach((key, representations) -> periods.stream()
+                        .filter(period -> key.equals(period.sourceKey))
+                        .forEach(period -> period.describe(representations)));
+        return true;
+    }
+
+    private void startRun(Mpd mpd, long startMs) {
+        long nowMs = System.currentTimeMillis();
+        Representation last = timed(mpd).getLast();
+        List<Slot> slots = last.isOpenEnded() ? List.of() : last.slots(Integer.MIN_VALUE, 0);
+        long edgeMs = slots.isEmpty() ? Mpd.UNKNOWN : endMs(last, slots.getLast());
+        encoderStartMs = startMs != Mpd.UNKNOWN
+                ? startMs
+                : nowMs - Math.max(edgeMs, mpd.millis(mpd.root(), "mediaPresentationDuration", 0));
+        takenUntilMs.clear();
+        periods.forEach(period -> period.sourceKey = null);
+        if (periods.isEmpty()) {
+            playersStartMs = encoderStartMs;
+            return;
+        }
+        long endMs = periods.getLast().endMs();
+        shiftMs = encoderStartMs - playersStartMs;
+        if (edgeMs != Mpd.UNKNOWN && edgeMs + shiftMs < endMs - segmentMs) {
+            // Its start time does not tell when its segments were made, so its newest is taken to be fresh.
+            shiftMs = Math.max(endMs + segmentMs, nowMs - playersStartMs) - edgeMs;
+        }
+        seenUntilMs = endMs - shiftMs;
+    }
+
+    private boolean isRewound(Mpd mpd) {
+        Map<String, Long> listedUntilMs = new HashMap<>();
+        for (Representation one : timed(mpd)) {
+            List<Slot> slots = one.isOpenEnded() ? List.of() : one.slots(Integer.MIN_VALUE, 0);
+            if (!slots.isEmpty()) {
+                listedUntilMs.merge(one.key(), endMs(one, slots.getLast()), Math::max);
+            }
+        }
+        return listedUntilMs.entrySet().stream()
+                .anyMatch(one -> one.getValue() + segmentMs / 2 < takenUntilMs.getOrDefault(one.getKey(), 0L));
+    }
+
+    /** If this encoder wrote the last segments that players got, their period carries on. */
+    private boolean continuesAdopted(Source read) {
+        LivePeriod last = periods.getLast();
+        for (Representation one : timed(read.mpd)) {
+            Series series = last.series.get(one.key());
+            if (series == null) {
+                continue;
+            }
+            Cut newest = series.cuts.getLast();
+            long atMs = one.millisInPeriod(newest.time());
+            Content content = one.slots(atMs, atMs + 1).stream()
+                    .filter(slot -> slot.time() == newest.time())
+                    .findFirst()
+                    .map(slot -> series.track.tryRead(reference(read, one, one.address(slot), Kind.SEGMENT)))
+                    .orElse(null);
+            if (content != null && newest.placed().begins(content.bytes())) {
+                last.sourceKey = one.period().key();
+                last.cutMs = one.millisInPeriod(series.timeOffset);
+                shiftMs = last.startMs - one.period().startMs() - last.cutMs;
+                last.series.forEach((key, each) -> takenUntilMs.put(key, last.startMs + each.endMs() - shiftMs));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns how many segments it took. */
+    private int take(Source from, Representation one, long nowMs) {
+        List<Slot> slots = untaken(from.mpd, one);
+        if (slots.isEmpty()) {
+            return 0;
+        }
+        LiveTrack track = track(one);
+        long next = track.run().isEmpty() ? -1 : track.run().lastKey() + 1;
+        boolean newRun = !takenUntilMs.containsKey(one.key())
+                || (next >= 0 && slots.getFirst().number() > next);
+        long first = newRun || next < 0 ? slots.getFirst().number() : next;
+        List<Segment> listed = slots.stream()
+                .map(slot -> new Segment(
+                        reference(from, one, one.address(slot), Kind.SEGMENT),
+                        one.period().startMs() + one.millisInPeriod(slot.time()),
+                        (int) (one.millisInPeriod(slot.end()) - one.millisInPeriod(slot.time())),
+                        false))
+                .toList();
+        List<Ready> ready =
+                track.look(first, listed, one.isOpenEnded() && from.mpd.isDynamic() ? encoderStartMs : 0, nowMs);
+        pending |= ready.size() < slots.size();
+        if (newRun) {
+            ready = ready.stream()
+                    .dropWhile(segment -> segment.content() == null)
+                    .toList();
+        }
+        if (ready.isEmpty()) {
+            return 0;
+        }
+        Address address = one.initialization();
+        LivePeriod period = periodOf(one);
+        Series series = period == null ? null : period.series.get(one.key());
+        Placed initialization =
+                series != null || address == null ? null : title.place(reference(from, one, address, Kind.ASSET));
+        track.setGrade(one.grade());
+        List<Taken> taken = track.take(ready, newRun);
+        period = period != null
+                ? period
+                : openPeriod(from.mpd, one, taken.getFirst().segment.startMs());
+        series = series != null ? series : period.open(one, track, initialization);
+        for (Taken segment : taken) {
+            Slot slot = slots.get((int) (segment.number - first));
+            takenUntilMs.put(one.key(), endMs(one, slot));
+            noteDuration(one, slot);
+            if (segment.placed != null) {
+                period.add(series, slot, segment.placed);
+            }
+        }
+        return taken.size();
+    }
+
+    /** Those whose middle is later than what has been taken. If only the clock lists them, they have ended by now. */
+    private List<Slot> untaken(Mpd mpd, Representation one) {
+        long periodMs = one.period().startMs();
+        long lengthMs = one.period().durationMs() == Mpd.UNKNOWN
+                ? Long.MAX_VALUE
+                : one.period().durationMs();
+        boolean clocked = one.isOpenEnded() && (mpd.isDynamic() || lengthMs == Long.MAX_VALUE);
+        long elapsedMs = System.currentTimeMillis() - encoderStartMs - periodMs;
+        long takenMs = takenUntilMs.getOrDefault(one.key(), seenUntilMs) - periodMs;
+        long backlogMs = mpd.millis(mpd.root(), "timeShiftBufferDepth", BACKLOG_MS);
+        long fromMs = Math.max(takenMs, clocked ? elapsedMs - backlogMs : Integer.MIN_VALUE);
+        return one
+                .slots(
+                        fromMs,
+                        clocked ? Math.min(elapsedMs, lengthMs) : one.period().durationMs())
+                .stream()
+                .filter(slot -> one.millisInPeriod(slot.time() + slot.duration() / 2) > takenMs)
+                .filter(slot -> !clocked || one.millisInPeriod(slot.end()) <= elapsedMs)
+                .toList();
+    }
+
+    private @Nullable LivePeriod periodOf(Representation one) {
+        return periods.stream()
+                .filter(period -> one.period().key().equals(period.sourceKey))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The first period of a later run starts where its segments do, which may be far into the encoder's. */
+    private LivePeriod openPeriod(Mpd mpd, Representation one, long firstSegmentMs) {
+        boolean splices = !periods.isEmpty() && periods.getLast().sourceKey == null;
+        long startMs = splices
+                ? Math.max(one.period().startMs(), Math.max(firstSegmentMs, seenUntilMs))
+                : one.period().startMs();
+        LivePeriod period = new LivePeriod(
+                title.files,
+                mpd.path(),
+                periods.isEmpty() ? 0 : periods.getLast().id + 1,
+                startMs + shiftMs,
+                Objects.requireNonNull(byPeriod(mpd).get(one.period().key())));
+        period.sourceKey = one.period().key();
+        period.cutMs = startMs - one.period().startMs();
+        periods.add(period);
+        return period;
+    }
+
+    private void noteDuration(Representation one, Slot slot) {
+        if (one.grade() != null) {
+            segmentMs = Math.max(segmentMs, (int) (one.millisInPeriod(slot.end()) - one.millisInPeriod(slot.time())));
+        }
+    }
+
+    private LiveTrack track(Representation one) {
+        return tracks.computeIfAbsent(
+                one.key(), key -> new LiveTrack(title, file.file().path() + " " + key));
+    }
+
+    private static Reference reference(Source from, Representation one, Address address, Kind kind) {
+        return one.reference(one.locate(from.locator, address, kind), address, kind);
+    }
+
+    private static long endMs(Representation one, Slot slot) {
+        return one.period().startMs() + one.millisInPeriod(slot.end());
+    }
+
+    /** A representation that is one whole file has no place in a live stream. */
+    private static List<Representation> timed(Mpd mpd) {
+        return mpd.representations().stream().filter(one -> !one.isOneFile()).toList();
+    }
+
+    private static Map<String, List<Representation>> byPeriod(Mpd mpd) {
+        return mpd.representations().stream()
+                .collect(Collectors.groupingBy(one -> one.period().key(), LinkedHashMap::new, Collectors.toList()));
+    }
+}

@@ -1,0 +1,144 @@
+package hearthcast.hls.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.hls.publish.PackageFiles.Content;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.GregorianCalendar;
+import java.util.List;
+import java.util.TimeZone;
+import javax.xml.datatype.DatatypeConstants;
+import javax.xml.datatype.DatatypeFactory;
+import javax.xml.datatype.XMLGregorianCalendar;
+import org.w3c.dom.Element;
+
+/** A DASH manifest (ISO/IEC 23009-1), read as far as is needed to list its segments. Not thread-safe. */
+final class Mpd {
+    static final long UNKNOWN = -1;
+    private static final DatatypeFactory TYPES = DatatypeFactory.newDefaultInstance();
+
+    /**
+     * A period.
+     *
+     * @param key the same in every update of a live manifest
+     * @param durationMs or {@link #UNKNOWN}
+     */
+    record Period(Element element, String key, long startMs, long durationMs) {}
+
+    private final String path;
+    private final Element root;
+    private final List<Representation> representations = new ArrayList<>();
+
+    Mpd(String path, byte[] bytes) {
+        this.path = path;
+        this.root = Xml.parse(path, bytes);
+        if (!Xml.name(root).equals("MPD")) {
+            throw new BadInput(path + " line 1: a playlist must start with #EXTM3U, and a DASH manifest with <MPD>");
+        }
+        // They would send players to the source for the next manifest.
+        Xml.remove(root, "Location", "PatchLocation", "ContentSteering");
+        List<Element> periods = Xml.children(root, "Period");
+        long endMs = 0;
+        for (int i = 0; i < periods.size(); i++) {
+            Element element = periods.get(i);
+            long startMs = millis(element, "start", Math.max(0, endMs));
+            endMs = i + 1 < periods.size()
+                    ? millis(periods.get(i + 1), "start", UNKNOWN)
+                    : millis(root, "mediaPresentationDuration", UNKNOWN);
+            long durationMs = millis(element, "duration", endMs < startMs ? UNKNOWN : endMs - startMs);
+            endMs = durationMs == UNKNOWN ? UNKNOWN : startMs + durationMs;
+            String key = element.hasAttribute("id") ? element.getAttribute("id") : "@" + startMs;
+            addRepresentations(new Period(element, key, startMs, durationMs));
+        }
+    }
+
+    static boolean isMpd(Reference file, Content content) {
+        String start = new String(content.bytes(), 0, Math.min(content.bytes().length, 256), UTF_8);
+        return start.matches("(?s)[\\s\uFEFF]*<.*") || (Library.isMpdName(file.path()) && !start.contains("#EXTM3U"));
+    }
+
+    /** As an xs:duration. */
+    static String duration(long ms) {
+        return "PT" + BigDecimal.valueOf(ms, 3).stripTrailingZeros().toPlainString() + "S";
+    }
+
+    /** Makes it a presentation that has ended. */
+    static void makeStatic(Element root, long durationMs) {
+        root.setAttribute("type", "static");
+        root.setAttribute("mediaPresentationDuration", duration(durationMs));
+        List.of("minimumUpdatePeriod", "timeShiftBufferDepth", "suggestedPresentationDelay", "availabilityStartTime")
+                .forEach(root::removeAttribute);
+    }
+
+    String path() {
+        return path;
+    }
+
+    Element root() {
+        return root;
+    }
+
+    /** Period by period. */
+    List<Representation> representations() {
+        return representations;
+    }
+
+    boolean isDynamic() {
+        return root.getAttribute("type").strip().equals("dynamic");
+    }
+
+    /** A live presentation ends by turning static, or by stating its duration and promising no update. */
+    boolean isEnded() {
+        return !isDynamic()
+                || (root.hasAttribute("mediaPresentationDuration") && !root.hasAttribute("minimumUpdatePeriod"));
+    }
+
+    /** A duration. */
+    long millis(Element element, String attribute, long absent) {
+        String text = element.getAttribute(attribute).strip();
+        try {
+            return text.isEmpty()
+                    ? absent
+                    : Math.max(
+                            0,
+                            TYPES.newDuration(text)
+                                    .getTimeInMillis(GregorianCalendar.from(Instant.EPOCH.atZone(ZoneOffset.UTC))));
+        } catch (IllegalArgumentException e) {
+            throw PackageFiles.bad(path, attribute + "=\"" + text + "\" is not a duration such as PT4.5S", e);
+        }
+    }
+
+    /** One of the manifest's own dates, since 1970, or {@link #UNKNOWN}. */
+    long instantMs(String attribute) {
+        String text = root.getAttribute(attribute).strip();
+        if (text.isEmpty()) {
+            return UNKNOWN;
+        }
+        try {
+            XMLGregorianCalendar date = TYPES.newXMLGregorianCalendar(text);
+            boolean zoned = date.getTimezone() != DatatypeConstants.FIELD_UNDEFINED;
+            return date.toGregorianCalendar(zoned ? null : TimeZone.getTimeZone(ZoneOffset.UTC), null, null)
+                    .getTimeInMillis();
+        } catch (IllegalArgumentException e) {
+            throw PackageFiles.bad(path, attribute + "=\"" + text + "\" is not a date and time", e);
+        }
+    }
+
+    private void addRepresentations(Period period) {
+        List<Element> sets = Xml.children(period.element, "AdaptationSet");
+        List<String> keys = new ArrayList<>();
+        for (int i = 0; i < sets.size(); i++) {
+            for (Element element : Xml.children(sets.get(i), "Representation")) {
+                String key = element.getAttribute("id");
+                key += keys.contains(key) ? "#" + keys.size() : "";
+                keys.add(key);
+                Edition.checkTracks(path, keys.size());
+                representations.add(new Representation(this, period, List.of(element, sets.get(i)), i, key));
+            }
+        }
+    }
+}

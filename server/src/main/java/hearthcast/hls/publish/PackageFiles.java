@@ -1,0 +1,208 @@
+package hearthcast.hls.publish;
+
+import hearthcast.BadInput;
+import hearthcast.hls.Uris;
+import hearthcast.hls.publish.Locator.Found;
+import hearthcast.hls.publish.Reference.Kind;
+import hearthcast.source.HttpSource;
+import hearthcast.source.HttpSource.Body;
+import hearthcast.source.HttpSource.Refused;
+import hearthcast.source.HttpSource.Stat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a package's files, from its folder or over HTTP. Thread-safe. What the operator has to put right is a
+ * {@link BadInput}, and a source that cannot be reached an {@link UncheckedIOException}.
+ */
+final class PackageFiles {
+    private static final int MAX_MANIFEST_BYTES = 32 << 20;
+    private static final int MAX_KEY_BYTES = 4096;
+
+    /**
+     * Bytes as they were at one moment.
+     *
+     * @param url after redirects; null for a local file
+     */
+    record Content(byte[] bytes, Stat stat, @Nullable URI url) {}
+
+    private interface Read<T> {
+        T get() throws IOException;
+    }
+
+    private final @Nullable PackageFolder folder;
+    private final WebFolder web;
+    private final List<Reference> tops = new ArrayList<>();
+
+    PackageFiles(Input input, boolean live) {
+        URI first = Input.url(input.manifests().getFirst());
+        folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
+        web = new WebFolder(first, input.access(), live);
+        input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));
+    }
+
+    List<Reference> tops() {
+        return tops;
+    }
+
+    /** Null unless the top manifest is local. */
+    @Nullable
+    Path folder() {
+        return folder == null ? null : folder.root();
+    }
+
+    /** Whether the failure says only that a file is not there. */
+    static boolean isMissing(RuntimeException e) {
+        return e.getCause() instanceof NoSuchFileException
+                || (e.getCause() instanceof Refused refused && (refused.status() == 404 || refused.status() == 410));
+    }
+
+    /** One line, whatever a name holds. */
+    static BadInput bad(String where, String cause, @Nullable Throwable from) {
+        String text = ((where.isEmpty() ? "" : where + ": ") + cause).replaceAll("\\R|\\p{Cntrl}", "?");
+        return from == null ? new BadInput(text) : new BadInput(text, from);
+    }
+
+    Locator locator(Reference manifest, Content content) {
+        return new Locator() {
+            @Override
+            public Found locate(String uri, Kind kind, boolean ranged) {
+                if (folder == null || content.url != null || isUrl(uri)) {
+                    return web.locate(manifest.path(), content.url, uri, kind, ranged);
+                }
+                Found found = folder.locate(manifest.path(), uri);
+                if (found == null) {
+                    throw new BadInput(uri + " leads outside the playlist's folder");
+                }
+                return found;
+            }
+
+            @Override
+            public @Nullable String elsewhere(String uri) {
+                if (Uris.isAbsolute(uri)) {
+                    Found named = folder == null || isUrl(uri) ? null : folder.locate(manifest.path(), uri);
+                    return named != null && folder != null && folder.exists(named) ? null : uri;
+                }
+                if (content.url == null) {
+                    return null;
+                }
+                URI url = WebFolder.absolute(content.url, uri);
+                return web.ownPath(manifest.path(), content.url, url) == null ? url.toString() : null;
+            }
+        };
+    }
+
+    /** Of the whole file. */
+    Stat stat(Reference file) {
+        URI url = file.url();
+        return guarded(file, () -> url == null ? local().stat(file.path()) : web.request(url, HttpSource::stat));
+    }
+
+    byte[] read(Reference file, long offset, int length) {
+        URI url = file.url();
+        return guarded(
+                file,
+                () -> url == null
+                        ? local().read(file.path(), offset, length)
+                        : web.request(url, (http, asked) -> http.read(asked, offset, length)));
+    }
+
+    /** The bytes that are referred to, in one request. */
+    Content read(Reference file, int maxBytes) {
+        URI remote = file.url();
+        if (remote != null && !file.isWhole() && file.length() <= maxBytes) {
+            return new Content(read(file, file.offset(), (int) file.length()), new Stat(file.length(), "", 0), remote);
+        }
+        if (remote != null && file.isWhole()) {
+            Body body = guarded(file, () -> web.request(remote, (http, url) -> http.whole(url, maxBytes)));
+            return new Content(body.bytes(), body.stat(), body.url());
+        }
+        Stat stat = stat(file);
+        long length = end(file, stat.size()) - file.offset();
+        if (length > maxBytes) {
+            throw bad(file.where(), file.path() + " is larger than " + (maxBytes >> 20) + " MiB", null);
+        }
+        return new Content(read(file, file.offset(), (int) length), stat, null);
+    }
+
+    Content readManifest(Reference manifest) {
+        return read(manifest, MAX_MANIFEST_BYTES);
+    }
+
+    /** A key's bytes, wherever they were written. */
+    byte[] readKey(Reference key) {
+        byte[] embedded = key.embedded();
+        long size = embedded != null ? embedded.length : stat(key).size();
+        if (size == 0 || size > MAX_KEY_BYTES) {
+            throw bad(key.where(), key.path() + " is no key: it has " + size + " bytes", null);
+        }
+        return embedded != null ? embedded : read(key, 0, (int) size);
+    }
+
+    /** Where the bytes end in a file of this size. */
+    static long end(Reference file, long size) {
+        long end = file.isWhole() ? size : file.offset() + file.length();
+        if (end > size) {
+            throw bad(file.where(), "the range ends at byte " + end + ", but " + file.path() + " has " + size, null);
+        }
+        return end;
+    }
+
+    /** The URL as it is requested, or null for a local file. */
+    @Nullable
+    URI url(Reference file) {
+        return file.url() == null ? null : web.withToken(file.url());
+    }
+
+    private Reference top(String manifest) {
+        if (Input.url(manifest) != null) {
+            Found found = web.locate("", null, manifest, Kind.PLAYLIST, false);
+            return Reference.whole(Kind.PLAYLIST, found.path(), found.url(), "");
+        }
+        if (folder == null) {
+            throw new BadInput(manifest + " is a local file, but the first playlist is not");
+        }
+        return Reference.whole(Kind.PLAYLIST, folder.pathOf(Path.of(manifest)), null, "");
+    }
+
+    private PackageFolder local() {
+        return Objects.requireNonNull(folder);
+    }
+
+    private static <T> T guarded(Reference file, Read<T> read) {
+        try {
+            return read.get();
+        } catch (NoSuchFileException e) {
+            String hint = file.path().contains("\uFFFD") ? " (the playlist is not UTF-8)" : "";
+            throw bad(file.where(), "no such file: " + file.path() + hint, e);
+        } catch (Refused e) {
+            String hint = e.status() == 401 || e.status() == 403 ? "; --header sends credentials" : "";
+            throw bad(file.where(), e.getMessage() + hint, e);
+        } catch (BadInput e) {
+            throw bad(file.where(), String.valueOf(e.getMessage()), e);
+        } catch (IOException e) {
+            if (file.url() != null) {
+                throw new UncheckedIOException(e.getMessage(), e);
+            }
+            String cause = switch (e) {
+                case AccessDeniedException _ -> "permission denied";
+                case FileSystemException other -> other.getReason();
+                default -> e.getMessage();
+            };
+            throw bad(file.where(), "cannot read " + file.path() + ": " + cause, e);
+        }
+    }
+
+    private static boolean isUrl(String uri) {
+        return uri.startsWith("//") || Uris.path(uri).contains("://");
+    }
+}
