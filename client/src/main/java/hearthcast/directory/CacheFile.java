@@ -38,7 +38,7 @@ record CacheFile(Path file, TrustStore trust, boolean withSettings) {
                     withSettings,
                     null);
         } catch (IOException | JacksonException e) {
-            LOG.warn("Ignoring the damaged cache {}", file);
+            LOG.warn("Ignoring the cache {}, which is damaged or signed with a retired key", file);
             return null;
         }
     }

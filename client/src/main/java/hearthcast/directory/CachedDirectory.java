@@ -130,6 +130,10 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
 
     void onUnknownSignature() {}
 
+    long newestAtHomes() {
+        return 0;
+    }
+
     final @Nullable Listing current() {
         return listing;
     }
@@ -142,7 +146,7 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
     /** Takes whatever the source has that is newer. Returns null if it failed, or its answer. */
     final Supply.@Nullable Offer pull(URI source, long waitMs) {
         try {
-            Supply.Offer offer = fetcher.poll(source, listing, waitMs);
+            Supply.Offer offer = fetcher.poll(source, listing, newestAtHomes(), waitMs);
             adopt(source, offer);
             heardAtNs = System.nanoTime();
             return offer;

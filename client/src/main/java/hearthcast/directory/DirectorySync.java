@@ -41,6 +41,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     /** A gauge: the server listens elsewhere, or runs other shards, than the directory says. */
     public static final String NEEDS_RESTART = "directory_needs_restart";
 
+    /** A gauge, from which control learns of versions that only homes remember. */
+    public static final String VERSION_AT_HOMES = "directory_version_at_homes";
+
     private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
     private static final Duration RETRY_AFTER = Duration.ofMillis(250);
     private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(2);
@@ -151,6 +154,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         supply.publish(adopted);
     }
 
+    @Override
+    long newestAtHomes() {
+        return supply.newestAtHomes();
+    }
+
     private void serve(AdminServer admin) {
         admin.health("directory", () -> ready.getCount() == 0 ? null : "waiting for one that lists this server");
         reportTo(admin.metrics());
@@ -160,6 +168,8 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                         NEEDS_RESTART,
                         "1 if its addresses, ports or shards are not as listed.",
                         () -> needsRestart() ? 1 : 0);
+        admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
+                (double) newestAtHomes());
         supply.serveServers(admin);
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         if (homes != null) {

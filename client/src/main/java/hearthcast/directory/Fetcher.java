@@ -40,7 +40,7 @@ public final class Fetcher {
 
     /** The newer of the source's directory and the one known. */
     public Listing newest(URI source, @Nullable Listing known) throws IOException {
-        return complete(poll(source, known, 0), parts(source), known);
+        return complete(poll(source, known, 0, 0), parts(source), known);
     }
 
     /** From whichever of the servers has the newest, or null if none has any. */
@@ -58,12 +58,13 @@ public final class Fetcher {
         return null;
     }
 
-    Supply.Offer poll(URI source, @Nullable Listing known, long waitMs) throws IOException {
+    /** Control must outrank {@code seenAtHomes} as well as what is known. */
+    Supply.Offer poll(URI source, @Nullable Listing known, long seenAtHomes, long waitMs) throws IOException {
         long after = standingVersion(known);
         byte[] body = get(
                 source,
-                Supply.HEAD + "?after=" + after + "&wait_ms=" + waitMs + "&rotations="
-                        + trust.now().rotations().size(),
+                Supply.HEAD + "?after=" + after + "&seen=" + Math.max(after, seenAtHomes) + "&wait_ms=" + waitMs
+                        + "&rotations=" + trust.now().rotations().size(),
                 TIMEOUT.plusMillis(waitMs));
         try {
             Supply.Offer offer = Json.MAPPER.readValue(body, Supply.Offer.class);

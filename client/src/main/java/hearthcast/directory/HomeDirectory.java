@@ -1,6 +1,8 @@
 package hearthcast.directory;
 
+import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
+import hearthcast.admin.Listener;
 import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.TrustStore;
@@ -141,6 +143,9 @@ public final class HomeDirectory extends CachedDirectory {
             for (URI address : Hosts.everyAddress(List.of(source))) {
                 Supply.Offer offer = pull(address, 0);
                 if (offer != null) {
+                    if (offer.wantsHead()) {
+                        showHead(address);
+                    }
                     lastGood = source;
                     backoffMs = Supply.MIN_POLL_MS;
                     return Math.clamp(offer.pollAfterMs(), Supply.MIN_POLL_MS, Supply.MAX_POLL_MS);
@@ -150,6 +155,15 @@ public final class HomeDirectory extends CachedDirectory {
         lastGood = null;
         backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
         return ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
+    }
+
+    /** If every server has lost its disk, only homes can tell control which version it has to outrank. */
+    private void showHead(URI source) {
+        try {
+            client.send(source.resolve(Supply.LATER), "POST", listing().signed(), Listener.DEFAULT_MAX_BODY_BYTES);
+        } catch (IOException | BadInput unheard) {
+            // The next poll asks again.
+        }
     }
 
     /** A few of the region's schedulers, then one from elsewhere, and control only for a home that has nothing yet. */

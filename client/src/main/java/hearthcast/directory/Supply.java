@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Hands a server's directory on: all of it to other servers, and its public parts to homes. */
 public final class Supply {
     static final String HEAD = "/directory/head";
+    static final String LATER = "/directory/later";
     static final String PART = "/directory/part";
     static final long MAX_WAIT_MS = 5_000;
     public static final long MIN_POLL_MS = 500;
@@ -30,18 +31,24 @@ public final class Supply {
     /** Homes are told to come back this far apart, which holds their polls to 200 a second however many they are. */
     private static final long POLL_SPACING_MS = 5;
 
+    /** Versions stay exact as gauges, whatever the thief of a directory key shows. This is 35,000 years of milliseconds. */
+    private static final long MAX_SHOWN_VERSION = 1L << 50;
+
     /**
      * The answer to a poll.
      *
      * @param head empty if the caller's version is as new
      * @param rotations all of them, or empty if the caller has as many
+     * @param wantsHead the caller's version is later than any that this server has seen
      */
     record Offer(
             byte[] head,
             long pollAfterMs,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            List<Rotation> rotations) {}
+            List<Rotation> rotations,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wantsHead) {}
 
     /** The parts include the previous version's, for callers who are in the middle of fetching that. */
     private record Stock(Listing listing, Map<String, byte[]> forServers, Map<String, byte[]> forHomes) {}
@@ -49,6 +56,7 @@ public final class Supply {
     private final TrustStore trust;
     private final BooleanSupplier isCurrent;
     private final AtomicLong newestAtCallers = new AtomicLong();
+    private final AtomicLong newestAtHomes = new AtomicLong();
     private volatile @Nullable Stock stock;
     private long lastPollSlotMs = Long.MIN_VALUE;
 
@@ -67,7 +75,8 @@ public final class Supply {
 
     public void serveServers(AdminServer admin) {
         admin.route("GET", HEAD, Access.SERVER, 0, request -> {
-            newestAtCallers.accumulateAndGet(request.number("after"), Math::max);
+            newestAtCallers.accumulateAndGet(
+                    request.number(request.optional("seen") == null ? "after" : "seen"), Math::max);
             awaitNewer(request.number("after"), Math.clamp(request.number("wait_ms"), 0, MAX_WAIT_MS));
             return offer(request, 0);
         });
@@ -79,7 +88,17 @@ public final class Supply {
         return newestAtCallers.getAndSet(0);
     }
 
+    /** The highest version that a home has proved it holds, when that was later than this server's. */
+    long newestAtHomes() {
+        return newestAtHomes.get();
+    }
+
     public void serveHomes(Listener listener) {
+        listener.route("POST", LATER, Access.ANYONE, Listener.DEFAULT_MAX_BODY_BYTES, request -> {
+            long version = Head.verify(request.body(), trust.now()).version();
+            newestAtHomes.accumulateAndGet(Math.min(version, MAX_SHOWN_VERSION), Math::max);
+            return Reply.empty();
+        });
         listener.route(
                 "GET",
                 TrustStore.ROUTE,
@@ -108,8 +127,11 @@ public final class Supply {
         boolean isNewer = listing.version() > request.number("after");
         List<Rotation> rotations = trust.now().rotations();
         boolean lacksSome = request.optional("rotations") != null && request.number("rotations") < rotations.size();
-        return Reply.json(
-                new Offer(isNewer ? listing.signed() : new byte[0], pollAfterMs, lacksSome ? rotations : List.of()));
+        return Reply.json(new Offer(
+                isNewer ? listing.signed() : new byte[0],
+                pollAfterMs,
+                lacksSome ? rotations : List.of(),
+                request.number("after") > Math.max(listing.version(), newestAtHomes.get())));
     }
 
     private static Reply part(Request request, Map<String, byte[]> parts) throws IOException {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class KeyReplacement {
     private final AdminClient client;
     private final KeyKind kind;
     private final boolean force;
+    private final Set<Server> leftBehind = new LinkedHashSet<>();
 
     KeyReplacement(
             OperatorCommand command,
@@ -90,16 +92,13 @@ final class KeyReplacement {
             take(Rotation.Step.USE, new byte[0]);
         }
         if (kind == KeyKind.MANIFEST) {
-            return command.spread(
-                    control,
-                    control.newestChange(),
-                    "Give publishers " + newFile()
-                            + ". Earlier keys are accepted until `rotate-keys --manifest-key --retire`.");
+            return finish("Give publishers " + newFile()
+                    + ". Earlier keys are accepted until `rotate-keys --manifest-key --retire`.");
         }
         awaitServers();
         take(Rotation.Step.RETIRE, new byte[0]);
-        return command.spread(
-                control, control.newestChange(), newFile() + " is in use, and no earlier one is accepted. Back it up.");
+        return finish(newFile() + " is in use, and no earlier one is accepted. Back it up with " + cluster.joinFile()
+                + ", and copy that to every server.");
     }
 
     int retireManifestKeys() throws IOException {
@@ -115,10 +114,15 @@ final class KeyReplacement {
         awaitServers();
         signAgain(origins.stream().filter(origin -> !down.contains(origin)).toList());
         take(Rotation.Step.RETIRE, new byte[0]);
-        return command.spread(
-                control,
-                control.newestChange(),
-                "Only " + newFile() + " is accepted. Boxes replace the copies that earlier keys signed.");
+        return finish("Only " + newFile() + " is accepted. Boxes replace the copies that earlier keys signed.");
+    }
+
+    private int finish(String change) throws IOException {
+        if (!leftBehind.isEmpty()) {
+            command.warn("copy " + cluster.joinFile() + " and their keys to those left behind: "
+                    + OperatorCommand.names(List.copyOf(leftBehind)));
+        }
+        return command.spread(control, control.newestChange(), change);
     }
 
     /** Goes over the titles until a pass finds nothing, since publishers may still be changing over. */
@@ -188,9 +192,7 @@ final class KeyReplacement {
                     "the earlier key still holds, because each of these " + why + ": " + OperatorCommand.names(unready)
                             + ". Then run this again" + (keepsControl ? ", or add --force to leave them behind" : ""));
         }
-        if (!unready.isEmpty()) {
-            command.warn("going on, though each of these " + why + ": " + OperatorCommand.names(unready));
-        }
+        leftBehind.addAll(unready);
     }
 
     private PrivateKey secretInUse(KeyKind signer) {

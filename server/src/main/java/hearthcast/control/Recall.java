@@ -7,9 +7,11 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
+import hearthcast.directory.DirectorySync;
 import hearthcast.directory.Fetcher;
 import hearthcast.directory.Listing;
 import hearthcast.directory.Page;
+import hearthcast.directory.Settings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +30,7 @@ final class Recall implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** How long the last servers get to answer, once enough have. */
-    private static final Duration GRACE = Duration.ofSeconds(5);
+    private static final Duration GRACE = Duration.ofSeconds(3);
 
     private final ClusterSpec configured;
     private final ControlLog log;
@@ -71,16 +73,23 @@ final class Recall implements AutoCloseable {
                     log.commit(Entry.REPEATABLE, new Command.CatchUpPage(page.getKey(), page.getValue()));
                 }
             }
-            catchUp(newest);
+            catchUp(newest.version(), newest.settings());
         }
         return true;
     }
 
-    /** For a server that was away during a restore, or after {@code recover} has given up changes. */
+    /** For a server or home that was away during a restore, or after {@code recover} has given up changes. */
     void afterSetback(ControlState.View view) throws IOException, InterruptedException {
-        Listing newest = fetcher.newestAmong(survey(view));
+        Survey<ServerStatus> survey = survey(view);
+        Listing newest = fetcher.newestAmong(survey);
+        long atHomes = survey.answers().values().stream()
+                .mapToLong(status -> (long) status.sum(DirectorySync.VERSION_AT_HOMES))
+                .max()
+                .orElse(0);
         if (newest != null && newest.version() > view.version()) {
-            catchUp(newest);
+            catchUp(newest.version(), newest.settings());
+        } else if (atHomes > view.version()) {
+            catchUp(atHomes, view.settings());
         }
     }
 
@@ -89,9 +98,9 @@ final class Recall implements AutoCloseable {
         client.close();
     }
 
-    private void catchUp(Listing newest) throws IOException, InterruptedException {
-        LOG.warn("Catching up with version {} of the directory, which servers hold", newest.version());
-        log.commit(Entry.REPEATABLE, new Command.CatchUp(newest.version(), newest.settings()));
+    private void catchUp(long version, Settings theirs) throws IOException, InterruptedException {
+        LOG.warn("Catching up with version {} of the directory, which other nodes hold", version);
+        log.commit(Entry.REPEATABLE, new Command.CatchUp(version, theirs));
     }
 
     /** Servers may have been added or moved since the view was made, so this host's own file counts too. */

@@ -8,8 +8,14 @@ import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
+import hearthcast.core.auth.Key;
 import hearthcast.core.catalog.Title;
 import hearthcast.directory.DirectorySync;
+import hearthcast.directory.HomeDirectory;
+import hearthcast.directory.Keys;
+import hearthcast.directory.Listing;
+import hearthcast.directory.Settings;
+import hearthcast.directory.TestCaches;
 import hearthcast.process.Resources;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -84,15 +92,13 @@ class RecallTest {
     }
 
     @Test
-    void aServerThatWasAwayDuringARestoreIsCaughtUpWithOnItsReturn() throws Exception {
+    void aServerOrHomeThatWasAwayDuringARestoreFollowsOnItsReturn() throws Exception {
+        JoinFile join = cluster.dir().join();
         Server away = cluster.dir().spec().origins().getFirst();
         ControlBackup.save(control, backup);
-        try (TestCluster.Follower only = cluster.follow(away)) {
-            cluster.restoreControl(ahead(Duration.ofDays(3_650)));
-            control.prepareEpoch();
-            control.useEpoch(1, 0);
-            eventually("it has the epoch", () -> only.sync().get().currentEpoch() == 1);
-        }
+        Settings was = control.listing().settings();
+        Settings rotated = was.with(new Keys(Map.of(1, new Key(1, 2)), 1, 0, Set.of(), "", List.of()));
+        TestCaches.plant(farAhead(rotated), cluster.dir(), cluster.dir().dataDir(away), true);
         cluster.restoreControl(backup);
         try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ofSeconds(1))) {
             assertThatThrownBy(() -> hasty.setPeerUpload(false)).hasMessageContaining("waiting for the other servers");
@@ -112,6 +118,20 @@ class RecallTest {
         DirectorySync back = running.add(cluster.follow(away)).sync();
         eventually("it follows control", () -> !back.topology().peerUpload());
         assertThat(control.listing().settings().keys().epoch()).isOne();
+
+        TestCaches.plant(farAhead(was), cluster.dir(), temp.resolve("home"), false);
+        HomeDirectory home = running.add(HomeDirectory.start(join, 0, temp.resolve("home")));
+        control.load(List.of(TestCluster.title(0, "after")));
+        eventually("a home that was ahead of every server follows", () -> home.titleNamed("after") != null);
+    }
+
+    private Listing farAhead(Settings settings) throws IOException {
+        return Listing.sign(
+                2 * control.listing().version(),
+                settings,
+                Map.of(),
+                cluster.dir().directorySigningKey(),
+                null);
     }
 
     private void rotate(int epoch) throws IOException {

@@ -258,7 +258,7 @@ class HomeDirectoryTest {
             long startNs = System.nanoTime();
             long waitMs = 0;
             for (int home = 0; home < 400; home++) {
-                waitMs = greedy.poll(uri, listing, 0).pollAfterMs();
+                waitMs = greedy.poll(uri, listing, 0, 0).pollAfterMs();
             }
             assertThat(waitMs + (System.nanoTime() - startNs) / 1_000_000).isGreaterThan(400 * 5);
         }
@@ -281,7 +281,7 @@ class HomeDirectoryTest {
         });
         source.route("GET", Supply.HEAD, Access.ANYONE, 0, _ -> {
             polls.incrementAndGet();
-            return Reply.json(new Supply.Offer(listing.signed(), Supply.MAX_POLL_MS, rotations));
+            return Reply.json(new Supply.Offer(listing.signed(), Supply.MAX_POLL_MS, rotations, false));
         });
     }
 
