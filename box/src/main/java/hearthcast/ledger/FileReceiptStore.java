@@ -8,7 +8,6 @@ import hearthcast.ledger.ReceiptJournal.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -127,7 +126,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
             if (rewrite) {
                 DurableFiles.write(file, bytes);
             } else {
-                Files.write(file, bytes, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+                DurableFiles.append(file, bytes);
             }
             failing = false;
         } catch (IOException e) {

@@ -5,6 +5,7 @@ import hearthcast.admin.Metrics;
 import hearthcast.client.Fetched;
 import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
+import hearthcast.cluster.DurableFiles;
 import hearthcast.core.Home;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.HomeId;
@@ -44,6 +45,7 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
         }
         countBytes(0, 0, 0);
         host.directory().reportTo(metrics);
+        metrics.counter("box_disk_written_bytes", "Bytes written to its folder.", DurableFiles::writtenBytes);
         decisionGauge("p50", 0.5);
         decisionGauge("p99", 0.99);
         if (lender != null) {
@@ -126,6 +128,7 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
         metrics.gauge("box_receipts_held", "Receipts that the ledger has not answered.", lender::heldReceipts);
         metrics.gauge("box_cache_bytes", "Bytes in the cache.", cache::usedBytes);
         metrics.gauge("box_cache_segments", "Segments in the cache.", cache::segments);
+        metrics.gauge("box_relayed_bytes", "Bytes held in memory to pass on.", cache::relayedBytes);
         metrics.counter("box_cache_lost", "Segments found damaged, or that could not be stored.", cache::lostSegments);
     }
 

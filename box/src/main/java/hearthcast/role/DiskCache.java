@@ -3,80 +3,57 @@ package hearthcast.role;
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
 import hearthcast.media.SegmentCodec;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;
-import hearthcast.net.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A box's segments on disk, within a hard limit. Thread-safe, and only opening and closing block.
+ * A box's segments: shelves on disk, within a hard limit, and relayed parts in memory. Thread-safe, and only opening and
+ * closing block.
  *
- * <p>An index in memory is the truth, and one thread brings the disk up to it: deletions, then segments, then the shelf
- * file. Nothing on disk is trusted. Opening drops every title of a shelf that has a file missing, and every read is
- * checked against the signed manifest, so a failing disk costs the box its copy and not its good name.
+ * <p>What is in memory is the truth, and the disk follows it. Nothing on disk is trusted. Opening drops whatever a shelf
+ * no longer has complete, and every read is checked against the signed manifest, so a failing disk costs the box its copy
+ * and not its good name.
  */
 final class DiskCache implements Cache, SegmentStore, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
-
-    /** The core plans with mean segment sizes, so it is told of less room than there is. */
-    private static final double OFFERED_SHARE = 0.9;
-
-    /** How long the offer stays lowered after the disk would not take a segment. */
-    private static final long TROUBLE_US = 600_000_000;
-
-    /** Background copies wait above this. Live segments cannot, and are dropped above the next. */
-    private static final int BUSY_BYTES = 1 << 20;
-
-    private static final int MAX_UNWRITTEN_BYTES = BUSY_BYTES + Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
     private static final int MAX_QUEUED_READS = 256;
 
+    /** Relayed parts may take one part in this many of the heap. */
+    private static final int RELAY_PARTS = 8;
+
     private final SegmentFiles files;
-    private final Path shelfFile;
-    private final long limitBytes;
+    private final Supplier<Catalog> catalog;
+    private final CacheRoom room;
+    private final SavedShelves shelves;
+    private final CacheWriter writer;
+    private final RelayedParts relayed = new RelayedParts(Runtime.getRuntime().maxMemory() / RELAY_PARTS);
     private final DiskThreads readers = new DiskThreads("cache-read", 2, MAX_QUEUED_READS);
 
-    /** One queued catch-up covers any number of changes. */
-    private final DiskThreads writer = new DiskThreads("cache-write", 1, 1);
-
-    private final SegmentSizes sizes = new SegmentSizes();
-    private final NavigableMap<Integer, Integer> shelves;
-    private final Map<Long, Segment> unwritten = new HashMap<>();
-    private final LongHashSet undeleted = new LongHashSet();
-    private boolean shelvesChanged;
-    private long usedBytes;
-    private long unwrittenBytes;
     private long lostSegments;
-    private long roomInTroubleBytes;
-    private long troubleUntilUs;
     private LongConsumer onLost = _ -> {};
 
-    DiskCache(Path folder, long limitBytes, Verifier verifier, Catalog catalog) throws IOException {
-        this.files = new SegmentFiles(folder.resolve("segments"), verifier);
-        this.shelfFile = folder.resolve("shelves");
-        this.limitBytes = limitBytes;
-        this.shelves = ShelfFile.read(shelfFile);
-        recover(catalog);
+    DiskCache(Path folder, long limitBytes, Verifier verifier, Supplier<Catalog> catalog) throws IOException {
+        this.catalog = catalog;
+        Path shelfFile = folder.resolve("shelves");
+        files = new SegmentFiles(folder.resolve("segments"), verifier);
+        room = new CacheRoom(limitBytes);
+        shelves = new SavedShelves(ShelfFile.read(shelfFile), catalog);
+        writer = new CacheWriter(files, shelfFile, this::shelves, this::onFull);
+        recover();
     }
 
     /** The listener hears, on any thread, of each segment that the core put here and that is gone. */
@@ -86,47 +63,42 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     /** The size to advertise. */
     synchronized long offerBytes() {
-        return (long) (OFFERED_SHARE * (double) (isInTrouble() ? roomInTroubleBytes : limitBytes));
+        return room.offerBytes();
     }
 
     synchronized boolean isInTrouble() {
-        return Loop.nowUs() < troubleUntilUs;
+        return room.isInTrouble();
     }
 
     synchronized long usedBytes() {
-        return usedBytes;
+        return room.usedBytes();
     }
 
     synchronized int segments() {
-        return sizes.count();
+        return room.segments();
     }
 
     synchronized long lostSegments() {
         return lostSegments;
     }
 
+    long relayedBytes() {
+        return relayed.bytes();
+    }
+
     synchronized boolean has(long segment) {
-        return sizes.get(segment) != SegmentSizes.ABSENT;
+        return room.bytes(segment) >= 0;
     }
 
     @Override
     public synchronized Map<Integer, Integer> shelves() {
-        return new TreeMap<>(shelves);
+        return shelves.copy();
     }
 
     @Override
     public synchronized void saveShelf(int shelf, int titles) {
-        int leaving = shelves.getOrDefault(shelf, 0) & ~titles;
-        if (leaving != 0) {
-            removeAll(sizes.keysOn(shelf).filter(key -> isIn(leaving, key)));
-        }
-        if (titles == 0) {
-            shelves.remove(shelf);
-        } else {
-            shelves.put(shelf, titles);
-        }
-        shelvesChanged = true;
-        catchUpSoon();
+        removeAll(shelves.set(shelf, titles));
+        writer.onShelvesChanged(shelves.count());
     }
 
     @Override
@@ -134,42 +106,53 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         if (has(segment)) {
             return;
         }
-        int bytes = SegmentCodec.bytes(content);
-        if (usedBytes + bytes > limitBytes) {
-            noteTrouble();
-            lose(segment);
-        } else if (unwrittenBytes + bytes > MAX_UNWRITTEN_BYTES) {
-            lose(segment);
+        if (!room.fits(SegmentCodec.bytes(content))) {
+            onFull(segment);
+        } else if (writer.write(segment, content)) {
+            room.add(segment, SegmentCodec.bytes(content));
         } else {
-            sizes.add(segment, bytes);
-            usedBytes += bytes;
-            unwritten.put(segment, content);
-            unwrittenBytes += bytes;
-            catchUpSoon();
+            lose(segment);
         }
     }
 
     @Override
     public synchronized void remove(long segment) {
-        long bytes = sizes.remove(segment);
-        if (bytes != SegmentSizes.ABSENT) {
-            usedBytes -= bytes;
-            written(segment);
-            undeleted.add(segment);
-            catchUpSoon();
+        if (room.remove(segment)) {
+            writer.delete(segment);
         }
     }
 
-    /** Deletes these titles' segments, whatever the core thinks of them. */
-    synchronized void purge(IntPredicate titles) {
-        removeAll(sizes.keys().filter(key -> titles.test(SegmentKey.title(key))));
+    @Override
+    public void relay(long segment, int first, int end, Segment part) {
+        relayed.add(segment, first, end, part);
+    }
+
+    @Override
+    public void unrelay(long segment, int first) {
+        relayed.remove(segment, first);
+    }
+
+    /** Deletes the segments of titles that have left the catalogue, whatever the core thinks of them. */
+    void dropUnpublished() {
+        int[] titles;
+        synchronized (this) {
+            titles = room.keys().mapToInt(SegmentKey::title).distinct().toArray();
+        }
+        IntHashSet gone = new IntHashSet();
+        Catalog current = catalog.get();
+        IntStream.of(titles).filter(title -> current.title(title) == null).forEach(gone::add);
+        if (!gone.isEmpty()) {
+            synchronized (this) {
+                removeAll(room.keys().filter(key -> gone.contains(SegmentKey.title(key))));
+            }
+        }
     }
 
     @Override
     public void read(long segment, Consumer<@Nullable Segment> done) {
-        Segment inMemory = inMemory(segment);
-        if (inMemory != null || !has(segment)) {
-            done.accept(inMemory);
+        Segment waiting = writer.waiting(segment);
+        if (waiting != null || !has(segment)) {
+            done.accept(waiting);
         } else {
             readers.<Segment>read(() -> loseIfNull(segment, files.read(segment)), done);
         }
@@ -177,7 +160,11 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     @Override
     public Reader reader(long segment, int first, int end) {
-        if (inMemory(segment) != null || !has(segment)) {
+        Stretch part = relayed.find(segment, first, end);
+        if (part != null) {
+            return (Consumer<@Nullable Stretch> done) -> done.accept(part);
+        }
+        if (writer.waiting(segment) != null || !has(segment)) {
             return SegmentStore.super.reader(segment, first, end);
         }
         Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end);
@@ -186,8 +173,8 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     }
 
     @Override
-    public synchronized boolean isBusy() {
-        return unwrittenBytes >= BUSY_BYTES;
+    public boolean isBusy() {
+        return writer.isBusy();
     }
 
     @Override
@@ -196,15 +183,16 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         writer.close();
     }
 
-    private synchronized @Nullable Segment inMemory(long key) {
-        return unwritten.get(key);
-    }
-
     private synchronized <T> @Nullable T loseIfNull(long key, @Nullable T read) {
-        if (read == null && has(key) && !unwritten.containsKey(key)) {
+        if (read == null && has(key) && writer.waiting(key) == null) {
             lose(key);
         }
         return read;
+    }
+
+    private synchronized void onFull(long key) {
+        lose(key);
+        room.onFull();
     }
 
     private void lose(long key) {
@@ -213,109 +201,20 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         onLost.accept(key);
     }
 
-    private void noteTrouble() {
-        roomInTroubleBytes = isInTrouble() ? (long) (OFFERED_SHARE * (double) roomInTroubleBytes) : usedBytes;
-        troubleUntilUs = Loop.nowUs() + TROUBLE_US;
-    }
-
-    private void written(long key) {
-        Segment segment = unwritten.remove(key);
-        unwrittenBytes -= segment == null ? 0 : SegmentCodec.bytes(segment);
-    }
-
     private void removeAll(LongStream keys) {
         for (long key : keys.toArray()) {
             remove(key);
         }
     }
 
-    private boolean isShelved(long key) {
-        return isIn(shelves.getOrDefault(Shelf.of(key), 0), key);
-    }
-
-    private static boolean isIn(int titles, long key) {
-        return (titles & Shelf.titleBit(SegmentKey.title(key))) != 0;
-    }
-
-    private void catchUpSoon() {
-        writer.offer(this::catchUp);
-    }
-
-    private void catchUp() {
-        List<Long> deletions;
-        Map<Long, Segment> writes;
-        Map<Integer, Integer> changedShelves;
-        synchronized (this) {
-            deletions = List.copyOf(undeleted);
-            undeleted.clear();
-            writes = Map.copyOf(unwritten);
-            changedShelves = shelvesChanged ? shelves() : null;
-            shelvesChanged = false;
+    private synchronized void recover() throws IOException {
+        files.takeStock(room::add);
+        shelves.keepComplete(key -> room.bytes(key) >= Manifest.BYTES);
+        removeAll(room.keys().filter(key -> !shelves.covers(key)));
+        Iterator<Integer> highestFirst = shelves.copy().descendingKeySet().iterator();
+        while (!room.fits(0) && highestFirst.hasNext()) {
+            saveShelf(highestFirst.next(), 0);
         }
-        deletions.forEach(this::delete);
-        writes.forEach(this::write);
-        if (changedShelves != null) {
-            try {
-                ShelfFile.write(shelfFile, changedShelves);
-            } catch (IOException e) {
-                LOG.warn("cannot write {}: {}", shelfFile, e.toString());
-            }
-        }
-    }
-
-    private void delete(long key) {
-        try {
-            files.delete(key);
-        } catch (IOException e) {
-            LOG.warn("cannot delete segment {}: {}", SegmentKey.format(key), e.toString());
-        }
-    }
-
-    private void write(long key, Segment segment) {
-        try {
-            files.write(key, segment);
-            synchronized (this) {
-                // Removed and put again meanwhile: the next catch-up deletes the file, then writes it again.
-                if (!undeleted.contains(key)) {
-                    written(key);
-                }
-            }
-        } catch (IOException e) {
-            LOG.warn("cannot store segment {}: {}", SegmentKey.format(key), e.toString());
-            synchronized (this) {
-                lose(key);
-                noteTrouble();
-            }
-        }
-    }
-
-    private void recover(Catalog catalog) throws IOException {
-        synchronized (this) {
-            files.takeStock((key, bytes) -> {
-                sizes.add(key, bytes);
-                usedBytes += bytes;
-            });
-            shelves.replaceAll((shelf, titles) -> completeTitles(shelf, titles, catalog));
-            shelves.values().removeIf(titles -> titles == 0);
-            removeAll(sizes.keys().filter(key -> !isShelved(key)));
-            while (usedBytes > limitBytes) {
-                saveShelf(shelves.lastKey(), 0);
-            }
-            shelvesChanged = true;
-            catchUpSoon();
-        }
-    }
-
-    private int completeTitles(int shelf, int titles, Catalog catalog) {
-        int complete = 0;
-        for (int id = Shelf.firstTitle(shelf); id < Shelf.firstTitle(shelf) + Shelf.TITLES; id++) {
-            Title title = catalog.title(id);
-            if (title != null && (titles & Shelf.titleBit(id)) != 0) {
-                LongStream.Builder keys = LongStream.builder();
-                Shelf.forEachSegment(shelf, title, keys);
-                complete |= keys.build().allMatch(key -> sizes.get(key) >= Manifest.BYTES) ? Shelf.titleBit(id) : 0;
-            }
-        }
-        return complete;
+        writer.onShelvesChanged(shelves.count());
     }
 }

@@ -60,8 +60,7 @@ final class Lender implements Consumer<Exchange> {
         history = readHistory(historyFile);
         saver = new DiskThreads("box-state", 1, 4);
         allowance = new Allowance(household, Clock.systemDefaultZone(), dataDir.resolve("usage"), saver::offer);
-        cache = resources.add(
-                new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host.catalog()));
+        cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         resources.add(() -> {
             allowance.close();
@@ -82,7 +81,7 @@ final class Lender implements Consumer<Exchange> {
     /** Call once the core is running. */
     void start() {
         cache.onLost(segment -> loop.execute(() -> host.home().onLost(segment)));
-        host.directory().onChange(() -> cache.purge(host.directory()::isPurged));
+        host.directory().onChange(cache::dropUnpublished);
         loop.execute(this::review);
     }
 

@@ -22,8 +22,12 @@ final class ShelfFile {
 
     private ShelfFile() {}
 
+    static int bytes(int shelves) {
+        return FRAME_BYTES + shelves * PAIR_BYTES;
+    }
+
     static void write(Path file, Map<Integer, Integer> shelves) throws IOException {
-        ByteBuffer out = ByteBuffer.allocate(FRAME_BYTES + shelves.size() * PAIR_BYTES);
+        ByteBuffer out = ByteBuffer.allocate(bytes(shelves.size()));
         out.putInt(MAGIC_AND_VERSION);
         shelves.forEach((shelf, titles) -> out.putInt(shelf).putInt(titles));
         DurableFiles.write(file, out.putInt(checksum(out.array())).array());

@@ -3,7 +3,6 @@ package hearthcast.role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -17,7 +16,7 @@ class SegmentSizesTest {
         SegmentSizes sizes = new SegmentSizes();
         Map<Long, Long> model = new HashMap<>();
         for (int step = 0; step < 500; step++) {
-            long key = SegmentKey.of(random.nextInt(2), random.nextInt(3), random.nextInt(3) * Shelf.STRIPES);
+            long key = SegmentKey.of(random.nextInt(2), random.nextInt(3), random.nextInt(3) * 1_500);
             long known = model.getOrDefault(key, SegmentSizes.ABSENT);
             assertThat(sizes.get(key)).isEqualTo(known);
             if (known == SegmentSizes.ABSENT && random.nextBoolean()) {
@@ -29,10 +28,6 @@ class SegmentSizesTest {
             }
             assertThat(sizes.count()).isEqualTo(model.size());
             assertThat(sizes.keys()).containsExactlyInAnyOrderElementsOf(model.keySet());
-            assertThat(sizes.keysOn(Shelf.of(key)))
-                    .containsExactlyInAnyOrderElementsOf(model.keySet().stream()
-                            .filter(other -> Shelf.of(other) == Shelf.of(key))
-                            .toList());
         }
     }
 }

@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 public final class MirroredFile {
     private MirroredFile() {}
 
-    /** Returns the size of the file. */
-    public static int write(Path file, byte[] content) throws IOException {
+    public static void write(Path file, byte[] content) throws IOException {
         byte[] half = ByteBuffer.allocate(content.length + Integer.BYTES)
                 .put(content)
                 .putInt(checksum(content))
                 .array();
         DurableFiles.write(file, half, half);
-        return 2 * half.length;
     }
 
     /** What was written, or null if neither half of these bytes is whole. */

@@ -39,6 +39,7 @@ class DiskCacheTest {
     @TempDir
     Path folder;
 
+    private volatile Catalog catalog = CATALOG;
     private final List<Long> lost = new CopyOnWriteArrayList<>();
 
     @Test
@@ -163,8 +164,49 @@ class DiskCacheTest {
         assertThat(cache.offerBytes()).isZero();
     }
 
+    @Test
+    void relayedChunksAreServedFromMemoryAndNeverWritten() throws IOException {
+        Segment whole = segment(7, 32_000);
+        try (DiskCache cache = open(ROOMY)) {
+            cache.relay(7, 8, 16, new Segment(whole.manifest(), Arrays.copyOfRange(whole.content(), 8_000, 16_000)));
+
+            Stretch some = next(cache.reader(7, 10, 12));
+            assertThat(Arrays.copyOfRange(some.bytes(), some.offset(), some.offset() + some.length()))
+                    .isEqualTo(Arrays.copyOfRange(whole.content(), 10_000, 12_000));
+            assertThat(some.segmentBytes()).isEqualTo(32_000);
+            assertThat(next(cache.reader(7, 10, 17))).isNull();
+            assertThat(cache.usedBytes()).isZero();
+
+            cache.unrelay(7, 8);
+            assertThat(next(cache.reader(7, 10, 12))).isNull();
+            assertThat(cache.relayedBytes()).isZero();
+        }
+        assertThat(files()).isZero();
+    }
+
+    @Test
+    void relayedChunksPastTheirLimitPushTheOldestOut() {
+        RelayedParts parts = new RelayedParts(2 * SIZE);
+        for (long key = 0; key < 3; key++) {
+            parts.add(key, 0, 32, segment(key, SIZE));
+        }
+        assertThat(parts.bytes()).isEqualTo(2 * SIZE);
+        assertThat(parts.find(0, 0, 32)).isNull();
+        assertThat(parts.find(1, 0, 32)).isNotNull();
+    }
+
+    @Test
+    void aTitleThatLeavesTheCatalogueLeavesTheDisk() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            catalog = Catalog.of(List.of(title(1)));
+            cache.dropUnpublished();
+        }
+        assertThat(files()).isEqualTo(2);
+    }
+
     private DiskCache open(long limitBytes) throws IOException {
-        DiskCache cache = new DiskCache(folder, limitBytes, VERIFIER, CATALOG);
+        DiskCache cache = new DiskCache(folder, limitBytes, VERIFIER, () -> catalog);
         cache.onLost(lost::add);
         return cache;
     }

@@ -1,0 +1,64 @@
+package hearthcast.role;
+
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.media.Manifest;
+import hearthcast.media.Stretch;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks that a box passes on without storing them. Past its limit, the oldest go. Thread-safe. */
+final class RelayedParts {
+    private record Place(long segment, int first) {}
+
+    private final long limitBytes;
+    private final SequencedMap<Place, Stretch> parts = new LinkedHashMap<>();
+    private long bytes;
+
+    RelayedParts(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** @param part a verified manifest, and the bytes of just these chunks */
+    synchronized void add(long segment, int first, int end, Segment part) {
+        remove(segment, first);
+        int size = Objects.requireNonNull(Manifest.parse(part.manifest())).size();
+        parts.put(
+                new Place(segment, first),
+                new Stretch(part.manifest(), size, end, part.content(), 0, part.content().length));
+        bytes += part.content().length;
+        while (bytes > limitBytes && parts.size() > 1) {
+            bytes -= parts.pollFirstEntry().getValue().length();
+        }
+    }
+
+    synchronized void remove(long segment, int first) {
+        Stretch gone = parts.remove(new Place(segment, first));
+        bytes -= gone == null ? 0 : gone.length();
+    }
+
+    synchronized long bytes() {
+        return bytes;
+    }
+
+    /** These chunks, if one part has them all. */
+    synchronized @Nullable Stretch find(long segment, int first, int end) {
+        for (int start = first; start >= 0 && !parts.isEmpty(); start--) {
+            Stretch part = parts.get(new Place(segment, start));
+            if (part != null && end <= part.end()) {
+                int size = part.segmentBytes();
+                int from = Chunks.offset(size, first);
+                return new Stretch(
+                        part.manifest(),
+                        size,
+                        end,
+                        part.bytes(),
+                        from - Chunks.offset(size, start),
+                        Chunks.offset(size, end) - from);
+            }
+        }
+        return null;
+    }
+}
