@@ -2,7 +2,6 @@ package hearthcast.hls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.hls.Browser.State;
 import hearthcast.hls.publish.LiveStream;
 import java.nio.file.Files;
@@ -34,15 +33,14 @@ class BrowserTest {
                 "v%v/index.m3u8");
         Path master = folder.resolve("master.m3u8");
         cluster.publish(master, "show");
-        int top = Layout.FIRST_MEDIA_TRACK + 1;
 
         // A short buffer, so that it cannot simply outlast the shortage.
-        String config = "{\"maxBufferLength\":5,\"maxMaxBufferLength\":5,\"errorPenaltyExpireMs\":4000}";
+        String config = "{\"maxBufferLength\":5,\"maxMaxBufferLength\":5}";
         try (Browser browser = new Browser(scratch, cluster.url("show/master.m3u8?token=t"), config)) {
             browser.await("the top rung", state -> state.rung() == 2 && state.frames() > 0);
-            cluster.refuses = key -> SegmentKey.track(key) == top || SegmentKey.track(key) == top + 1;
+            cluster.rungsDown = 2;
             browser.await("the lowest rung", state -> state.rung() == 0);
-            cluster.refuses = _ -> false;
+            cluster.rungsDown = 0;
             State recovered = browser.await("the top rung again", state -> state.rung() == 2);
             assertThat(recovered.stalls()).as("%s", recovered).isZero();
             assertThat(recovered.sources()).contains("peer");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.hls.gateway.GatewayCounter;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -264,7 +265,7 @@ class GatewayTest {
     }
 
     @Test
-    void waitingForTheIndexComesOutOfTheSameNineSeconds() throws Exception {
+    void waitingForTheIndexComesOutOfTheSameSevenSeconds() throws Exception {
         List<Long> askedNs = new CopyOnWriteArrayList<>();
         cluster.refuses = key -> {
             askedNs.add(System.nanoTime());
@@ -274,40 +275,53 @@ class GatewayTest {
 
         assertThat(cluster.get("show/one.ts").statusCode()).isEqualTo(503);
         assertThat(cluster.asked).anyMatch(key -> SegmentKey.track(key) == Layout.FIRST_MEDIA_TRACK);
-        assertThat(askedNs.getLast() - askedNs.getFirst()).isLessThan(9_500_000_000L);
+        assertThat(askedNs.getLast() - askedNs.getFirst()).isLessThan(7_500_000_000L);
     }
 
     @Test
-    void aShortageClosesAnUpperRungToBrowsersAndNeverSwapsItsBytes() throws Exception {
-        for (String rung : new String[] {"high", "low", "sound"}) {
-            Files.writeString(folder.resolve(rung + ".ts"), rung);
-            Files.writeString(folder.resolve(rung + ".m3u8"), "#EXTM3U\n#EXTINF:4,\n" + rung + ".ts\n");
+    void aShortageSlowsTheHandOverButNeverSwapsTheBytesOrRefusesARungThatCanBeHad() throws Exception {
+        for (String rung : new String[] {"high", "low"}) {
+            Files.writeString(folder.resolve(rung + "0.ts"), rung.repeat(300));
+            Files.writeString(folder.resolve(rung + "1.ts"), rung.repeat(300));
+            Files.writeString(
+                    folder.resolve(rung + ".m3u8"),
+                    "#EXTM3U\n#EXTINF:1,\n%s0.ts\n#EXTINF:1,\n%<s1.ts\n".formatted(rung));
         }
         Files.writeString(folder.resolve("master.m3u8"), """
                 #EXTM3U
-                #EXT-X-STREAM-INF:BANDWIDTH=9000,RESOLUTION=8x8
+                #EXT-X-STREAM-INF:BANDWIDTH=12000,RESOLUTION=8x8
                 high.m3u8
-                #EXT-X-STREAM-INF:BANDWIDTH=3000,RESOLUTION=4x4
+                #EXT-X-STREAM-INF:BANDWIDTH=7000,RESOLUTION=4x4
                 low.m3u8
-                #EXT-X-STREAM-INF:BANDWIDTH=1000
-                sound.m3u8
                 """);
         cluster.publish(folder.resolve("master.m3u8"), "ladder");
+        cluster.get("ladder/high0.ts");
+        cluster.rungsDown = 1;
+
+        long startNs = System.nanoTime();
+        HttpResponse<byte[]> paced = cluster.get("ladder/high1.ts", "Origin", Browser.ORIGIN);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThanOrEqualTo(Duration.ofMillis(790));
+        assertThat(paced.body()).asString(UTF_8).isEqualTo("high".repeat(300));
+
+        cluster.rungsDown = 0;
+        assertThat(cluster.text("ladder/low1.ts")).isEqualTo("low".repeat(300));
+        assertThat(cluster.count(GatewayCounter.STEERED_DOWN)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aPlayerThatCannotRetryIsSentRoundAgainUntilItsTimeIsUp() throws Exception {
         cluster.retryAfterMs = 20_000;
-        cluster.refuses = key -> SegmentKey.track(key) >= Layout.FIRST_MEDIA_TRACK;
-        String[] browser = {"Origin", Browser.ORIGIN};
+        cluster.refuses = key -> SegmentKey.track(key) == Layout.FIRST_MEDIA_TRACK;
+        HttpResponse<byte[]> first = cluster.get("show/one.ts?t=1&hearthcast-edition=0", "User-Agent", "Lavf/59");
 
-        assertThat(cluster.get("ladder/high.ts").statusCode()).isEqualTo(503);
-        assertThat(cluster.get("ladder/low.ts", browser).statusCode())
-                .as("sound alone is no rung to step down to")
+        assertThat(first.statusCode()).isEqualTo(307);
+        assertThat(header(first, "Location"))
+                .isEqualTo("/show/one.ts?t=1&hearthcast-edition=0&hearthcast-waited-ms=7000");
+        assertThat(cluster.get("show/one.ts?hearthcast-waited-ms=42000", "User-Agent", "Lavf/59")
+                        .statusCode())
                 .isEqualTo(503);
-        HttpResponse<byte[]> steered = cluster.get("ladder/high.ts", browser);
-        assertThat(steered.statusCode()).isEqualTo(429);
-        assertThat(header(steered, "Retry-After")).isEqualTo("4");
-
         cluster.refuses = _ -> false;
-        assertThat(cluster.get("ladder/low.ts", browser).body()).asString(UTF_8).isEqualTo("low");
-        assertThat(cluster.text("ladder/high.ts")).isEqualTo("high");
+        assertThat(cluster.text(header(first, "Location").substring(1))).isEqualTo("first");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hearthcast.hls;
 
+import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -9,6 +10,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.hls.gateway.Gateway;
+import hearthcast.hls.gateway.GatewayCounter;
 import hearthcast.hls.gateway.GatewaySettings;
 import hearthcast.hls.publish.Destination;
 import hearthcast.hls.publish.Edition;
@@ -46,6 +48,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     public volatile LongPredicate refuses = _ -> false;
     public volatile Duration needs = Duration.ZERO;
+    public volatile int rungsDown;
     public volatile int retryAfterMs = 500;
     public volatile LongPredicate failsToStore = _ -> false;
     public volatile LongPredicate isCentral = _ -> false;
@@ -63,6 +66,10 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     public Title publish(Path playlist, String name) throws IOException, InterruptedException {
         return new Upload(this, (_, _) -> {}).publish(new Edition(playlist), name);
+    }
+
+    public long count(GatewayCounter counter) {
+        return gateway.counters().get(counter);
     }
 
     public int port() {
@@ -151,6 +158,13 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         }
         return CompletableFuture.completedFuture(
                 new Fetched(segment, content, isCentral.test(segment) ? Fetched.From.CENTRAL : Fetched.From.PEER));
+    }
+
+    @Override
+    public CompletableFuture<Advice> advise(long segment) {
+        int top = SegmentKey.track(segment);
+        return CompletableFuture.completedFuture(
+                new Advice(top, editions.get(SegmentKey.title(segment)).descend(top, rungsDown)));
     }
 
     @Override

@@ -132,7 +132,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 current.text(HttpResponseStatus.BAD_REQUEST, "malformed request, or one with a head over 16 KiB");
                 drop();
             } else {
-                responder.respond(new Request(head, new Patience()), current);
+                responder.respond(Request.of(head), current);
             }
         } catch (IOException | InterruptedException _) {
             drop();

@@ -1,6 +1,5 @@
 package hearthcast.hls.gateway;
 
-import hearthcast.client.Fetched;
 import hearthcast.client.Fetched.From;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,9 @@ final class FileSender {
     private static final Duration LINGER = Duration.ofMillis(500);
 
     private static final Duration LONGEST_HOLD = Duration.ofMinutes(1);
+
+    /** A paced segment goes in at least this many slices, so that the player sees a steady rate. */
+    private static final int LEAST_SLICES = 32;
 
     private final Request request;
     private final Reply reply;
@@ -55,7 +58,7 @@ final class FileSender {
         this.counters = counters;
         playback = file.playback();
         pieces = file.pieces();
-        rungs = request.header("Origin") != null ? file.rungs() : List.of();
+        rungs = file.rungs();
         contentType = file.contentType();
         size = size(pieces);
     }
@@ -97,7 +100,7 @@ final class FileSender {
         for (Piece piece : needed) {
             int at = (int) Math.max(0, wanted.from() - piece.offset());
             for (int end = at + overlap(piece, wanted); at < end; reply.drain()) {
-                at = sendPart(piece, at, end);
+                at = sendPart(piece, at, end, needed.size() == 1);
             }
             if (isHead()) {
                 break;
@@ -108,39 +111,64 @@ final class FileSender {
     }
 
     /** Returns how far it got. */
-    private int sendPart(Piece piece, int first, int end) throws IOException, InterruptedException, Unavailable {
-        Patience patience = reply.isStarted() ? new Patience() : request.patience();
+    private int sendPart(Piece piece, int first, int end, boolean mayPace)
+            throws IOException, InterruptedException, Unavailable {
+        boolean isFirst = !reply.isStarted();
+        Patience patience = isFirst ? request.patience() : new Patience();
         try (Memory.Share room = roomFor(piece, patience)) {
-            byte[] content = fetch(piece, patience, room);
+            Playback.Verified verified = fetch(piece, patience, room);
             start();
-            long waitedNs = 0;
-            for (int at = first; at < end && !isHead(); ) {
-                int length = Math.min(end - at, Reply.SLICE_BYTES);
-                reply.write(content, at, length);
-                counters.accept(GatewayCounter.BYTES_SENT, length);
-                at += length;
-                for (boolean taken = false; !taken; ) {
-                    long sinceNs = System.nanoTime();
-                    taken = reply.drain(LINGER);
-                    waitedNs += System.nanoTime() - sinceNs;
-                    if (waitedNs >= (memory.isWanted() ? LINGER : LONGEST_HOLD).toNanos()) {
-                        return at;
-                    }
+            if (isHead()) {
+                return end;
+            }
+            Playback.Pace pace = mayPace && isFirst
+                    ? playback.pace(piece, end - first, rungs, request.player().isBrowser())
+                    : Playback.Pace.NONE;
+            long spreadNs = verified.isAwaited()
+                    ? 0
+                    : patience.startNs()
+                            + pace.time().minus(request.target().waited()).toNanos()
+                            - System.nanoTime();
+            counters.accept(GatewayCounter.STEERED_DOWN, spreadNs > 0 && pace.isShort() ? 1 : 0);
+            return write(verified.fetched().content(), first, end, spreadNs);
+        }
+    }
+
+    /** Spreads the bytes evenly over this time. Stops early if the player has kept them waiting too long. */
+    private int write(byte[] content, int first, int end, long spreadNs) throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        int sliceBytes =
+                spreadNs > 0 ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES) : Reply.SLICE_BYTES;
+        long waitedNs = 0;
+        for (int at = first; at < end; ) {
+            int length = Math.min(end - at, sliceBytes);
+            long dueNs = at == first ? 0 : (long) ((double) spreadNs * (at + length - first) / (end - first));
+            TimeUnit.NANOSECONDS.sleep(startNs + dueNs - System.nanoTime());
+            reply.write(content, at, length);
+            counters.accept(GatewayCounter.BYTES_SENT, length);
+            at += length;
+            for (boolean taken = false; !taken; ) {
+                long sinceNs = System.nanoTime();
+                taken = reply.drain(LINGER);
+                waitedNs += System.nanoTime() - sinceNs;
+                if (waitedNs >= (memory.isWanted() ? LINGER : LONGEST_HOLD).toNanos()) {
+                    return at;
                 }
             }
-            return end;
         }
+        return end;
     }
 
     private Memory.Share roomFor(Piece piece, Patience patience) throws Unavailable, InterruptedException {
         return memory.take(playback.key(piece), piece.length(), patience.left());
     }
 
-    private byte[] fetch(Piece piece, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
-        Fetched fetched = playback.fetch(piece, reply.isStarted() ? List.of() : rungs, patience, room);
-        From next = fetched.from();
+    private Playback.Verified fetch(Piece piece, Patience patience, Memory.Share room)
+            throws Unavailable, InterruptedException {
+        Playback.Verified verified = playback.fetch(piece, patience, room);
+        From next = verified.fetched().from();
         from = from == next || next == From.CACHE ? from : from == From.CACHE ? next : From.MIXED;
-        return fetched.content();
+        return verified;
     }
 
     private void start() {

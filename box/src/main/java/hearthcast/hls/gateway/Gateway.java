@@ -14,6 +14,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,6 +28,9 @@ import java.util.concurrent.TimeUnit;
 public final class Gateway implements AutoCloseable {
     /** Says where a segment came from: peer, central, mixed or cache. */
     public static final String SOURCE_HEADER = "Hearthcast-Source";
+
+    /** Players need about five paced segments to step down, and these have to be in hand when supply falls. */
+    private static final Duration READ_AHEAD = Duration.ofSeconds(24);
 
     private static final int MAX_CONNECTIONS = 256;
 
@@ -43,6 +47,7 @@ public final class Gateway implements AutoCloseable {
 
     private Gateway(GatewaySettings settings, SegmentFetcher fetcher) {
         InetSocketAddress listen = settings.listen();
+        fetcher.readAhead(READ_AHEAD);
         responder = new Responder(fetcher, settings);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)

@@ -9,7 +9,7 @@ public enum GatewayCounter {
     FROM_CACHE,
     /** Answers of 503. */
     UNAVAILABLE,
-    /** Answers of 429, which send a player in a browser to a lower rung. */
+    /** Segments handed over slowly, to keep a player off the upper rungs. */
     STEERED_DOWN,
     /** Requests from a web page, or for a host name, that is not listed. */
     FORBIDDEN,

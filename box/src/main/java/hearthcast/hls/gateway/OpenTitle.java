@@ -136,7 +136,7 @@ final class OpenTitle {
             try {
                 return probe(patience);
             } catch (Unavailable e) {
-                if (patience.left().compareTo(Patience.TOTAL.dividedBy(2)) < 0) {
+                if (patience.left().compareTo(Patience.LONGEST_SILENCE.dividedBy(2)) < 0) {
                     throw e;
                 }
                 Thread.sleep(PROBE_PAUSE);

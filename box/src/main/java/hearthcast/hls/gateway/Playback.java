@@ -1,97 +1,124 @@
 package hearthcast.hls.gateway;
 
+import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.gateway.HandOver;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
 import hearthcast.hls.TitleIndex.Rung;
-import hearthcast.hls.gateway.Unavailable.Kind;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
-/** How one edition's segments are asked for. Thread-safe; calls block. */
+/** How one edition's segments are asked for, and how fast they go to the player. Thread-safe; calls block. */
 final class Playback {
-    private static final int LEAST_DEADLINE_MS = 4000;
+    private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(4);
 
-    private final int title;
+    /** A player that changes rung may repeat or pass a segment or two. Anything further is a seek. */
+    private static final int MOST_STEP = 2;
+
+    private static final Duration SHORT_BUFFER = Duration.ofSeconds(20);
+
+    private final int id;
     private final SegmentFetcher fetcher;
     private final Segments segments;
-    private final Ceiling ceiling = new Ceiling();
-    private final AtomicInteger lastSequence = new AtomicInteger(Integer.MIN_VALUE);
 
-    Playback(int title, SegmentFetcher fetcher, Segments segments) {
-        this.title = title;
+    /** Where the player is on each ladder, by its top track. */
+    private final Map<Integer, Position> positions = new ConcurrentHashMap<>();
+
+    /** @param playsUntilNs when the player would run dry, had it never paused */
+    private record Position(int sequence, long playsUntilNs) {}
+
+    /** @param isAwaited whether a person is waiting for it, at the start or after a seek */
+    record Verified(Fetched fetched, boolean isAwaited) {}
+
+    /** @param isShort whether a lower rung than the top is advised */
+    record Pace(Duration time, boolean isShort) {
+        static final Pace NONE = new Pace(Duration.ZERO, false);
+    }
+
+    Playback(int id, SegmentFetcher fetcher, Segments segments) {
+        this.id = id;
         this.fetcher = fetcher;
         this.segments = segments;
     }
 
     long key(Piece piece) {
-        return SegmentKey.of(title, piece.track(), piece.sequence());
+        return SegmentKey.of(id, piece.track(), piece.sequence());
     }
 
-    /**
-     * The piece's bytes, verified.
-     *
-     * @param rungs those that the player can be steered among, lowest first
-     */
-    Fetched fetch(Piece piece, List<Rung> rungs, Patience patience, Memory.Share room)
-            throws Unavailable, InterruptedException {
+    Verified fetch(Piece piece, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
         long segment = key(piece);
         byte[] inline = piece.inline();
         if (inline != null) {
-            return new Fetched(segment, inline, Fetched.From.CACHE);
+            return new Verified(new Fetched(segment, inline, Fetched.From.CACHE), true);
         }
-        Track track = fetcher.catalog().track(segment);
-        if (track == null || piece.track() < Layout.FIRST_MEDIA_TRACK || piece.track() == Layout.KEY_TRACK) {
-            return segments.fetch(segment, Duration.ofMillis(LEAST_DEADLINE_MS), patience.left(), true, room);
+        Title title = fetcher.catalog().title(id);
+        Track track = title == null ? null : title.track(piece.track());
+        if (title == null
+                || track == null
+                || piece.track() < Layout.FIRST_MEDIA_TRACK
+                || piece.track() == Layout.KEY_TRACK) {
+            return new Verified(segments.fetch(segment, LEAST_ATTEMPT, patience.left(), true, room), true);
         }
-        long step = (long) piece.sequence() - lastSequence.getAndSet(piece.sequence());
-        boolean startup = Math.abs(step) > 2;
-        int segmentMs = track.segmentMs();
-        Duration deadline = Duration.ofMillis(Math.max(LEAST_DEADLINE_MS, segmentMs));
-        Rung rung = rungs.stream()
-                .filter(one -> one.track() == piece.track())
-                .findFirst()
-                .orElse(null);
-        if (rung == null) {
-            return segments.fetch(segment, deadline, patience.left(), startup, room);
-        }
-        long startNs = System.nanoTime();
-        Fetched fetched =
-                rung.hasLower() ? fetchOrSteer(segment, rung.kbps(), segmentMs, startup, patience, room) : null;
-        if (fetched == null) {
-            fetched = segments.fetch(segment, deadline, patience.left(), startup, room);
-        }
-        if (fetched.from() != Fetched.From.CACHE) {
-            ceiling.onDelivered(rung.kbps(), segmentMs, System.nanoTime() - startNs, System.nanoTime());
-        }
-        return fetched;
+        boolean isAwaited = moveTo(HandOver.top(title, piece.track()), piece.sequence(), track.segmentMs());
+        Duration attempt = Duration.ofMillis(Math.max(LEAST_ATTEMPT.toMillis(), track.segmentMs()));
+        return new Verified(segments.fetch(segment, attempt, patience.left(), isAwaited, room), isAwaited);
     }
 
     /**
-     * Gives an upper rung about its own playing time, and half of that if the player is already on its way down. Null
-     * means a failure that stepping down would not cure.
+     * How long after the request these bytes of the piece should have been handed over, for the player to take the rung
+     * that is advised for the next segment.
      */
-    private @Nullable Fetched fetchOrSteer(
-            long segment, int kbps, int segmentMs, boolean startup, Patience patience, Memory.Share room)
-            throws Unavailable, InterruptedException {
-        int closedMs = ceiling.closedForMs(kbps, System.nanoTime());
-        if (closedMs == 0) {
-            Duration time = Duration.ofMillis(Math.clamp(segmentMs, LEAST_DEADLINE_MS / 2, LEAST_DEADLINE_MS))
-                    .dividedBy(ceiling.isDescending(System.nanoTime()) ? 2 : 1);
-            try {
-                return segments.fetch(segment, time, patience.atMost(time), startup, room);
-            } catch (Unavailable e) {
-                if (e.kind() == Kind.OUTAGE) {
-                    return null;
-                }
-                closedMs = ceiling.onShortage(kbps, System.nanoTime());
-            }
+    Pace pace(Piece piece, int bytes, List<Rung> rungs, boolean isBrowser) throws InterruptedException {
+        Title title = fetcher.catalog().title(id);
+        int track = piece.track();
+        int top = title == null || track >= title.tracks().size() ? Track.NONE : HandOver.top(title, track);
+        if (title == null || top == Track.NONE || title.rungsBelow(top) == 0) {
+            return Pace.NONE;
         }
-        throw new Unavailable(Kind.STEP_DOWN, "too little capacity for this rung; take a lower one", closedMs);
+        Advice advice = Segments.await(fetcher.advise(SegmentKey.of(id, top, piece.sequence() + 1)));
+        int advised = title.rungsBelow(advice.track()) < title.rungsBelow(advice.sustainable())
+                ? advice.track()
+                : advice.sustainable();
+        if (advised != top) {
+            segments.onShortage();
+        }
+        long wholeUs = HandOver.delayUs(
+                title, rung -> declaredKbps(title, rungs, rung), track, advised, piece.length(), Integer.MAX_VALUE);
+        Position position = positions.get(top);
+        if (isBrowser && position != null && position.playsUntilNs - System.nanoTime() < SHORT_BUFFER.toNanos()) {
+            wholeUs = Math.max(wholeUs, HandOver.briskUs(declaredKbps(title, rungs, top), piece.length()));
+        }
+        return new Pace(
+                Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(wholeUs * bytes / piece.length())), advised != top);
+    }
+
+    /** Returns whether that is a start or a seek. */
+    private boolean moveTo(int ladder, int sequence, int segmentMs) {
+        long nowNs = System.nanoTime();
+        Position before = positions.get(ladder);
+        long segmentNs = TimeUnit.MILLISECONDS.toNanos(segmentMs);
+        if (before == null || Math.abs((long) sequence - before.sequence) > MOST_STEP) {
+            positions.put(ladder, new Position(sequence, nowNs + segmentNs));
+            return true;
+        }
+        long bufferNs = Math.max(0, before.playsUntilNs - nowNs) + (sequence - before.sequence) * segmentNs;
+        positions.put(ladder, new Position(sequence, nowNs + bufferNs));
+        return false;
+    }
+
+    private static int declaredKbps(Title title, List<Rung> rungs, int track) {
+        return rungs.stream()
+                .filter(rung -> rung.track() == track)
+                .mapToInt(Rung::kbps)
+                .min()
+                .orElse(title.tracks().get(track).kbps());
     }
 }

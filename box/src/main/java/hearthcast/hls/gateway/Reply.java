@@ -102,6 +102,12 @@ final class Reply {
         drain();
     }
 
+    void redirect(HttpResponseStatus status, String location) throws IOException, InterruptedException {
+        headers().set("Location", location);
+        start(status, 0);
+        finish();
+    }
+
     void noContent() throws IOException, InterruptedException {
         start(HttpResponseStatus.NO_CONTENT);
         finish();

@@ -7,15 +7,17 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
 
-/** A request's head, with the time that is left to answer it. */
-record Request(HttpRequest head, Patience patience) {
-    HttpMethod method() {
-        return head.method();
+/** A request's head, with what it names and the time that is left to answer it. */
+record Request(HttpRequest head, Target target, Player player, Patience patience) {
+    static Request of(HttpRequest head) {
+        // Netty reads the request line as Latin-1, and some players send UTF-8 unescaped.
+        Target target = Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
+        Player player = Player.of(head.headers());
+        return new Request(head, target, player, new Patience(target.waited(), player.patience()));
     }
 
-    /** Netty reads the request line as Latin-1, and some players send UTF-8 unescaped. */
-    Target target() {
-        return Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
+    HttpMethod method() {
+        return head.method();
     }
 
     @Nullable

@@ -57,7 +57,7 @@ final class Responder {
             try {
                 get(request, reply);
             } catch (Unavailable e) {
-                refuse(e, reply);
+                refuse(e, request, reply);
             }
         } else {
             reply.headers().set("Allow", METHODS);
@@ -66,7 +66,7 @@ final class Responder {
     }
 
     private void get(Request request, Reply reply) throws IOException, InterruptedException, Unavailable {
-        switch (titles.find(request.target(), request)) {
+        switch (titles.find(request)) {
             case Found.Text(Document document, String query) -> {
                 // Waiting for room would itself keep the text in memory.
                 try (var _ = forDocuments.take(document, document.heapBytes(), Duration.ZERO)) {
@@ -75,11 +75,7 @@ final class Responder {
                 }
             }
             case Found.File file -> new FileSender(file, request, reply, forSegments, this::count).send();
-            case Found.Redirect(String location) -> {
-                reply.headers().set("Location", location);
-                reply.start(HttpResponseStatus.FOUND, 0);
-                reply.finish();
-            }
+            case Found.Redirect(String location) -> reply.redirect(HttpResponseStatus.FOUND, location);
             case Found.Nothing(String why) -> {
                 count(GatewayCounter.NOT_FOUND, 1);
                 reply.text(HttpResponseStatus.NOT_FOUND, why);
@@ -87,16 +83,19 @@ final class Responder {
         }
     }
 
-    private void refuse(Unavailable cause, Reply reply) throws IOException, InterruptedException {
-        boolean stepDown = cause.kind() == Unavailable.Kind.STEP_DOWN;
-        count(stepDown ? GatewayCounter.STEERED_DOWN : GatewayCounter.UNAVAILABLE, 1);
+    private void refuse(Unavailable cause, Request request, Reply reply) throws IOException, InterruptedException {
+        Duration waited = reply.isStarted() ? null : request.patience().awaitNextRound();
+        if (waited != null) {
+            reply.redirect(
+                    HttpResponseStatus.TEMPORARY_REDIRECT, request.target().again(waited));
+            return;
+        }
+        count(GatewayCounter.UNAVAILABLE, 1);
         if (reply.isStarted()) {
             throw new IOException(cause);
         }
         reply.headers().set("Retry-After", Math.max(1, Math.ceilDiv(cause.retryAfterMs(), 1000)));
-        reply.text(
-                stepDown ? HttpResponseStatus.TOO_MANY_REQUESTS : HttpResponseStatus.SERVICE_UNAVAILABLE,
-                "not available now: " + cause.getMessage());
+        reply.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "not available now: " + cause.getMessage());
     }
 
     private synchronized void count(GatewayCounter counter, long amount) {

@@ -3,6 +3,7 @@ package hearthcast.hls.gateway;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
+import hearthcast.core.viewer.Refusal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class Segments {
     private static final int CACHE_SEGMENTS = 256;
     private static final Duration CACHE_TIME = Duration.ofSeconds(30);
     private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(1);
+    private static final Duration LONG_ATTEMPT = Duration.ofSeconds(20);
     private static final Duration GRACE = Duration.ofMillis(200);
     private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
     private static final Duration SHORTAGE_LASTS = Duration.ofSeconds(30);
@@ -42,8 +44,8 @@ final class Segments {
 
     /**
      * Asks again after a refusal for as long as the player can wait: many players skip a segment that fails. In a
-     * shortage one request gets all of that time. Its source may come late, and a refusal would then throw away the
-     * chunks that scarce capacity had already carried.
+     * shortage the fetch outlasts the player's request, and its next try joins it: a refusal would throw away the chunks
+     * that scarce capacity had already carried.
      *
      * @param attempt the deadline of each request
      * @param patience the time for all of them
@@ -57,7 +59,7 @@ final class Segments {
         }
         Duration left = patience.minusNanos(System.nanoTime() - startNs);
         while (true) {
-            Duration deadline = isShortage() || left.compareTo(attempt) < 0 ? left : attempt;
+            Duration deadline = isShortage() ? LONG_ATTEMPT : Collections.min(List.of(left, attempt));
             try {
                 // A fetch that another request began may run on after this one's time is up.
                 Fetched fetched = await(room.keepFor(start(segment, deadline, startup)), left.plus(GRACE));
@@ -68,14 +70,13 @@ final class Segments {
             } catch (TimeoutException _) {
                 throw Patience.exhausted();
             } catch (RefusedException refused) {
-                Unavailable failure = Unavailable.of(refused);
-                if (failure.kind() == Unavailable.Kind.SHORTAGE) {
+                if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
                     onShortage();
                 }
                 Duration pause = Duration.ofMillis(Math.max(LEAST_PAUSE.toMillis(), refused.retryAfterMs()));
                 left = patience.minusNanos(System.nanoTime() - startNs).minus(pause);
                 if (left.compareTo(LEAST_ATTEMPT) < 0) {
-                    throw failure;
+                    throw Unavailable.of(refused);
                 }
                 Thread.sleep(pause);
             }
@@ -105,7 +106,7 @@ final class Segments {
         return System.nanoTime() - shortUntilNs < 0;
     }
 
-    private void onShortage() {
+    void onShortage() {
         shortUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
     }
 

@@ -2,7 +2,10 @@ package hearthcast.hls.gateway;
 
 import hearthcast.hls.Layout;
 import hearthcast.hls.Uris;
+import java.time.Duration;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What a request's URL names.
@@ -11,13 +14,18 @@ import java.util.StringJoiner;
  * @param edition the title's id as the URL gives it, or empty for the newest
  * @param version which of a live name's contents is meant, or empty
  * @param token the viewer's own part of the query, safe to write into a playlist
+ * @param waited how long the player has waited for this in earlier requests
  */
-record Target(String title, String path, String edition, String version, String token) {
+record Target(String title, String path, String edition, String version, String token, Duration waited) {
+    private static final String WAITED = "hearthcast-waited-ms=";
+    private static final Pattern WAITED_PAIR = Pattern.compile(WAITED + "[0-9]{1,9}");
+
     static Target parse(String uri) {
         String rawPath = Uris.path(uri);
         String[] steps = Uris.decode(rawPath).split("/+", 3);
         String edition = "";
         String version = "";
+        Duration waited = Duration.ZERO;
         StringJoiner token = new StringJoiner("&");
         String query = uri.startsWith("?", rawPath.length()) ? uri.substring(rawPath.length() + 1) : "";
         for (String pair : query.split("&", -1)) {
@@ -25,6 +33,8 @@ record Target(String title, String path, String edition, String version, String 
                 edition = pair.substring(Layout.EDITION_PARAMETER.length() + 1);
             } else if (pair.startsWith(Layout.VERSION_PARAMETER + "=")) {
                 version = pair.substring(Layout.VERSION_PARAMETER.length() + 1);
+            } else if (WAITED_PAIR.matcher(pair).matches()) {
+                waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
             } else if (!pair.isEmpty() && !pair.startsWith("_HLS_")) {
                 token.add(Uris.escapeQuery(pair));
             }
@@ -34,11 +44,25 @@ record Target(String title, String path, String edition, String version, String 
                 steps.length > 2 ? steps[2].replaceAll("/+", "/") : "",
                 edition,
                 version,
-                token.toString());
+                token.toString(),
+                waited);
+    }
+
+    /** The URL of the same thing, for a player that has waited so long. */
+    String again(Duration waitedInAll) {
+        StringJoiner query = new StringJoiner("&", "/" + Uris.encodePath(title + "/" + path) + "?", "");
+        Stream.of(token, pair(Layout.EDITION_PARAMETER, edition), pair(Layout.VERSION_PARAMETER, version))
+                .filter(part -> !part.isEmpty())
+                .forEach(query::add);
+        return query.add(WAITED + waitedInAll.toMillis()).toString();
     }
 
     /** The file's name in the title's index. */
     String file() {
         return version.isEmpty() ? path : Layout.versioned(path, version);
+    }
+
+    private static String pair(String name, String value) {
+        return value.isEmpty() ? "" : name + "=" + Uris.escapeQuery(value);
     }
 }

@@ -52,7 +52,8 @@ final class Titles {
         this.capacityBytes = capacityBytes;
     }
 
-    Found find(Target target, Request request) throws Unavailable, InterruptedException {
+    Found find(Request request) throws Unavailable, InterruptedException {
+        Target target = request.target();
         Title title = title(target);
         if (title == null) {
             return new Found.Nothing(
@@ -135,9 +136,7 @@ final class Titles {
                     .content());
         } catch (IOException e) {
             throw new Unavailable(
-                    Unavailable.Kind.OUTAGE,
-                    "the index of edition " + SegmentKey.title(segment) + " cannot be read: " + e.getMessage(),
-                    0);
+                    "the index of edition " + SegmentKey.title(segment) + " cannot be read: " + e.getMessage(), 0);
         }
     }
 

@@ -36,7 +36,7 @@ class SegmentsTest implements SegmentFetcher {
             var earlier = player.submit(() -> segments.fetch(SOUND, ATTEMPT, Duration.ofMinutes(1), false, room));
             soundAsked.await();
             long startNs = System.nanoTime();
-            segments.fetch(PICTURE, ATTEMPT, Patience.TOTAL, false, room);
+            segments.fetch(PICTURE, ATTEMPT, Patience.LONGEST_SILENCE, false, room);
             sound.complete(new Fetched(SOUND, new byte[1], Fetched.From.CENTRAL));
 
             assertThat(pictureAskedNs - startNs).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(1));

@@ -7,13 +7,18 @@ import java.util.function.IntUnaryOperator;
 /**
  * The pace at which a verified segment goes to a player, so that the player chooses the advised rung by itself.
  *
- * <p>Players take the highest rung that fits into 70 to 95% of the throughput that they measure. At the rate of the rung
- * above the advised one, that rung therefore just fails to fit. No lower pace is used, because players also remember it,
+ * <p>Players choose by the throughput that they measure. They keep a rung at up
+ * to 95% and climb to one at up to 85%, so the pace is just too slow for the rung above the advised one. No lower pace is used, because players also remember it,
  * and would be slower to climb back.
  */
 public final class HandOver {
     /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */
     private static final double MOST_OF_PLAYING_TIME = 0.97;
+
+    /** Times the rate of the rung above, for a player that is not above the advised one. */
+    private static final double SHORT_OF_CLIMBING = 1.15;
+
+    private static final int BRISK_TIMES_TOP = 10;
 
     private HandOver() {}
 
@@ -35,9 +40,19 @@ public final class HandOver {
         if (above == Track.NONE) {
             return 0;
         }
-        double pacedUs = bytes * 8_000.0 / Math.max(1, declaredKbps.applyAsInt(above));
+        double kbps = declaredKbps.applyAsInt(above)
+                * (title.rungsBelow(track) > title.rungsBelow(advised) ? 1 : SHORT_OF_CLIMBING);
+        double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
         return (int) Math.max(0, Math.min(pacedUs, Math.min(MOST_OF_PLAYING_TIME * playingUs, deadlineUs)));
+    }
+
+    /**
+     * The least time for a player that averages its throughput over time, and has a short buffer. Having measured a
+     * gigabit, it would need more time to believe in a shortage than its buffer and the segments in hand last.
+     */
+    public static int briskUs(int topKbps, int bytes) {
+        return (int) Math.min(Integer.MAX_VALUE, bytes * 8_000L / BRISK_TIMES_TOP / Math.max(1, topKbps));
     }
 
     /** The highest rung of this track's ladder. */

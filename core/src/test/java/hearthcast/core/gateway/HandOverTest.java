@@ -29,11 +29,11 @@ class HandOverTest {
     }
 
     @Test
-    void thePaceIsThatOfTheRungAboveTheAdvisedOneAsThePlayerKnowsIt() {
-        assertThat(delayUs(LOWEST, LOWEST, LONG_US)).isEqualTo(2_000_000);
-        assertThat(delayUs(LOWEST, MIDDLE, LONG_US)).isEqualTo(1_000_000);
+    void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOneAsThePlayerKnowsIt() {
+        assertThat(delayUs(LOWEST, LOWEST, LONG_US)).isBetween(1_701_000, 1_800_000);
+        assertThat(delayUs(LOWEST, MIDDLE, LONG_US)).isBetween(851_000, 900_000);
         assertThat(HandOver.delayUs(FILM, _ -> 2_500, LOWEST, LOWEST, 500_000, LONG_US))
-                .isEqualTo(1_600_000);
+                .isBetween(1_361_000, 1_440_000);
     }
 
     @Test

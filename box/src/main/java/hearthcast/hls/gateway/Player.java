@@ -1,0 +1,37 @@
+package hearthcast.hls.gateway;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
+
+/** The kinds of player that a shortage affects differently. */
+enum Player {
+    /** hls.js, Shaka Player and the like. */
+    SCRIPT,
+    /** A browser's own player. */
+    MEDIA_ELEMENT,
+    FFMPEG,
+    OTHER;
+
+    static Player of(HttpHeaders headers) {
+        String agent = headers.get("User-Agent", "");
+        if (agent.startsWith("Mozilla/")) {
+            return headers.get("Accept-Encoding", "").startsWith("identity;") ? MEDIA_ELEMENT : SCRIPT;
+        }
+        return agent.startsWith("Lavf/") ? FFMPEG : OTHER;
+    }
+
+    boolean isBrowser() {
+        return this == SCRIPT || this == MEDIA_ELEMENT;
+    }
+
+    /** How long it is better for it to wait than to be refused. */
+    Duration patience() {
+        return switch (this) {
+            // They wait 10 s for a first byte, and hold an error against its rung.
+            case SCRIPT -> Duration.ofMillis(9_500);
+            // At a 503 one stops for good, and the other skips the segment. ffmpeg follows 8 redirects.
+            case MEDIA_ELEMENT, FFMPEG -> Patience.LONGEST_SILENCE.multipliedBy(7);
+            case OTHER -> Patience.LONGEST_SILENCE;
+        };
+    }
+}
