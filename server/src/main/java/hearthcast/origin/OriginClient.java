@@ -1,5 +1,6 @@
 package hearthcast.origin;
 
+import java.util.stream.Gatherers;
 import hearthcast.admin.AdminClient;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Json;
@@ -42,6 +43,7 @@ public final class OriginClient implements AutoCloseable {
     private static final Duration TRIED_LAST = Duration.ofMinutes(1);
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
+    private static final int TITLES_PER_CALL = 200;
     private static final int MAX_SEGMENTS_PER_UPLOAD = 256;
 
     /** Something to try with the origins. */
@@ -97,6 +99,16 @@ public final class OriginClient implements AutoCloseable {
         byte[] json = Json.MAPPER.writeValueAsBytes(new Links(title, new Links.Permit(access, 0), links));
         onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS, json));
         progressNs = System.nanoTime();
+    }
+
+    /** Gives one origin new headers for in-place titles. Returns how many of them read from the headers' hosts. */
+    public int replaceHeaders(Server origin, List<Integer> titles, List<SourceAccess.Header> headers) throws IOException {
+        int changed = 0;
+        for (List<Integer> some : titles.stream().gather(Gatherers.windowFixed(TITLES_PER_CALL)).toList()) {
+            byte[] json = Json.MAPPER.writeValueAsBytes(new Links.NewHeaders(some, headers));
+            changed += Json.MAPPER.readValue(call(origin, "PUT", OriginRoutes.HEADERS, json), int[].class).length;
+        }
+        return changed;
     }
 
     /** Repeats an attempt for as long as a broken line or a restart may take, and says why it waits. */

@@ -35,6 +35,7 @@ final class OriginRoutes {
     static final String STOCK = "/origin/stock";
     static final String COPIES = "/origin/copies";
     static final String LINKS = "/origin/links";
+    static final String HEADERS = "/origin/headers";
     static final String LINK_COPIES = "/origin/link-copies";
     static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
 
@@ -87,6 +88,7 @@ final class OriginRoutes {
         admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
         admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
         admin.route("PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinks));
+        admin.route("PUT", HEADERS, Access.ADMIN, small, on(routes, OriginRoutes::putHeaders));
         admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinkCopies));
         admin.route("POST", LINK_COPIES, Access.SERVER, small, on(routes, OriginRoutes::linkCopies));
         admin.route("GET", STANDING, Access.SERVER, small, on(routes, (self, _) -> self.standing()));
@@ -137,6 +139,17 @@ final class OriginRoutes {
         uploading.touch(stored.title());
         peers.share(LINK_COPIES, Json.MAPPER.writeValueAsBytes(stored), PATIENCE);
         return Reply.empty();
+    }
+
+    private Reply putHeaders(Request request) throws IOException {
+        Links.NewHeaders sent = request.json(Links.NewHeaders.class);
+        List<Integer> changed = new ArrayList<>();
+        for (int title : sent.titles()) {
+            if (store.replaceHeaders(title, sent.headers())) {
+                changed.add(title);
+            }
+        }
+        return Reply.json(changed);
     }
 
     private Reply putLinkCopies(Request request) throws IOException {

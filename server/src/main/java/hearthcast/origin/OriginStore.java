@@ -1,5 +1,6 @@
 package hearthcast.origin;
 
+import hearthcast.source.SourceAccess;
 import hearthcast.BadInput;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
@@ -117,11 +118,21 @@ final class OriginStore implements AutoCloseable {
     /** Stores links from a publisher, in place of those that state the same. Returns them as other origins should get them. */
     Links publish(Links sent) throws IOException {
         synchronized (titleLock(sent.title())) {
-            long stamp = Math.max(permit(sent.title()).stamp() + 1, System.currentTimeMillis());
-            Links stamped =
-                    new Links(sent.title(), new Links.Permit(sent.permit().access(), stamp), sent.links());
+            Links stamped = new Links(sent.title(), permit(sent.title()).next(sent.permit().access()), sent.links());
             put(stamped);
             return stamped;
+        }
+    }
+
+    /** Returns whether the title reads from any of the headers' hosts. */
+    boolean replaceHeaders(int title, List<SourceAccess.Header> headers) throws IOException {
+        synchronized (titleLock(title)) {
+            Links.Permit old = permit(title);
+            SourceAccess changed = old.access().withHeaders(headers);
+            if (changed != null) {
+                links.write(title, old.next(changed));
+            }
+            return changed != null;
         }
     }
 
@@ -347,7 +358,7 @@ final class OriginStore implements AutoCloseable {
     }
 
     private Object titleLock(int title) {
-        return titleLocks.get(title % LOCKS);
+        return titleLocks.get(Math.floorMod(title, LOCKS));
     }
 
     private Links.Permit permit(int title) throws IOException {

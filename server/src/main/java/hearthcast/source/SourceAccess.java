@@ -76,6 +76,22 @@ public record SourceAccess(List<Host> hosts, List<Header> headers, String author
         return new SourceAccess(hosts, parsed, authorities);
     }
 
+    /** With these headers in place of any of the same name and host. Null if none of them is for a host that it allows. */
+    public @Nullable SourceAccess withHeaders(List<Header> newer) {
+        List<Header> applied = newer.stream()
+                .flatMap(header -> hosts.stream()
+                        .filter(host -> host.name.equalsIgnoreCase(header.host.name)
+                                && (header.host.port == ANY_PORT || header.host.port == host.port))
+                        .map(host -> new Header(host, header.name, header.value)))
+                .toList();
+        Stream<Header> kept = headers.stream()
+                .filter(old -> applied.stream()
+                        .noneMatch(header -> header.host.equals(old.host) && header.name.equalsIgnoreCase(old.name)));
+        return applied.isEmpty()
+                ? null
+                : new SourceAccess(hosts, Stream.concat(kept, applied.stream()).toList(), authorities);
+    }
+
     public boolean allows(URI uri) {
         return (isTls(uri) || "http".equalsIgnoreCase(uri.getScheme()))
                 && hosts.stream().anyMatch(host -> host.covers(uri));
