@@ -12,6 +12,9 @@ public interface DatagramSocket extends Sender, AutoCloseable {
     /** Asked of the kernel for each direction. Linux grants at most {@code net.core.rmem_max} and {@code wmem_max}. */
     int BUFFER_BYTES = 32 << 20;
 
+    /** The longest datagram that is passed on. It leaves room for a tunnel around the longest message. */
+    int MAX_BYTES = 1_452;
+
     /** Takes datagrams in. */
     @FunctionalInterface
     interface Receiver {
@@ -43,7 +46,7 @@ public interface DatagramSocket extends Sender, AutoCloseable {
 
     long address();
 
-    /** Call on the loop. Datagrams longer than the wire format allows are dropped. */
+    /** Call on the loop. Datagrams longer than {@link #MAX_BYTES} are dropped. */
     void receive(Receiver receiver);
 
     /** Call on the loop. Where datagrams are read in batches, each batch is shown before the receiver gets it. */

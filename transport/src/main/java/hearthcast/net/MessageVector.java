@@ -2,7 +2,6 @@ package hearthcast.net;
 
 import hearthcast.core.Address;
 import hearthcast.core.Batch;
-import hearthcast.core.wire.Outbound;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -61,7 +60,7 @@ final class MessageVector {
     void deliver(int count, DatagramSocket.Receiver receiver) {
         for (int i = 0; i < count; i++) {
             int length = receivedBytes(i);
-            if (length <= Outbound.MAX_BYTES) {
+            if (length <= DatagramSocket.MAX_BYTES) {
                 receiver.onDatagram(payload(i, length), length, peer(i));
             }
         }

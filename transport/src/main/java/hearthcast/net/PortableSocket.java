@@ -1,6 +1,5 @@
 package hearthcast.net;
 
-import hearthcast.core.wire.Outbound;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoOps;
 import io.netty.channel.nio.NioSelectableChannelIoHandle;
@@ -30,8 +29,8 @@ final class PortableSocket implements DatagramSocket {
     private final long address;
     private final SideSocket side;
     private final IoRegistration registration;
-    private final ByteBuffer in = ByteBuffer.allocateDirect(Outbound.MAX_BYTES + 1);
-    private final ByteBuffer out = ByteBuffer.allocateDirect(Outbound.MAX_BYTES);
+    private final ByteBuffer in = ByteBuffer.allocateDirect(DatagramSocket.MAX_BYTES + 1);
+    private final ByteBuffer out = ByteBuffer.allocateDirect(DatagramSocket.MAX_BYTES);
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
     private Receiver receiver = (_, _, _) -> {};
@@ -112,7 +111,7 @@ final class PortableSocket implements DatagramSocket {
             for (int i = 0;
                     i < DATAGRAMS_PER_TURN && channel.receive(in.clear()) instanceof InetSocketAddress from;
                     i++) {
-                if (in.position() <= Outbound.MAX_BYTES) {
+                if (in.position() <= DatagramSocket.MAX_BYTES) {
                     view.wrap(in, 0, in.position());
                     receiver.onDatagram(view, in.position(), Addresses.ofSender(from));
                 }

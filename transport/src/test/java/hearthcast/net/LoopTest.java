@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import hearthcast.BadInput;
 import hearthcast.core.Address;
 import hearthcast.core.Node;
-import hearthcast.core.wire.Outbound;
 import hearthcast.media.TestSegments;
 import io.netty.channel.epoll.Epoll;
 import java.net.DatagramPacket;
@@ -63,11 +62,11 @@ class LoopTest {
                 received.add(copy);
             }));
             byte[] noise = TestSegments.bytes(9_000, 1);
-            for (int size : new int[] {9_000, Outbound.MAX_BYTES + 1, 0, Outbound.MAX_BYTES}) {
+            for (int size : new int[] {9_000, DatagramSocket.MAX_BYTES + 1, 0, DatagramSocket.MAX_BYTES}) {
                 sender.send(new DatagramPacket(noise, size, Addresses.toSocket(socket.address())));
             }
             assertThat(Rig.next(received)).isEmpty();
-            assertThat(Rig.next(received)).isEqualTo(Arrays.copyOf(noise, Outbound.MAX_BYTES));
+            assertThat(Rig.next(received)).isEqualTo(Arrays.copyOf(noise, DatagramSocket.MAX_BYTES));
         }
     }
 

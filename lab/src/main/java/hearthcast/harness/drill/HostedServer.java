@@ -8,13 +8,10 @@ import hearthcast.core.Node;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.harness.record.CsvRecorder;
 import hearthcast.harness.record.Recorder;
-import hearthcast.harness.rig.Bulletin;
-import hearthcast.harness.rig.DatagramPaths;
-import hearthcast.harness.rig.DelayLine;
 import hearthcast.harness.rig.DriftingEnv;
+import hearthcast.harness.rig.Overlay;
 import hearthcast.harness.rig.Rig;
 import hearthcast.harness.rig.SyntheticTitles;
-import hearthcast.harness.scenario.Event.Side;
 import hearthcast.harness.world.Programme.LiveTitle;
 import hearthcast.harness.world.World;
 import hearthcast.media.SegmentStore;
@@ -26,19 +23,18 @@ import hearthcast.role.Wiring;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
-import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the product's scheduler or origin in the scenario's world: on a drifting clock, with its datagrams to other
- * servers delayed, lost and cut off. The homes shape their own side.
+ * Runs the product's scheduler or origin in the scenario's world: on a drifting clock, behind a {@link ServerWire}.
  */
 public final class HostedServer implements Wiring {
     private final Rig rig;
     private final World world;
     private final ClusterDir cluster;
     private final Server me;
-    private final DatagramPaths paths;
-    private final int region;
+    private final Overlay overlay;
+    private final @Nullable SchedulerMeter meter;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -48,8 +44,10 @@ public final class HostedServer implements Wiring {
                 .filter(server -> server.name().equals(name))
                 .findFirst()
                 .orElseThrow();
-        paths = new DatagramPaths(world.scenario().network(), cluster.spec());
-        region = me.role() == Role.SCHEDULER ? cluster.spec().regionIndex(me.region()) : DatagramPaths.CENTRAL;
+        overlay = new Overlay(rig);
+        meter = me.role() == Role.SCHEDULER
+                ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder())
+                : null;
     }
 
     /** Serves until the process is ended. */
@@ -65,21 +63,15 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        DelayLine line = new DelayLine(loop);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
-        return core.apply(new DriftingEnv(real, driftPpm, (to, datagram, length) -> {
-            if (!paths.isServer(to)) {
-                real.send(to, datagram, length);
-            } else if (!isCutFrom(to) && !paths.loses()) {
-                DirectBuffer copy = DelayLine.copy(datagram, length);
-                line.after(paths.delayUs(region, to), () -> real.send(to, copy, length));
-            }
-        }));
+        return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
 
-    private boolean isCutFrom(long server) {
-        Bulletin bulletin = rig.bulletin();
-        return bulletin.isCut(me.address(), Side.SERVERS) || bulletin.isCut(server, Side.SERVERS);
+    private Recorder recorder() {
+        String writer = rig.plan()
+                .label(me.role().label() + cluster.spec().servers().indexOf(me) + "-" + System.currentTimeMillis());
+        return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(world));
     }
 
     private OriginProcess startOrigin() throws IOException {
@@ -91,9 +83,7 @@ public final class HostedServer implements Wiring {
                 done.accept(null);
             }
         };
-        String writer = rig.plan().label("origin" + me.index() + "-" + System.currentTimeMillis());
-        Recorder recorder =
-                CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(world));
+        Recorder recorder = recorder();
         OriginProcess origin = OriginProcess.start(
                 cluster,
                 me,

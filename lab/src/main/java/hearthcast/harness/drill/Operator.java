@@ -44,7 +44,7 @@ final class Operator implements AutoCloseable {
 
     /** Lists the on-demand titles, and waits until every server has them. */
     void loadCatalog() throws IOException, InterruptedException {
-        persist(() -> control.load(world.programme().catalogAt(Long.MIN_VALUE).titles()));
+        persist(() -> control.load(world.programme().yesterday().titles()));
         persist(() -> {
             var behind = control.awaitServers(control.listing().version(), Duration.ofSeconds(10));
             if (!behind.isEmpty()) {
@@ -53,17 +53,17 @@ final class Operator implements AutoCloseable {
         });
     }
 
-    /** Lists and announces live titles when their times come. */
+    /** Lists new titles, and lists and announces live ones, when their times come. */
     void followProgramme(Board board) throws InterruptedException {
         for (long changeUs : world.programme().changesUs()) {
             board.sleepUntil(changeUs);
-            List<Title> live = world.programme().catalogAt(changeUs).titles().stream()
-                    .filter(Title::live)
+            List<Title> added = world.programme().catalogAt(changeUs).titles().stream()
+                    .filter(title -> world.programme().yesterday().title(title.id()) == null)
                     .toList();
             try {
-                persist(() -> control.load(live));
+                persist(() -> control.load(added));
             } catch (IOException e) {
-                LOG.warn("could not list a live title: {}", e.getMessage());
+                LOG.warn("could not list a title: {}", e.getMessage());
             }
         }
     }

@@ -3,6 +3,7 @@ package hearthcast.harness.drill;
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterBuilder;
 import hearthcast.harness.rig.Housing;
+import hearthcast.harness.rig.Overlay;
 import hearthcast.harness.rig.Plan;
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.world.World;
@@ -64,8 +65,16 @@ final class Sizing {
             throw new BadInput(homes + " homes at --shrink " + shrink + " need about " + (heapBytes >> 30)
                     + " GiB on this machine: shrink further, spread them with --hosts, or use `hearthcast sim`");
         }
+        if (census.homes() > Overlay.MOST_HOMES || homes > HOMES_PER_PROCESS * Overlay.MOST_LANES / 2) {
+            throw new BadInput("a drill takes at most " + Overlay.MOST_HOMES + " homes, and "
+                    + HOMES_PER_PROCESS * Overlay.MOST_LANES / 2
+                    + " on one host: spread them with --hosts, or use `hearthcast sim`");
+        }
         int fleets = Math.ceilDiv(homes, HOMES_PER_PROCESS);
-        int lanes = Math.clamp((long) Math.ceil(share * cores(shrink) / LANE_LOAD), 1, machine.cores());
+        int lanes = Math.clamp(
+                (long) Math.ceil(share * cores(shrink) / LANE_LOAD),
+                1,
+                Math.min(machine.cores(), Overlay.MOST_LANES / 2));
         return new Plan(
                 shrink,
                 hosts,

@@ -7,6 +7,7 @@ import hearthcast.harness.rig.Bulletin;
 import hearthcast.harness.rig.DatagramPaths;
 import hearthcast.harness.rig.DrillDir;
 import hearthcast.harness.rig.Housing;
+import hearthcast.harness.rig.Overlay;
 import hearthcast.harness.rig.Plan;
 import hearthcast.harness.rig.Rig;
 import hearthcast.harness.rig.SyntheticTitles;
@@ -33,6 +34,7 @@ public final class Fleet {
     private final Verifier verifier;
     private final SyntheticTitles titles;
     private final DatagramPaths paths;
+    private final Overlay overlay;
     private final int[] populations;
 
     public Fleet(Rig rig, int index) {
@@ -43,6 +45,7 @@ public final class Fleet {
         verifier = Verifier.of(rig.cluster().join().manifestPublicKey());
         titles = new SyntheticTitles(world, Signer.of(rig.cluster().manifestSigningKey()));
         paths = new DatagramPaths(world.scenario().network(), rig.cluster().spec());
+        overlay = new Overlay(rig);
         populations = new int[world.scenario().regions().size()];
         IntStream.range(0, world.homes()).forEach(home -> populations[world.region(home)]++);
     }
@@ -88,6 +91,10 @@ public final class Fleet {
         return paths;
     }
 
+    Overlay overlay() {
+        return overlay;
+    }
+
     int population(int region) {
         return populations[region];
     }
@@ -123,7 +130,7 @@ public final class Fleet {
     private Int2ObjectHashMap<TokenCache> fillDisks(IntStream homes) {
         World world = rig.world();
         Int2ObjectHashMap<TokenCache> disks = new Int2ObjectHashMap<>();
-        Catalog onDemand = world.programme().catalogAt(Long.MIN_VALUE);
+        Catalog onDemand = world.programme().onDemand();
         homes.filter(home -> home < world.boxes()).forEach(box -> disks.put(box, new TokenCache(onDemand)));
         for (int region :
                 disks.keySet().stream().mapToInt(world::region).distinct().toArray()) {

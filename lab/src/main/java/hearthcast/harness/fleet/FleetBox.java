@@ -10,6 +10,7 @@ import hearthcast.harness.world.TokenCache;
 import hearthcast.harness.world.World;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One box through a whole drill: its disk, and a session for each time that it is online. */
@@ -80,7 +81,8 @@ final class FleetBox {
     private Session powerOn() {
         if (session == null) {
             UptimeHistory past = Objects.requireNonNull(history);
-            session = lane.begin(home, new Home.Box(lane.world().offer(home), disk, past, receipts));
+            session = lane.begin(
+                    home, new Home.Box(lane.world().offer(home), disk, past, receipts), UnaryOperator.identity());
             session.serveFrom(this::read);
         }
         return session;

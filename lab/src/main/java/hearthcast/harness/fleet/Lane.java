@@ -9,6 +9,7 @@ import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Topology;
 import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Transport;
 import hearthcast.core.wire.Inbound;
 import hearthcast.harness.record.CsvRecorder;
 import hearthcast.harness.record.LeaseLog;
@@ -16,6 +17,7 @@ import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.Recorder;
 import hearthcast.harness.rig.DatagramPaths;
 import hearthcast.harness.rig.DelayLine;
+import hearthcast.harness.rig.Overlay;
 import hearthcast.harness.rig.Plan;
 import hearthcast.harness.rig.Rig;
 import hearthcast.harness.world.TokenCache;
@@ -32,8 +34,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -61,11 +65,11 @@ final class Lane implements ViewerDriver.Stage {
     private final Endpoint endpoint;
     private final Recorder recorder;
     private final LeaseLog leases;
-    private final WasteMeter waste = new WasteMeter(this);
     private final Listing directory;
     private final @Nullable Link[] regionLinks;
     private final List<FleetBox> boxes = new ArrayList<>();
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<HomeWire> wires = new Int2ObjectHashMap<>();
     private final Map<String, Long> counters = new TreeMap<>();
     private final Histogram lagUs = new Histogram(2);
     private long loopAheadUs;
@@ -91,6 +95,8 @@ final class Lane implements ViewerDriver.Stage {
                 .forEach(box -> boxes.add(new FleetBox(this, box, disks.apply(box))));
         long address = Addresses.of(Hosts.resolve(plan.host(), plan.lanePort(number)));
         endpoint = Endpoint.bind(loop, address, MAX_CONNECTIONS, this::onExchange);
+        fleet.overlay().publish(number, endpoint.address());
+        Arrays.stream(homes).forEach(home -> wires.put(home, new HomeWire(this, home, number)));
     }
 
     /** Call on the loop, once time 0 is known. */
@@ -101,15 +107,19 @@ final class Lane implements ViewerDriver.Stage {
             loopAheadUs = Math.min(loopAheadUs, Loop.nowUs() - trueUs);
         }
         endpoint.socket().receive(this::onDatagram);
+        wires.values().forEach(wire -> wire.planRebind(0));
         long wallStartS = (System.currentTimeMillis() - nowUs() / 1_000) / 1_000;
         for (int i = 0; i < boxes.size(); i++) {
             boxes.get(i).start(-Rig.LEAD_US + (long) POWER_ON_US * i / boxes.size(), wallStartS);
         }
         for (int i = boxes.size(); i < homes.length; i++) {
             int home = homes[i];
+            world.describe(home, recorder);
             ViewerDriver driver = new ViewerDriver(world, home, recorder, this);
             long earlyUs = (long) POWER_ON_US * (homes.length - i) / (homes.length - boxes.size());
-            at(driver.joinsUs() > 0 ? driver.joinsUs() : -earlyUs, () -> watch(driver, begin(home, null)));
+            at(
+                    driver.joinsUs() > 0 ? driver.joinsUs() : -earlyUs,
+                    () -> watch(driver, begin(home, null, driver::watch)));
         }
         for (long changeUs : world.programme().changesUs()) {
             at(changeUs, () -> directory.catalog = world.programme().catalogAt(changeUs));
@@ -118,8 +128,8 @@ final class Lane implements ViewerDriver.Stage {
         at(0, () -> probeLag(0));
     }
 
-    Session begin(int home, Home.@Nullable Box box) {
-        Session session = new Session(this, home, box);
+    Session begin(int home, Home.@Nullable Box box, UnaryOperator<Transport> watch) {
+        Session session = new Session(this, Objects.requireNonNull(wires.get(home)), home, box, watch);
         sessions.put(home, session);
         return session;
     }
@@ -138,7 +148,6 @@ final class Lane implements ViewerDriver.Stage {
     /** Switches every home off and closes the record. Call on the loop. */
     FleetStatus finish() {
         List.copyOf(sessions.values()).forEach(this::end);
-        waste.settle(Long.MAX_VALUE);
         leases.close();
         recorder.close();
         loop.close();
@@ -224,10 +233,6 @@ final class Lane implements ViewerDriver.Stage {
         return leases;
     }
 
-    WasteMeter waste() {
-        return waste;
-    }
-
     Directory directory() {
         return directory;
     }
@@ -252,17 +257,25 @@ final class Lane implements ViewerDriver.Stage {
     private void watch(ViewerDriver driver, Session session) {
         if (driver.dueUs() != Long.MAX_VALUE) {
             // A request's clock runs from when it is due, and a real player does not queue behind other homes.
-            loop.urgentlyAt(driver.dueUs() + loopAheadUs, () -> {
+            urgentlyAt(driver.dueUs(), () -> {
                 driver.ask(session.core());
                 watch(driver, session);
             });
         }
     }
 
-    private void onDatagram(DirectBuffer datagram, int length, long from) {
-        Session session = sessions.get(World.home(Inbound.claimedHome(datagram, length)));
-        if (session != null) {
-            session.onDatagram(datagram, length, from);
+    private void onDatagram(DirectBuffer datagram, int length, long socket) {
+        if (paths().isUnwrapped(socket)) {
+            HomeWire wire = wires.get(World.home(Inbound.claimedHome(datagram, length)));
+            if (wire != null) {
+                wire.onDatagram(datagram, length, socket, socket, 0);
+            }
+        } else if (length >= Overlay.TRAILER_BYTES) {
+            long to = Overlay.to(datagram, length);
+            HomeWire wire = wires.get(fleet.overlay().homeAt(to));
+            if (wire != null) {
+                wire.onDatagram(datagram, length - Overlay.TRAILER_BYTES, socket, Overlay.from(datagram, length), to);
+            }
         }
     }
 
@@ -276,7 +289,6 @@ final class Lane implements ViewerDriver.Stage {
 
     private void eachSecond(long dueUs) {
         leases.expire(dueUs);
-        waste.settle(dueUs - world.scenario().viewers().deadlineUs());
         if (dueUs < world.scenario().durationUs()) {
             int[] online = new int[regionLinks.length];
             boxes.stream().filter(FleetBox::isOnline).forEach(box -> online[box.region()]++);

@@ -13,7 +13,6 @@ import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transport;
 import hearthcast.harness.rig.DelayLine;
 import hearthcast.harness.rig.DriftingEnv;
-import hearthcast.harness.scenario.Event.Side;
 import hearthcast.harness.world.BoxLife;
 import hearthcast.harness.world.HomeWitness;
 import hearthcast.harness.world.World;
@@ -28,6 +27,7 @@ import hearthcast.net.Rate;
 import hearthcast.net.Uploader;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,7 @@ final class Session implements Node {
     private final Lane lane;
     private final int home;
     private final int region;
-    private final Side side;
+    private final HomeWire wire;
     private final Credentials credentials;
     private final LoopEnv loopEnv;
     private final DriftingEnv env;
@@ -58,21 +58,21 @@ final class Session implements Node {
     private boolean over;
 
     /** A viewer has no {@code box}. */
-    Session(Lane lane, int home, Home.@Nullable Box box) {
+    Session(Lane lane, HomeWire wire, int home, Home.@Nullable Box box, UnaryOperator<Transport> watch) {
         World world = lane.world();
         this.lane = lane;
         this.home = home;
         region = world.region(home);
-        side = box == null ? Side.VIEWERS : Side.BOXES;
+        this.wire = wire;
         credentials = lane.fleet().keyring().credentials(world.id(home));
-        loopEnv = new LoopEnv(lane.loop(), this::send);
-        env = new DriftingEnv(loopEnv, world.driftPpm(home), this::send);
+        loopEnv = new LoopEnv(lane.loop(), wire, wire::ownAddresses);
+        env = new DriftingEnv(loopEnv, world.driftPpm(home), wire);
         downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS(home));
         Dialer dialer = (address, ticket, first, end, to) -> new ShapedCall(this, address, ticket, first, end, to);
-        Transport transport = box == null
-                ? lane.waste().meter(region, dialer)
-                : new VerifyingTransport(dialer, lane.fleet().verifier());
+        Transport transport =
+                watch.apply(new VerifyingTransport(dialer, lane.fleet().verifier()));
         core = new Home(env, credentials, lane.directory(), transport, Tuning.DEFAULT, new Watcher(), box);
+        wire.deliverTo(this::onDatagram);
         loopEnv.start(this);
     }
 
@@ -112,7 +112,7 @@ final class Session implements Node {
     }
 
     boolean isCutFrom(long server) {
-        return lane.fleet().rig().bulletin().isCut(server, side);
+        return wire.isCutFrom(server);
     }
 
     void run(long uplinkBytesPerS) {
@@ -131,6 +131,7 @@ final class Session implements Node {
     /** From now on the core hears nothing and nothing is heard of it. Uploads under way run out into the void. */
     void end() {
         over = true;
+        wire.deliverTo(null);
         loopEnv.stop();
         run(Math.max(1, uplink.bytesPerS()));
     }
@@ -151,15 +152,12 @@ final class Session implements Node {
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (isCutFrom(from) || lane.paths().loses()) {
-            return;
+        if (!frozen) {
+            core.onDatagram(datagram, length, from);
+        } else if (backlog.size() < FROZEN_DATAGRAMS) {
+            DirectBuffer copy = DelayLine.copy(datagram, length);
+            whenRunning(() -> core.onDatagram(copy, length, from));
         }
-        DirectBuffer copy = DelayLine.copy(datagram, length);
-        lane.timers().after(lane.paths().delayUs(region, from), () -> {
-            if (backlog.size() < FROZEN_DATAGRAMS) {
-                whenRunning(() -> core.onDatagram(copy, length, from));
-            }
-        });
     }
 
     void onExchange(Exchange exchange) {
@@ -187,13 +185,6 @@ final class Session implements Node {
                 task.run();
             }
         });
-    }
-
-    private void send(long to, DirectBuffer datagram, int length) {
-        if (!isCutFrom(to) && !lane.paths().loses()) {
-            DirectBuffer copy = DelayLine.copy(datagram, length);
-            lane.timers().after(lane.paths().delayUs(region, to), () -> lane.send(to, copy, length));
-        }
     }
 
     private void resubmit(Receipt receipt) {

@@ -48,7 +48,15 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
             lane.timers()
                     .after(
                             2L * rttUs + (lane.paths().loses() ? LOST_SYN_US : 0),
-                            () -> inTurn(() -> connect(path -> lane.dialer().dial(address, ticket, first, end, path))));
+                            () -> inTurn(() -> connect(path -> lane.dialer()
+                                    .dial(
+                                            ticket.isCentral()
+                                                    ? address
+                                                    : lane.fleet().overlay().socketOf(address),
+                                            ticket,
+                                            first,
+                                            end,
+                                            path))));
         }
     }
 

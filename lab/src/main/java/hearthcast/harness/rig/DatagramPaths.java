@@ -6,6 +6,7 @@ import hearthcast.harness.scenario.Scenario;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** How long a datagram takes to or from a server, and whether it is lost. Immutable. */
 public final class DatagramPaths {
@@ -17,9 +18,14 @@ public final class DatagramPaths {
     private final Scenario.Network network;
     private final Long2LongHashMap regionOf = new Long2LongHashMap(NOT_A_SERVER);
 
+    private final LongHashSet unwrapped = new LongHashSet();
+
     public DatagramPaths(Scenario.Network network, ClusterSpec spec) {
         this.network = network;
         spec.servers().forEach(server -> regionOf.put(server.address(), CENTRAL));
+        spec.servers().stream()
+                .filter(server -> server.role().isReplicated())
+                .forEach(server -> unwrapped.add(server.address()));
         List<Region> regions = spec.topology(true).regions();
         for (int region = 0; region < regions.size(); region++) {
             for (long shard : regions.get(region).shards()) {
@@ -30,6 +36,16 @@ public final class DatagramPaths {
 
     public boolean isServer(long address) {
         return regionOf.get(address) != NOT_A_SERVER;
+    }
+
+    /** Whether it is a server that runs as an operator runs it, and so knows nothing of the {@link Overlay}. */
+    public boolean isUnwrapped(long address) {
+        return unwrapped.contains(address);
+    }
+
+    /** One way between two homes. */
+    public long peerDelayUs(int region, int other) {
+        return ((long) network.peerRttUs() + (region == other ? 0 : network.crossRegionRttUs())) / 2;
     }
 
     /** One way between that server and a node in {@code region}. */

@@ -36,6 +36,10 @@ public record DrillDir(Path out) {
         return work().resolve("fleet-" + fleet + ".json");
     }
 
+    public Path laneSocket(int lane) {
+        return work().resolve("lane-" + lane + ".json");
+    }
+
     public Path log(String file) {
         return work().resolve("logs").resolve(file);
     }

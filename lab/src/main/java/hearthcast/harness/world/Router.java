@@ -9,9 +9,9 @@ import java.util.Arrays;
  * One home's address translation, or its IPv6 firewall. Only what the home sends opens or refreshes anything, and a
  * mapping that has been forgotten comes back on a new port. It belongs to the home's thread.
  */
-public final class Router {
+final class Router {
     /** What {@link #portFor} gives when a packet is not let in. */
-    public static final int CLOSED = 0;
+    static final int CLOSED = 0;
 
     private static final int FIRST_PORT = 16_384;
     private static final int PORTS = 49_152;
@@ -36,7 +36,7 @@ public final class Router {
     }
 
     /** The home sends a packet. Returns the public port that it leaves from. */
-    public int send(long to, long nowUs) {
+    int send(long to, long nowUs) {
         int at = kind == Nat.CONE ? -1 : find(to);
         if (kind == Nat.SYMMETRIC) {
             port = at >= 0 && isLive(entries[at + 1], nowUs) ? (int) entries[at + 2] : drawPort();
@@ -54,7 +54,7 @@ public final class Router {
     }
 
     /** The home has been sending to this address all along, in packets that are not modelled one by one. */
-    public void keepAlive(long to, long nowUs) {
+    void keepAlive(long to, long nowUs) {
         int at = find(to);
         if (at >= 0) {
             entries[at + 1] = nowUs;
@@ -63,7 +63,7 @@ public final class Router {
     }
 
     /** The public port at which a packet from this address is let in, or {@link #CLOSED}. */
-    public int portFor(long from, long nowUs) {
+    int portFor(long from, long nowUs) {
         if (kind == Nat.CONE) {
             return isLive(lastSentUs, nowUs) ? port : CLOSED;
         }
@@ -72,14 +72,14 @@ public final class Router {
     }
 
     /** Forgets everything. The port changes, and half of the time the address does too. */
-    public void rebind() {
+    void rebind() {
         entries = NONE;
         lastSentUs = UNUSED;
         moved ^= draw() < 0;
     }
 
     /** Whether it has the second of its two public addresses. */
-    public boolean hasMoved() {
+    boolean hasMoved() {
         return moved;
     }
 

@@ -14,7 +14,6 @@ import hearthcast.harness.world.Dice.Use;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every hidden fact of a scenario. Immutable and safe on any thread; a question about one home costs the same in a fleet
@@ -188,19 +187,15 @@ public final class World {
         return dice.unit(Use.ROUTER, home, 1) < routers().ipv6Share();
     }
 
-    /** A new router for the home's IPv4, unless the home is open. */
-    public @Nullable Router router(int home) {
+    /** A new one, with routers that have seen nothing yet. The number decides its addresses. */
+    public Attachment attach(int home, int number) {
         Scenario.Nat kind = nat(home);
-        return kind == Scenario.Nat.OPEN
-                ? null
-                : new Router(kind, routers().timeoutUs(), dice.bits(Use.ROUTER, home, 2));
-    }
-
-    /** A new firewall for the home's IPv6, if it has that. */
-    public @Nullable Router firewall(int home) {
-        return hasIpv6(home)
-                ? new Router(Scenario.Nat.PORT_RESTRICTED, routers().timeoutUs(), 0)
-                : null;
+        long timeoutUs = routers().timeoutUs();
+        return new Attachment(
+                number,
+                kind == Scenario.Nat.OPEN ? null : new Router(kind, timeoutUs, dice.bits(Use.ROUTER, home, 2)),
+                hasIpv6(home) ? new Router(Scenario.Nat.PORT_RESTRICTED, timeoutUs, 0) : null,
+                hasIpv6(home));
     }
 
     /** When the home's router next rebinds, given when it last did or else 0; or {@link Long#MAX_VALUE}. */

@@ -115,7 +115,7 @@ final class Download extends Flow<Download> implements Transfer {
         }
         pulledUs = lane.nowUs();
         boolean toHome = source.kind.isHome();
-        long from = toHome ? holder().send(address, false) : holder().address();
+        long from = toHome ? holder().send(address) : holder().address();
         if (from == 0 || transfers.network.drawLoss(lane)) {
             onMissed();
         } else {
@@ -163,7 +163,7 @@ final class Download extends Flow<Download> implements Transfer {
             assembly.countReceived(receivedBytes, source);
             Upload other = upload;
             long delayUs = oneWayUs + (transfers.network.drawLoss(lane) ? repeatUs() : 0);
-            long from = source.kind.isHome() ? holder().send(address, false) : holder().address();
+            long from = source.kind.isHome() ? holder().send(address) : holder().address();
             if (!severed) {
                 lane.post(source.lane, delayUs, () -> other.onClosed(from, provenBytes, proof));
             }

@@ -92,7 +92,7 @@ public final class Incarnation implements Env, Runnable {
 
     @Override
     public void sendNear(long address, DirectBuffer datagram, int length) {
-        machine.send(address, false);
+        machine.send(address);
     }
 
     @Override

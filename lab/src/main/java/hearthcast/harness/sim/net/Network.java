@@ -3,6 +3,7 @@ package hearthcast.harness.sim.net;
 import hearthcast.harness.record.Measure;
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.sim.net.Machine.Kind;
+import hearthcast.harness.world.Attachment;
 import hearthcast.harness.world.DatagramBudget;
 import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.World;
@@ -44,8 +45,8 @@ public final class Network {
                     world.region(home),
                     world.driftPpm(home),
                     (double) world.downlinkBytesPerS(home),
-                    Goodput.ofLine(spec.loss()));
-            machine.putBehind(world.router(home), world.firewall(home));
+                    Goodput.ofLine(spec.loss()),
+                    world.attach(home, home));
             machines.add(machine);
             planRebind(machine, 0);
         }
@@ -57,7 +58,15 @@ public final class Network {
 
     public Machine addServer(Lane lane, Kind kind, int region) {
         int number = machines.size();
-        machines.add(new Machine(lane, number, kind, region, world.driftPpm(world.homes() - 1L - number), 0, 1));
+        machines.add(new Machine(
+                lane,
+                number,
+                kind,
+                region,
+                world.driftPpm(world.homes() - 1L - number),
+                0,
+                1,
+                Attachment.ofServer(number)));
         return machines.getLast();
     }
 
@@ -108,7 +117,7 @@ public final class Network {
 
     @Nullable
     Machine machineAt(long address) {
-        long number = Machine.numberAt(address);
+        long number = Attachment.numberAt(address);
         return number >= 0 && number < machines.size() ? machines.get((int) number) : null;
     }
 
@@ -122,13 +131,13 @@ public final class Network {
         lane.datagrams++;
         Machine to = machineAt(address);
         long waitUs = takeTurn(from);
-        long source = from.send(address, aside);
+        long source = from.send(address);
         if (waitUs == DatagramBudget.DROPPED || source == 0 || to == null || !passes(from, to) || drawLoss(lane)) {
             return;
         }
         byte[] bytes = new byte[length];
         datagram.getBytes(0, bytes);
-        Datagram travelling = new Datagram(source, address, to, bytes);
+        Datagram travelling = new Datagram(aside ? Attachment.aside(source) : source, address, to, bytes);
         long delayUs = waitUs + roundTripUs(from, to) / 2;
         if (weather == null) {
             lane.post(to.lane, delayUs, travelling);

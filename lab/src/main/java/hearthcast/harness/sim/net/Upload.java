@@ -120,7 +120,7 @@ final class Upload extends Flow<Upload> {
 
     /** A box first has an address that it did not send the ticket to echo a token. */
     private void greet(Incarnation process) {
-        source.send(holderAddress, false);
+        source.send(holderAddress);
         Source core = process.source();
         Source.Secret secret = core == null || !source.kind.isHome() ? null : core.secret(download.ticket);
         if (secret == null || secret.provenAddress() == holderAddress) {

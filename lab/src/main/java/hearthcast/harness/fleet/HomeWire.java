@@ -1,0 +1,119 @@
+package hearthcast.harness.fleet;
+
+import hearthcast.harness.rig.DatagramPaths;
+import hearthcast.harness.rig.DelayLine;
+import hearthcast.harness.rig.Overlay;
+import hearthcast.harness.scenario.Event.Side;
+import hearthcast.harness.world.Attachment;
+import hearthcast.harness.world.World;
+import hearthcast.net.DatagramSocket;
+import hearthcast.net.Sender;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network as one home meets it: its routers, which act on every packet, and distance, loss and partitions. It
+ * outlasts the home's sessions. A packet between two homes is delayed and lost by its sender's wire alone.
+ */
+final class HomeWire implements Sender {
+    private final Lane lane;
+    private final World world;
+    private final Overlay overlay;
+    private final DatagramPaths paths;
+    private final Attachment attachment;
+    private final int home;
+    private final int region;
+    private DatagramSocket.@Nullable Receiver receiver;
+
+    HomeWire(Lane lane, int home, int laneNumber) {
+        this.lane = lane;
+        this.home = home;
+        world = lane.world();
+        overlay = lane.fleet().overlay();
+        paths = lane.paths();
+        attachment = overlay.attach(home, laneNumber);
+        region = world.region(home);
+    }
+
+    /** Call once time 0 is known. */
+    void planRebind(long lastUs) {
+        long atUs = world.nextRebindUs(home, lastUs);
+        if (atUs != Long.MAX_VALUE) {
+            lane.at(atUs, () -> {
+                attachment.rebind();
+                planRebind(atUs);
+            });
+        }
+    }
+
+    /** Nothing receives while the home is off. */
+    void deliverTo(DatagramSocket.@Nullable Receiver next) {
+        receiver = next;
+    }
+
+    List<Long> ownAddresses() {
+        return attachment.ownAddresses();
+    }
+
+    boolean isCutFrom(long server) {
+        return lane.fleet().rig().bulletin().isCut(server, home < world.boxes() ? Side.BOXES : Side.VIEWERS);
+    }
+
+    @Override
+    public void send(long to, DirectBuffer datagram, int length) {
+        long from = attachment.send(to, lane.nowUs());
+        if (from == 0 || paths.loses()) {
+            return;
+        }
+        if (paths.isServer(to)) {
+            if (!isCutFrom(to)) {
+                post(
+                        to,
+                        paths.isUnwrapped(to)
+                                ? DelayLine.copy(datagram, length)
+                                : Overlay.wrap(datagram, length, from, to),
+                        paths.delayUs(region, to));
+            }
+            return;
+        }
+        int other = overlay.homeAt(to);
+        if (other >= 0 && world.reachable(home, other)) {
+            post(
+                    overlay.socketOf(to),
+                    Overlay.wrap(datagram, length, from, to),
+                    paths.peerDelayUs(region, world.region(other)));
+        }
+    }
+
+    @Override
+    public void sendNear(long to, DirectBuffer datagram, int length) {
+        attachment.send(to, lane.nowUs());
+    }
+
+    /**
+     * A datagram for this home has reached its lane.
+     *
+     * @param socket the real one that sent it
+     * @param to 0 if the sender is unwrapped, and so answers wherever it was asked from
+     */
+    void onDatagram(DirectBuffer datagram, int length, long socket, long from, long to) {
+        if (!paths.isServer(socket)) {
+            arrive(datagram, length, from, to);
+        } else if (!isCutFrom(socket) && !paths.loses()) {
+            DirectBuffer copy = DelayLine.copy(datagram, length);
+            lane.timers().after(paths.delayUs(region, socket), () -> arrive(copy, length, from, to));
+        }
+    }
+
+    private void arrive(DirectBuffer datagram, int length, long from, long to) {
+        long nowUs = lane.nowUs();
+        if (receiver != null && (to == 0 ? attachment.openTo(from, nowUs) != 0 : attachment.letsIn(from, to, nowUs))) {
+            receiver.onDatagram(datagram, length, from);
+        }
+    }
+
+    private void post(long socket, DirectBuffer packet, long delayUs) {
+        lane.timers().after(delayUs, () -> lane.send(socket, packet, packet.capacity()));
+    }
+}
