@@ -26,3 +26,8 @@ demo's cluster with it. From the click to the replay took 7 s on a busy 32-core 
   view, which the storm's replay does. Calling `play()` cured it.
 - From its second round the sample came from `cache`, never from peers. The browser's cache was one cause. The other was the
   gateway's 4 MB memory, which had no time limit and held the whole sample. It now forgets after 30 s.
+
+**The header and the Dashboard link.** The header used to count healthy servers, and stayed green over a dead fleet. It now
+gives the worst thing that viewers feel, and lists other alarms below. With the origin frozen, a first version showed "0
+refused" between refusals: requests had started and none had ended. That is now a dash. The link could have opened a new tab,
+but whether a muted video plays on in a hidden one is up to the browser, so the dashboard opens in a frame beside it.
