@@ -125,6 +125,12 @@ public final class Listing implements Directory {
         return pageOf(title).publications().get(title);
     }
 
+    /** Whether this edition's media stay in the service's own store. Homes do not know. */
+    public boolean isInPlace(int title) {
+        Publication publication = publication(title);
+        return publication != null && publication.inPlace();
+    }
+
     public boolean isPurged(int title) {
         return pages.isPurged(title);
     }

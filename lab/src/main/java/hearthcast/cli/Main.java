@@ -14,6 +14,7 @@ public final class Main {
             CatalogCommands.Popularity.class,
             CatalogCommands.Unpublish.class,
             CatalogCommands.Purge.class,
+            SourceHeadersCommand.class,
             StatusCommand.class,
             ExplainCommand.class,
             DashboardCommand.class,

@@ -99,7 +99,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
-    public int begin(String name, String fingerprint) {
+    public int begin(String name, String fingerprint, boolean inPlace) {
         return nextTitle.getAndIncrement();
     }
 

@@ -47,9 +47,8 @@ final class CatalogCommands {
                             .forEach((id, title) -> rows.put(id, row(title, "replaced", listing.publication(id))));
                 }
                 page.titles().forEach((id, title) -> {
-                    Publication publication = listing.publication(id);
-                    boolean inPlace = publication != null && publication.inPlace();
-                    rows.put(id, row(title, title.live() ? "live" : inPlace ? "in-place" : "on-demand", publication));
+                    String kind = title.live() ? "live" : listing.isInPlace(id) ? "in-place" : "on-demand";
+                    rows.put(id, row(title, kind, listing.publication(id)));
                 });
             }
             say(ROW.formatted("ID", "KIND", "POPULARITY", "ANNOUNCED", "SIZE_MB", "PUBLISHED", "NAME"));

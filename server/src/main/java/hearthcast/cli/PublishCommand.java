@@ -82,6 +82,11 @@ final class PublishCommand extends OperatorCommand {
     @Nullable
     Integer endAfterS;
 
+    @Option(
+            names = "--in-place",
+            description = "Leaves the media at their URLs: origins keep the hashes, and read them as needed.")
+    boolean inPlace;
+
     @Mixin
     SourceOptions source = new SourceOptions();
 
@@ -126,6 +131,10 @@ final class PublishCommand extends OperatorCommand {
         }
         if (library == null && (manifests.isEmpty() || name == null)) {
             throw new BadInput("give a PLAYLIST and --title NAME, or --library PATH");
+        }
+        if (inPlace && (live || standby)) {
+            throw new BadInput(
+                    "--in-place is for on-demand titles: a live segment is copied before its encoder deletes it");
         }
         if (name != null) {
             checkName(name);
@@ -190,7 +199,7 @@ final class PublishCommand extends OperatorCommand {
     }
 
     private Upload upload(Destination destination, ProgressBar bar) {
-        return new Upload(destination, bar);
+        return new Upload(destination, bar, inPlace);
     }
 
     private Result report(Result result, List<String> entries) {

@@ -1,6 +1,5 @@
 package hearthcast.origin;
 
-import java.util.stream.Gatherers;
 import hearthcast.admin.AdminClient;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Json;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,9 +102,11 @@ public final class OriginClient implements AutoCloseable {
     }
 
     /** Gives one origin new headers for in-place titles. Returns how many of them read from the headers' hosts. */
-    public int replaceHeaders(Server origin, List<Integer> titles, List<SourceAccess.Header> headers) throws IOException {
+    public int replaceHeaders(Server origin, List<Integer> titles, List<SourceAccess.Header> headers)
+            throws IOException {
         int changed = 0;
-        for (List<Integer> some : titles.stream().gather(Gatherers.windowFixed(TITLES_PER_CALL)).toList()) {
+        for (List<Integer> some :
+                titles.stream().gather(Gatherers.windowFixed(TITLES_PER_CALL)).toList()) {
             byte[] json = Json.MAPPER.writeValueAsBytes(new Links.NewHeaders(some, headers));
             changed += Json.MAPPER.readValue(call(origin, "PUT", OriginRoutes.HEADERS, json), int[].class).length;
         }

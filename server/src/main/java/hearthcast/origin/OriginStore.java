@@ -1,6 +1,5 @@
 package hearthcast.origin;
 
-import hearthcast.source.SourceAccess;
 import hearthcast.BadInput;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
@@ -10,6 +9,7 @@ import hearthcast.media.SegmentCodec;
 import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;
 import hearthcast.role.SegmentFiles;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
@@ -118,7 +118,8 @@ final class OriginStore implements AutoCloseable {
     /** Stores links from a publisher, in place of those that state the same. Returns them as other origins should get them. */
     Links publish(Links sent) throws IOException {
         synchronized (titleLock(sent.title())) {
-            Links stamped = new Links(sent.title(), permit(sent.title()).next(sent.permit().access()), sent.links());
+            Links stamped = new Links(
+                    sent.title(), permit(sent.title()).next(sent.permit().access()), sent.links());
             put(stamped);
             return stamped;
         }

@@ -8,7 +8,6 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import hearthcast.directory.Listing;
-import hearthcast.directory.Publication;
 import hearthcast.source.HttpSource;
 import hearthcast.source.SourceAccess;
 import java.io.IOException;
@@ -68,8 +67,7 @@ final class Sources {
     }
 
     boolean isInPlace(int title) {
-        Publication publication = listing.get().publication(title);
-        return publication != null && publication.inPlace();
+        return listing.get().isInPlace(title);
     }
 
     /** Null if the segment has no link, or the source fails. Another origin may have a link or a token that this one missed. */

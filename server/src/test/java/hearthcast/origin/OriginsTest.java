@@ -3,6 +3,7 @@ package hearthcast.origin;
 import static hearthcast.control.TestCluster.eventually;
 import static hearthcast.origin.TwoOrigins.SEGMENT_BYTES;
 import static hearthcast.origin.TwoOrigins.content;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import hearthcast.directory.Listing;
 import hearthcast.hls.Layout;
 import hearthcast.hls.publish.ClusterDestination;
 import hearthcast.hls.publish.Edition;
+import hearthcast.hls.publish.Input;
 import hearthcast.hls.publish.Upload;
 import hearthcast.media.Location;
 import hearthcast.media.SegmentCodec;
@@ -38,6 +40,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -309,17 +312,7 @@ class OriginsTest {
     @Test
     void anInPlaceTitleIsVerifiedCachedWithinItsSizeAndReportedWhenItsSourceFails() throws Exception {
         Map<String, byte[]> files = new ConcurrentHashMap<>();
-        HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        store.createContext("/", exchange -> {
-            byte[] body = files.get(exchange.getRequestURI().getPath());
-            boolean allowed = "Bearer new".equals(exchange.getRequestHeaders().getFirst("Authorization"));
-            exchange.sendResponseHeaders(allowed ? 200 : 403, allowed ? body.length : -1);
-            if (allowed) {
-                exchange.getResponseBody().write(body);
-            }
-            exchange.close();
-        });
-        store.start();
+        HttpServer store = store(files, new AtomicReference<>("new"));
         try {
             URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
             int id = cluster.control.begin("far", "", true);
@@ -364,6 +357,63 @@ class OriginsTest {
         } finally {
             store.stop(0);
         }
+    }
+
+    @Test
+    void aTitleInPlaceKeepsItsEditionWhenItMovesAndTakesANewTokenThatAnOriginMissed() throws Exception {
+        Map<String, byte[]> files = new ConcurrentHashMap<>();
+        for (String place : List.of("/old/", "/new/")) {
+            files.put(
+                    place + "index.m3u8",
+                    "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\na.ts\n#EXT-X-ENDLIST\n".getBytes(UTF_8));
+            files.put(place + "a.ts", content(1));
+        }
+        AtomicReference<String> token = new AtomicReference<>("first");
+        HttpServer store = store(files, token);
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control)) {
+            URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
+            Upload upload = new Upload(destination, (_, _) -> {}, true);
+            Title title = upload.publish(
+                    new Edition(new Input(List.of(base + "old/index.m3u8"), token(base, "first"))), "far");
+            long key = SegmentKey.of(title.id(), Layout.FIRST_MEDIA_TRACK, 0);
+            assertThat(upload.publish(
+                            new Edition(new Input(List.of(base + "new/index.m3u8"), token(base, "first"))), "far"))
+                    .isEqualTo(title);
+            files.remove("/old/a.ts");
+
+            token.set("second");
+            assertThat(publisher.replaceHeaders(
+                            cluster.origin(1),
+                            List.of(title.id()),
+                            token(base, "second").headers()))
+                    .isOne();
+
+            eventually("the origin that missed the token serves it", () -> {
+                assertThat(cluster.play(key)).isEqualTo(content(1));
+                return Files.exists(cluster.data(0, "cache/" + SegmentKey.format(key)));
+            });
+            assertThat(cluster.file(0, key)).doesNotExist();
+        } finally {
+            store.stop(0);
+        }
+    }
+
+    /** Serves whole files to whoever has the token. */
+    private static HttpServer store(Map<String, byte[]> files, AtomicReference<String> token) throws IOException {
+        HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        store.createContext("/", exchange -> {
+            byte[] body = files.get(exchange.getRequestURI().getPath());
+            boolean allowed = ("Bearer " + token.get())
+                    .equals(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(
+                    !allowed ? 403 : body == null ? 404 : 200, allowed && body != null ? body.length : -1);
+            if (allowed && body != null) {
+                exchange.getResponseBody().write(body);
+            }
+            exchange.close();
+        });
+        store.start();
+        return store;
     }
 
     private static SourceAccess token(URI base, String token) {

@@ -2,16 +2,21 @@ package hearthcast.hls.publish;
 
 import hearthcast.cluster.ClusterDir;
 import hearthcast.control.ControlClient;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import hearthcast.directory.Listing;
+import hearthcast.media.Location;
 import hearthcast.media.Signer;
+import hearthcast.origin.Link;
 import hearthcast.origin.OriginClient;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,8 +44,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     /** Nothing is resumed while an origin is down, since it could hold other bytes under the draft's keys. */
     @Override
-    public int begin(String name, String fingerprint) throws IOException {
-        return control.begin(name, !fingerprint.isEmpty() && origins.allAnswer() ? fingerprint : "", false);
+    public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
+        return control.begin(name, !fingerprint.isEmpty() && origins.allAnswer() ? fingerprint : "", inPlace);
     }
 
     @Override
@@ -60,6 +65,32 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         origins.persist(
                 () -> {
                     origins.put(signed, progress);
+                    return true;
+                },
+                trouble);
+    }
+
+    @Override
+    public boolean isInPlace(int title) throws IOException {
+        return listing().isInPlace(title);
+    }
+
+    @Override
+    public void link(
+            SequencedMap<Long, byte[]> segments,
+            Map<Long, Location> locations,
+            SourceAccess access,
+            Consumer<String> trouble)
+            throws IOException {
+        Signer signer = signer();
+        List<Link> links = segments.entrySet().stream()
+                .map(segment -> new Link(
+                        signer.sign(segment.getKey(), segment.getValue()).manifest(),
+                        Objects.requireNonNull(locations.get(segment.getKey()))))
+                .toList();
+        origins.persist(
+                () -> {
+                    origins.link(SegmentKey.title(segments.firstEntry().getKey()), access, links);
                     return true;
                 },
                 trouble);

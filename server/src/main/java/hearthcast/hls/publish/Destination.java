@@ -1,7 +1,10 @@
 package hearthcast.hls.publish;
 
+import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.media.Location;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -13,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Where titles are published. Nobody can see a title until it is committed. Thread-safe. */
 public interface Destination {
     /** An id for a new edition of this name, or that of an unfinished one with the same fingerprint, if not empty. */
-    int begin(String name, String fingerprint) throws IOException;
+    int begin(String name, String fingerprint, boolean inPlace) throws IOException;
 
     default int newTitleId(String name) throws IOException {
-        return begin(name, "");
+        return begin(name, "", false);
     }
 
     /** The edition that this name leads to. */
@@ -30,6 +33,21 @@ public interface Destination {
     default void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
             throws IOException {
         put(segments);
+    }
+
+    /** Whether this published edition's media stay in the service's own store. */
+    default boolean isInPlace(int title) throws IOException {
+        return false;
+    }
+
+    /** Like {@link #upload}, but stores where each content lies, and not the content. */
+    default void link(
+            SequencedMap<Long, byte[]> segments,
+            Map<Long, Location> locations,
+            SourceAccess access,
+            Consumer<String> trouble)
+            throws IOException {
+        throw new BadInput("this destination cannot serve titles in place");
     }
 
     /** The SHA-256 of each segment that is stored of a title, by key. */

@@ -6,11 +6,14 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.hls.Layout;
 import hearthcast.hls.publish.Edition.Part;
+import hearthcast.media.Location;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +71,7 @@ public final class Upload {
 
     private final Destination destination;
     private final Listener listener;
+    private final boolean inPlace;
     private final Semaphore room = new Semaphore(MIB_IN_FLIGHT, true);
     private final AtomicLong sentBytes = new AtomicLong();
     private final AtomicLong totalBytes = new AtomicLong();
@@ -76,6 +80,12 @@ public final class Upload {
     private volatile @Nullable IOException outage;
 
     public Upload(Destination destination, Listener listener) {
+        this(destination, listener, false);
+    }
+
+    /** With {@code inPlace}, media that have a URL stay there. */
+    public Upload(Destination destination, Listener listener, boolean inPlace) {
+        this.inPlace = inPlace;
         this.destination = destination;
         this.listener = listener;
     }
@@ -127,22 +137,30 @@ public final class Upload {
         private final Edition edition;
         private final String name;
         private final AtomicLong counted = new AtomicLong();
+
+        /** Null unless the media stay in place. */
+        private final @Nullable SourceAccess access;
+
         private boolean unchanged;
 
         Job(Edition edition, String name) {
             this.edition = edition;
             this.name = name;
+            this.access = inPlace ? edition.access() : null;
         }
 
         Title run() throws IOException, InterruptedException {
+            if (inPlace && access == null) {
+                throw new BadInput("only a package whose segments have HTTP URLs can be served in place");
+            }
             Title current = destination.current(name);
             unchanged = current != null && isSameAs(current);
             if (current != null && unchanged) {
                 return current;
             }
-            int id = destination.begin(name, fingerprint());
+            int id = destination.begin(name, fingerprint(), inPlace);
             if (!send(id)) {
-                id = destination.newTitleId(name);
+                id = destination.begin(name, "", inPlace);
                 if (!send(id)) {
                     throw new BadInput("the origins hold other bytes under title id " + id + "; publish again");
                 }
@@ -154,13 +172,19 @@ public final class Upload {
         }
 
         private boolean isSameAs(Title current) throws IOException, InterruptedException {
-            if (current.live() || !current.tracks().equals(edition.tracks())) {
+            if (current.live()
+                    || !current.tracks().equals(edition.tracks())
+                    || destination.isInPlace(current.id()) != inPlace) {
                 return false;
             }
             Map<Long, byte[]> stored = stored(current.id());
             return missing(current.id(), stored).isEmpty()
                     && inParallel(edition.parts(), batch -> {
-                        boolean same = agree(read(current.id(), batch), stored);
+                        SequencedMap<Long, byte[]> segments = read(current.id(), batch);
+                        boolean same = agree(segments, stored);
+                        if (same) {
+                            link(current.id(), batch, segments);
+                        }
                         count(bytes(batch));
                         return same;
                     });
@@ -208,12 +232,13 @@ public final class Upload {
             if (!agree(segments, stored)) {
                 return false;
             }
-            segments.keySet().removeIf(stored::containsKey);
             long size = bytes(batch);
             AtomicLong told = new AtomicLong();
             try {
+                SequencedMap<Long, byte[]> copies = link(id, batch, segments);
+                copies.keySet().removeIf(stored::containsKey);
                 destination.upload(
-                        segments,
+                        copies,
                         arrived -> {
                             long reached = Math.clamp(arrived, told.get(), size);
                             count(reached - told.getAndSet(reached));
@@ -227,6 +252,24 @@ public final class Upload {
             }
             count(size - told.get());
             return true;
+        }
+
+        /** Links those that stay in place, even if they were linked before, since URLs and tokens change. Returns the rest. */
+        private SequencedMap<Long, byte[]> link(int id, List<Part> batch, SequencedMap<Long, byte[]> segments)
+                throws IOException {
+            Map<Long, Location> locations = new HashMap<>();
+            for (Part part : batch) {
+                if (access != null && part.location() != null) {
+                    locations.put(key(id, part), part.location());
+                }
+            }
+            SequencedMap<Long, byte[]> linked = new LinkedHashMap<>();
+            SequencedMap<Long, byte[]> rest = new LinkedHashMap<>();
+            segments.forEach((key, content) -> (locations.containsKey(key) ? linked : rest).put(key, content));
+            if (access != null && !linked.isEmpty()) {
+                destination.link(linked, locations, access, listener::onTrouble);
+            }
+            return rest;
         }
 
         private Map<Long, byte[]> stored(int id) throws IOException {
