@@ -118,8 +118,13 @@ final class OriginStore implements AutoCloseable {
     /** Stores links from a publisher, in place of those that state the same. Returns them as other origins should get them. */
     Links publish(Links sent) throws IOException {
         synchronized (titleLock(sent.title())) {
+            Links.Permit permit = permit(sent.title()).next(sent.permit().access());
             Links stamped = new Links(
-                    sent.title(), permit(sent.title()).next(sent.permit().access()), sent.links());
+                    sent.title(),
+                    permit,
+                    sent.links().stream()
+                            .map(link -> new Link(link.manifest(), link.location(), permit.stamp()))
+                            .toList());
             put(stamped);
             return stamped;
         }
@@ -137,7 +142,7 @@ final class OriginStore implements AutoCloseable {
         }
     }
 
-    /** Stores links from another origin. If their permit is the older, they only fill gaps. */
+    /** Stores links from another origin. Neither they nor their permit replace anything newer. */
     void put(Links sent) throws IOException {
         for (Link link : sent.links()) {
             if (SegmentKey.title(link.key()) != sent.title() || verifier.verify(link.manifest(), link.key()) == null) {
@@ -151,19 +156,20 @@ final class OriginStore implements AutoCloseable {
         synchronized (titleLock(sent.title())) {
             Map<Long, Link> stored =
                     links.read(sent.links().stream().map(Link::key).toList());
+            List<Link> newer = new ArrayList<>();
             for (Link link : sent.links()) {
                 Link old = stored.get(link.key());
                 if (old != null && !Manifest.stateTheSame(old.manifest(), link.manifest())) {
                     throw taken(link.key());
                 }
+                if (old == null || link.stamp() >= old.stamp()) {
+                    newer.add(link);
+                }
             }
-            boolean newer = sent.permit().stamp() >= permit(sent.title()).stamp();
-            if (newer) {
+            if (sent.permit().stamp() > permit(sent.title()).stamp()) {
                 links.write(sent.title(), sent.permit());
             }
-            links.write(sent.links().stream()
-                    .filter(link -> newer || !stored.containsKey(link.key()))
-                    .toList());
+            links.write(newer);
         }
         refuseIfPurged(sent.title());
     }
@@ -286,7 +292,7 @@ final class OriginStore implements AutoCloseable {
         synchronized (titleLock(SegmentKey.title(claim.segment()))) {
             Link link = links.read(List.of(claim.segment())).get(claim.segment());
             if (link != null && Manifest.stateTheSame(link.manifest(), signed)) {
-                links.write(List.of(new Link(signed, link.location())));
+                links.write(List.of(new Link(signed, link.location(), link.stamp())));
             }
         }
     }

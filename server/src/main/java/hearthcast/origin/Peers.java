@@ -106,7 +106,9 @@ final class Peers {
             if (e instanceof BadInput refusal && String.valueOf(e.getMessage()).endsWith(OriginStore.TAKEN)) {
                 throw refusal;
             }
-            restingUntilNs.put(peer, System.nanoTime() + REST.toNanos());
+            if (System.nanoTime() - untilNs > 0) {
+                restingUntilNs.put(peer, System.nanoTime() + REST.toNanos());
+            }
             LOG.warn("cannot pass an upload on: {}", e.getMessage());
             return false;
         }

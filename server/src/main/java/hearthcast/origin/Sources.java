@@ -81,13 +81,7 @@ final class Sources {
         for (Server peer : peers.reachable()) {
             try {
                 Links theirs = peers.links(peer, SegmentKey.title(key), List.of(key));
-                if (!theirs.links().isEmpty()
-                        && (mine.links().isEmpty()
-                                || theirs.permit().stamp() > mine.permit().stamp()
-                                || !theirs.links()
-                                        .getFirst()
-                                        .location()
-                                        .equals(mine.links().getFirst().location()))) {
+                if (isNews(theirs, mine)) {
                     store.put(theirs);
                     return follow(store.links(SegmentKey.title(key), List.of(key)));
                 }
@@ -139,6 +133,14 @@ final class Sources {
                 .min(Comparator.comparingLong(Failure::key))
                 .map(failure -> failure.why + (failing.size() > 1 ? " (" + failing.size() + " titles fail)" : ""))
                 .orElse(null);
+    }
+
+    private static boolean isNews(Links theirs, Links mine) {
+        return !theirs.links().isEmpty()
+                && (mine.links().isEmpty()
+                        || theirs.permit().stamp() > mine.permit().stamp()
+                        || theirs.links().getFirst().stamp()
+                                > mine.links().getFirst().stamp());
     }
 
     private @Nullable Segment follow(Links found) {

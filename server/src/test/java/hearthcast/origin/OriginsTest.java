@@ -360,7 +360,7 @@ class OriginsTest {
     }
 
     @Test
-    void aTitleInPlaceKeepsItsEditionWhenItMovesAndTakesANewTokenThatAnOriginMissed() throws Exception {
+    void aTitleInPlaceKeepsItsEditionWhenItMovesAndOriginsLearnTheUrlOrTokenThatTheyMissed() throws Exception {
         Map<String, byte[]> files = new ConcurrentHashMap<>();
         for (String place : List.of("/old/", "/new/")) {
             files.put(
@@ -376,10 +376,15 @@ class OriginsTest {
             Title title = upload.publish(
                     new Edition(new Input(List.of(base + "old/index.m3u8"), token(base, "first"))), "far");
             long key = SegmentKey.of(title.id(), Layout.FIRST_MEDIA_TRACK, 0);
+            cluster.awaitDirectory(1);
+            eventually(
+                    "both hold the link", () -> Files.exists(cluster.data(1, "segments/" + title.id() + "/links/2-0")));
+            cluster.stop(1);
             assertThat(upload.publish(
                             new Edition(new Input(List.of(base + "new/index.m3u8"), token(base, "first"))), "far"))
                     .isEqualTo(title);
             files.remove("/old/a.ts");
+            cluster.start(1);
 
             token.set("second");
             assertThat(publisher.replaceHeaders(
@@ -388,9 +393,10 @@ class OriginsTest {
                             token(base, "second").headers()))
                     .isOne();
 
-            eventually("the origin that missed the token serves it", () -> {
+            eventually("each origin serves it", () -> {
                 assertThat(cluster.play(key)).isEqualTo(content(1));
-                return Files.exists(cluster.data(0, "cache/" + SegmentKey.format(key)));
+                String cached = "cache/" + SegmentKey.format(key);
+                return Files.exists(cluster.data(0, cached)) && Files.exists(cluster.data(1, cached));
             });
             assertThat(cluster.file(0, key)).doesNotExist();
         } finally {
