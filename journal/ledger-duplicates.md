@@ -50,7 +50,7 @@ The box now takes the greater of its disk and the ledger's answer, which it gets
 The question goes through the log, since a deposed leader's answer could be low. With that answer ids are plain counts. They
 could have gone on following the calendar, but then one start without disk or ledger would be enough to lose credit. As
 counts they stay far below any calendar, so it takes two. Closing that last gap needs either a ledger that forgets nothing or
-a box that will not lend while the ledger is down.
+a box that will not lend while the ledger is down; [later work](receipts.md) narrows it.
 
 ## Bounding a receipt
 
@@ -67,10 +67,3 @@ The first build put a worth in every mint, so a ledger that had not been upgrade
 of 12 boxes whose schedulers were upgraded first, 369 of 2,479 honest receipts were lost while `status` showed all healthy.
 A title published by the first version has no known largest segment anyway, so its leases now keep the old mint. The same
 run then credited 2,371 of 2,371.
-
-## Payout periods
-
-Calendar months in the state machine would let one leader's wrong clock discard a month. A frozen file for each period
-would have to travel with snapshots. Instead an operator's command closes a period, and each account keeps three buckets
-that roll when it is next credited. Closing is constant work, and the buckets cost 40 of an account's 104 bytes. Only two
-closed periods are kept.

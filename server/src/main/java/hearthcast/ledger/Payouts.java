@@ -45,7 +45,7 @@ public final class Payouts {
                 String saved = forgotten.getFirst();
                 throw new BadInput("ledger group " + group + " is older than " + files.file(saved)
                         + ", so its open period may have" + " been paid: `hearthcast ledger reconcile --paid " + saved
-                        + "` counts all of it as paid");
+                        + "` counts all of it as paid. If its restore was reconciled already, move that file away instead");
             }
         }
         for (String kept : groups.stream().flatMap(Payouts::kept).distinct().toList()) {

@@ -1,0 +1,47 @@
+# Paying each credit exactly once
+
+## Problem
+
+A period is closed by an operator's command, not by the calendar, so that one leader's wrong clock cannot discard a month. Each
+account keeps three buckets that roll when it is next credited, and closing is constant work. On real processes that failed three ways:
+
+- Backup, close January, restore, close February: February paid January again, 86 MB on a balance of 43.
+- A group added after a close lacked that period. It could not be exported, and closing it again put new credit where nobody looked.
+- A third close, even a mistyped one, discarded a period that had never been exported.
+
+## Options
+
+Only the chosen ones were built; the sizes are arithmetic.
+
+| For keeping periods | Why not |
+|---|---|
+| More buckets | 20 bytes a box for each, and only delays the loss. |
+| Refuse to drop a period until it is marked as exported | 0.2.0 recorded no exports, so the first close after an upgrade would fail. |
+| A frozen table for each period in the replicas | Travels with every snapshot, and is lost with the disks. |
+| `close` saves the period in the cluster folder | Chosen: 32 bytes a box, and it outlasts the ledger's disks. The folder must be writable. |
+
+| For restores | Why not |
+|---|---|
+| Pay the balance less everything paid so far | Credit given after the backup was paid but is gone from the balance, so new earnings would go unpaid. |
+| Take no receipts until the operator has spoken | Boxes stop lending after three hours. |
+| Record closes in control | Control can be restored too. |
+| Note the open period at the restore, and settle it later | Chosen. |
+
+The first period closed after a backup contains all that the backup held open. So the ledger needs no amounts, only to learn whether
+there was such a period: from a saved file, or from the operator. The absence of a file proves nothing, since another folder may have
+been used. With 14M boxes the note takes BIGMB of heap until then, and settling it holds up the log for BIGS.
+
+## What the first build missed
+
+A restored ledger had also forgotten the leases credited after its backup, so a box that replayed them was paid again. Telling it at
+the next close would be too late. Now `close` also saves a backup, from which `restore` takes the memory of leases but not the
+balances. Replicas must start from equal bytes, so this is not done with `--index`, where another host may lack the file. There the
+operator must restore that newer backup itself.
+
+Still imperfect: if a backup is taken while a restore is unsettled, and is restored in turn, its open period counts as paid or unpaid
+as a whole. That can lose credit, but pays nothing twice.
+
+## Viewers and copies
+
+Counting copies in the total and in three buckets grew an account from 104 bytes to 136. With the receipts of runs, that cost 2% of the
+receipts per CPU-second: 255,000 and 256,000 against 261,000 and 262,000, at 400,000 a second from 2M boxes on six shared cores.

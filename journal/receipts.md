@@ -1,0 +1,46 @@
+# Receipts that nothing honest can expire
+
+[The first design](ledger-duplicates.md) lost honest credit in three ways, and runs would have added a fourth.
+
+## Runs
+
+A box now issues a run's leases itself, and dozens of runs are open at once. A window of 64 lease numbers would expire the slow ones.
+
+| Option | Per box | Result |
+|---|---|---|
+| A dense sequence number chosen by the box | No more | Not built: a box and a holder in league could draw any number of receipts from one grant. |
+| A grant reserves consecutive numbers, and the box holds back all later grants' receipts | No more | Built first, and passed its property test. But credit waits for the oldest open run, up to two minutes. |
+| The highest lease credited, for each of 64 grants | 56 more bytes | Not built. |
+| The same for 27 grants, in the words that the windows had, holding back only beyond that | No more | Chosen. |
+
+A mark cannot tell a gap from a repeat, so the acknowledgement rests on the box sending a run's receipts in order. It waits 5 s for a
+late proof, and drops one that is later still. A box that breaks the order cheats only itself. The old layout stays for old receipts:
+replaying an old log under a narrower memory could drop credit that had been acknowledged.
+
+The run's leases, their worth and the mark for copies take the mint's lowest 15 bits, so tickets do not grow. That leaves 49 to guess.
+
+## Calendars
+
+A box that started without the ledger took its terms from a calendar. Two such starts, the second from an old disk with the calendar ten
+minutes behind, expired all 44 receipts. Finite memory needs some order, so the aim was to make it matter as little as possible.
+
+| Option | Why not |
+|---|---|
+| Do not lend until the ledger answers | Playback would wait for the ledger. |
+| Remember the gap below the highest term | Survives one such start, not two. |
+| A record for every such start | Grows without end. |
+| One more record for a box that has made any | Chosen. It remembers eight starts, in any order. |
+
+The same steps on real processes now credit 618,357 of 618,357 bytes. Losing any takes eight earlier starts with later calendars, and a lost disk.
+
+## Retired keys
+
+Retiring an epoch expired the receipts that boxes still held: 14.4 MB served, 3.8 credited. Waiting until the ledger has seen none for a
+while would miss every box that is switched off with some on its disk. So the key stays for the ledger alone, and `--stolen` removes it.
+The price is that a theft nobody has noticed can forge receipts for at least 30 days more. Retiring with 30 receipts held credited all 30.
+
+## Upgrades
+
+An older ledger took a mint that it did not know for a forgery. A receipt now names its form, and an unknown one gets no answer. Version
+0.2.0 would have ignored that field, so the batch has a new message id, which it drops. With new boxes and that ledger, 47 receipts
+waited, and all were credited once it was upgraded.
