@@ -29,7 +29,7 @@ Only the chosen ones were built; the sizes are arithmetic.
 
 The first period closed after a backup contains all that the backup held open. So the ledger needs no amounts, only to learn whether
 there was such a period: from a saved file, or from the operator. The absence of a file proves nothing, since another folder may have
-been used. With 14M boxes the note takes BIGMB of heap until then, and settling it holds up the log for BIGS.
+been used. With 14M boxes the note takes 0.7 GB of heap until then, and settling it holds up the log for 3 s.
 
 ## What the first build missed
 
