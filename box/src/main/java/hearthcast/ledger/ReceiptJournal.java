@@ -24,7 +24,7 @@ final class ReceiptJournal {
 
     record Change(Receipt receipt, boolean held) {}
 
-    /** @param sound how many changes were read, and {@code damaged} how many were skipped */
+    /** What a file holds, and how many of its changes were read and skipped. */
     record Contents(Set<Receipt> held, long highestTerm, int sound, int damaged) {}
 
     private ReceiptJournal() {}

@@ -43,9 +43,11 @@ public final class Payouts {
             List<String> forgotten = forgottenFiles(groups, group);
             if (!forgotten.isEmpty()) {
                 String saved = forgotten.getFirst();
-                throw new BadInput("ledger group " + group + " is older than " + files.file(saved)
-                        + ", so its open period may have" + " been paid: `hearthcast ledger reconcile --paid " + saved
-                        + "` counts all of it as paid. If its restore was reconciled already, move that file away instead");
+                throw new BadInput(
+                        "ledger group " + group + " is older than " + files.file(saved)
+                                + ", so its open period may have" + " been paid: `hearthcast ledger reconcile --paid "
+                                + saved
+                                + "` counts all of it as paid. If its restore was reconciled already, move that file away instead");
             }
         }
         for (String kept : groups.stream().flatMap(Payouts::kept).distinct().toList()) {

@@ -20,7 +20,7 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
 
     public static final Periods NONE = new Periods(List.of(), List.of(), false);
 
-    /** @param groups how many ledger groups it spans, from the first; 0 if that was not recorded */
+    /** A period that spans so many ledger groups, from the first; 0 if that was not recorded. */
     public record Closed(String name, long atMs, int groups) {}
 
     public Periods {

@@ -43,7 +43,7 @@ class AccountsTest {
         Accounts accounts = new Accounts();
         Set<Lease> credited = new HashSet<>();
         for (int step = 0; step < 1_000; step++) {
-            long start = step / 100 + random.nextInt(2 * BlindStarts.KEPT);
+            long start = step / 100L + random.nextInt(2 * BlindStarts.KEPT);
             Lease lease =
                     new Lease(1 + random.nextInt(2), 1L << 62 | start << 20 | random.nextInt(2), random.nextInt(80));
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
