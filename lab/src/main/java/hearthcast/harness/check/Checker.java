@@ -24,6 +24,9 @@ public final class Checker {
     /** What a host's summary stands in for. */
     private static final Set<Kind> SUMMARISED = EnumSet.of(Kind.MANIFEST, Kind.ASKS, Kind.ENDS, Kind.TIMINGS);
 
+    /** A clock's absence has a message of its own. */
+    private static final Set<Kind> OPTIONAL = EnumSet.of(Kind.CLOCKS, Kind.WRITERS);
+
     private Checker() {}
 
     /** Each folder is one host's, and holds a folder named {@code record}. */
@@ -37,12 +40,19 @@ public final class Checker {
         RecordReader reader = new RecordReader(amend.apply(folders.run()));
         Findings findings = reader.evidence.findings;
         List<Path> summaries = folders.files(HostSummary.FILE);
-        summaries.forEach(file -> reader.evidence.add(HostSummary.read(file)));
+        summaries.forEach(file -> {
+            if (RecordFolders.isCutShort(file)) {
+                reader.evidence.cutShort(file, RecordReader.restingOn(Kind.ASKS));
+            } else {
+                reader.evidence.add(HostSummary.read(file));
+            }
+        });
         for (Kind kind : Kind.values()) {
             List<Path> files = folders.files(kind);
             reader.read(kind, files);
-            if (files.isEmpty() && (summaries.isEmpty() || !SUMMARISED.contains(kind))) {
-                restingOn(kind).forEach(promise -> findings.unproven(promise, "no " + Kind.word(kind) + "-*.csv"));
+            if (files.isEmpty() && !OPTIONAL.contains(kind) && (summaries.isEmpty() || !SUMMARISED.contains(kind))) {
+                RecordReader.restingOn(kind)
+                        .forEach(promise -> findings.unproven(promise, "no " + Kind.word(kind) + "-*.csv"));
             }
         }
         if (!reader.hasClock()) {
@@ -77,16 +87,5 @@ public final class Checker {
                 throw new BadInput("cannot delete " + file, e);
             }
         }
-    }
-
-    private static List<Promise> restingOn(Kind kind) {
-        return switch (kind) {
-            case MANIFEST -> List.of(Promise.VERIFIED);
-            case ASKS, ENDS -> List.of(Promise.VERIFIED, Promise.DEADLINE);
-            case BOXES, SLOTS, LEASES -> List.of(Promise.SLOTS);
-            case RECEIPTS, LEDGER -> List.of(Promise.CREDIT);
-            case EGRESS -> List.of(Promise.CAP);
-            case CLOCKS, HOMES, FAULTS, SPENT, WRITERS, MEASURES, TIMINGS, NOTES -> List.of();
-        };
     }
 }

@@ -9,6 +9,7 @@ import hearthcast.harness.report.Promise;
 import hearthcast.harness.report.Regions;
 import hearthcast.harness.report.Report;
 import hearthcast.harness.report.Score;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ final class Evidence {
     private final Set<Context.Event> events =
             new TreeSet<>(Comparator.comparingLong(Context.Event::fromUs).thenComparing(Context.Event::label));
     private final Set<String> notApplied = new TreeSet<>();
+    private final Set<String> filesCutShort = new TreeSet<>();
     private long clockErrorUs;
     private long boxes;
     private int summaries;
@@ -85,6 +87,13 @@ final class Evidence {
 
     synchronized void notApplied(String text) {
         notApplied.add(text);
+    }
+
+    /** The file has lost its end, and those promises rest on what was there. */
+    synchronized void cutShort(Path file, List<Promise> promises) {
+        String name = file.getFileName().toString();
+        filesCutShort.add(name);
+        promises.forEach(promise -> findings.unproven(promise, name + " is cut short"));
     }
 
     void ask(long request, RequestRule.Ask ask, Score score) {
@@ -193,6 +202,7 @@ final class Evidence {
                 regions.names(),
                 List.copyOf(events),
                 List.copyOf(notApplied),
+                List.copyOf(filesCutShort),
                 clockErrorUs,
                 cap.busiestBytes(),
                 summaries,

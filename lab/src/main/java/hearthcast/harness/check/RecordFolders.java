@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,7 +55,8 @@ final class RecordFolders {
 
     /** The run as its writers described it. For rows from elsewhere, as the report beside them does, if there is one. */
     Run run() {
-        List<Path> files = files(RunFile.GLOB);
+        List<Path> files =
+                files(RunFile.GLOB).stream().filter(file -> !isCutShort(file)).toList();
         if (files.isEmpty()) {
             return reported(dirs.getFirst().resolve(Report.JSON_FILE));
         }
@@ -65,6 +67,22 @@ final class RecordFolders {
             }
         }
         return run;
+    }
+
+    /** Whether a JSON file lacks its end, as after a power cut. */
+    static boolean isCutShort(Path file) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            if (bytes.length == 0 || bytes[bytes.length - 1] == 0) {
+                return true;
+            }
+            JsonMapper.shared().readTree(bytes);
+            return false;
+        } catch (JacksonException e) {
+            return e instanceof UnexpectedEndOfInputException;
+        } catch (IOException e) {
+            throw new BadInput(file + ": cannot be read", e);
+        }
     }
 
     private static Run reported(Path file) {

@@ -74,8 +74,11 @@ final class RecordReader {
         record Block(Path path, CsvFile file, int index) {}
         List<Block> blocks = new ArrayList<>();
         for (Path path : paths) {
-            CsvFile file = new CsvFile(path, kind.columns(), OPTIONAL_COLUMNS);
-            IntStream.range(0, file.blocks()).forEach(index -> blocks.add(new Block(path, file, index)));
+            CsvFile file = CsvFile.salvage(
+                    path, kind.columns(), OPTIONAL_COLUMNS, () -> evidence.cutShort(path, restingOn(kind)));
+            if (file != null) {
+                IntStream.range(0, file.blocks()).forEach(index -> blocks.add(new Block(path, file, index)));
+            }
         }
         blocks.parallelStream().forEach(block -> {
             Worker worker = new Worker();
@@ -85,6 +88,19 @@ final class RecordReader {
                 egressFolders.add(block.path().getParent());
             }
         });
+    }
+
+    /** The promises that cannot be shown without all the rows of this kind. */
+    static List<Promise> restingOn(Kind kind) {
+        return switch (kind) {
+            case MANIFEST -> List.of(Promise.VERIFIED);
+            case ASKS, ENDS -> List.of(Promise.VERIFIED, Promise.DEADLINE);
+            case CLOCKS, BOXES, SLOTS, LEASES -> List.of(Promise.SLOTS);
+            case RECEIPTS, LEDGER -> List.of(Promise.CREDIT);
+            case EGRESS -> List.of(Promise.CAP);
+            case WRITERS -> List.of(Promise.values());
+            case HOMES, FAULTS, SPENT, MEASURES, TIMINGS, NOTES -> List.of();
+        };
     }
 
     boolean hasSeveralOrigins() {

@@ -4,7 +4,9 @@ import hearthcast.BadInput;
 import hearthcast.bootstrap.NewCluster;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Role;
 import hearthcast.harness.record.CsvRecorder;
+import hearthcast.harness.record.Kind;
 import hearthcast.harness.rig.DrillDir;
 import hearthcast.harness.rig.Plan;
 import hearthcast.harness.world.World;
@@ -12,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Readies a host's output folder. */
 final class Workspace {
@@ -46,23 +47,24 @@ final class Workspace {
 
     /**
      * For a server host that starts after the drill has: it keeps the data that it had, and a new machine starts with
-     * none. The plan is written again and the record's empty files go, since a power cut may have left them so.
+     * none. The plan is written again, since a power cut may have emptied it. That may also have taken an origin's last
+     * rows without a trace, so the record is told.
      */
     static ClusterDir rejoin(DrillDir dir, Path scenarioFile, World world, Plan plan) throws IOException {
-        if (!ClusterDir.exists(dir.cluster())) {
-            ClusterDir fresh = create(dir, scenarioFile, world, plan);
-            fresh.spec().servers().forEach(server -> Folders.delete(fresh.dataDir(server)));
-            return fresh;
+        ClusterDir cluster;
+        if (ClusterDir.exists(dir.cluster())) {
+            DrillDir.write(dir.plan(), plan);
+            Files.write(dir.scenario(), Files.readAllBytes(scenarioFile));
+            cluster = ClusterDir.open(dir.cluster());
+        } else {
+            cluster = create(dir, scenarioFile, world, plan);
+            cluster.spec().servers().forEach(server -> Folders.delete(cluster.dataDir(server)));
         }
-        DrillDir.write(dir.plan(), plan);
-        Files.write(dir.scenario(), Files.readAllBytes(scenarioFile));
-        try (Stream<Path> files = Files.list(dir.out().resolve("record"))) {
-            for (Path file : files.toList()) {
-                if (Files.size(file) == 0) {
-                    Files.delete(file);
-                }
-            }
+        if (cluster.spec().servers().stream()
+                .anyMatch(
+                        server -> server.role() == Role.ORIGIN && server.host().equals(plan.host()))) {
+            CsvRecorder.markLost(dir.out(), Kind.EGRESS, plan.label("before-restart"));
         }
-        return ClusterDir.open(dir.cluster());
+        return cluster;
     }
 }

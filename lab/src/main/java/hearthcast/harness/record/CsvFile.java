@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV file with a header and one row to a line, cut into blocks that threads can read side by side without making an
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
 public final class CsvFile {
     public static final int MAX_LINE_BYTES = 1 << 16;
     static final int BLOCK_BYTES = 1 << 22;
+    private static final int TAIL_BYTES = 1 << 12;
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
     private final Path path;
@@ -32,21 +35,19 @@ public final class CsvFile {
     private final int[] fieldOfColumn;
     private final int fields;
     private final int firstRow;
+    private final @Nullable Runnable onCutShort;
 
     /** Reads the header, which must name all of {@code columns}. */
     public CsvFile(Path path, List<String> columns) {
-        this(path, columns, Set.of());
+        this(path, columns, Set.of(), sizeOf(path), null);
     }
 
-    /** The header may lack the {@code optional} ones. */
-    public CsvFile(Path path, List<String> columns, Set<String> optional) {
+    private CsvFile(Path path, List<String> columns, Set<String> optional, long size, @Nullable Runnable onCutShort) {
+        this.size = size;
+        this.onCutShort = onCutShort;
         this.path = path;
         this.columns = columns;
-        if (!Files.isRegularFile(path)) {
-            throw new BadInput(path + (Files.exists(path) ? ": not a regular file" : ": no such file"));
-        }
-        this.size = path.toFile().length();
-        byte[] head = read(0, MAX_LINE_BYTES);
+        byte[] head = read(path, size, 0, MAX_LINE_BYTES);
         if (head.length > 2 && (head[0] == 0 || head[1] == 0 || (head[0] & head[1] & 0xfe) == 0xfe)) {
             throw new BadInput(path + ": UTF-16 or binary; save it as UTF-8 text");
         }
@@ -69,6 +70,28 @@ public final class CsvFile {
                 .toArray();
     }
 
+    /**
+     * Opens a file whose machine may have lost power, which leaves it empty, ending in zeros, or ending in mid-row.
+     * {@code onCutShort} is then run, now or when that row is reached, and the rest is read. Null if nothing is left.
+     *
+     * @param optional the columns that the header may lack
+     */
+    public static @Nullable CsvFile salvage(
+            Path path, List<String> columns, Set<String> optional, Runnable onCutShort) {
+        long whole = sizeOf(path);
+        long written = lengthUpTo(path, whole, each -> each != 0);
+        long lines = lengthUpTo(path, written, each -> each == '\n');
+        // UTF-16 ends in a single zero, and gets its own message.
+        boolean zeroed = written == 0 || whole - written > 1;
+        long size = zeroed ? lines : whole;
+        // A last line need not end in a line feed, so only a header that is too short shows a cut.
+        boolean headless = size == 0 || (lines == 0 && isStartOfHeader(path, size, columns));
+        if (zeroed || headless) {
+            onCutShort.run();
+        }
+        return headless ? null : new CsvFile(path, columns, optional, size, onCutShort);
+    }
+
     public int blocks() {
         return (int) Math.ceilDiv(Math.max(0, size - firstRow), BLOCK_BYTES);
     }
@@ -81,7 +104,7 @@ public final class CsvFile {
     public void forEachRow(int block, Consumer<Row> action) {
         // Start one byte early: a row belongs here if the line feed before it is among the first BLOCK_BYTES.
         long offset = firstRow - 1 + (long) block * BLOCK_BYTES;
-        byte[] bytes = read(offset, BLOCK_BYTES + MAX_LINE_BYTES + 1);
+        byte[] bytes = read(path, size, offset, BLOCK_BYTES + MAX_LINE_BYTES + 1);
         int at = 0;
         while (bytes[at] != '\n') {
             at++;
@@ -103,8 +126,38 @@ public final class CsvFile {
                 at = next;
             }
         } catch (BadInput e) {
-            throw located(offset + at, e);
+            if (onCutShort == null || lengthUpTo(path, size, each -> each == '\n') != offset + at) {
+                throw located(offset + at, e);
+            }
+            onCutShort.run();
         }
+    }
+
+    private static boolean isStartOfHeader(Path path, long size, List<String> columns) {
+        String header = String.join(",", columns);
+        return size < header.length()
+                && header.startsWith(new String(read(path, size, 0, header.length()), UTF_8).strip());
+    }
+
+    private static long sizeOf(Path path) {
+        if (!Files.isRegularFile(path)) {
+            throw new BadInput(path + (Files.exists(path) ? ": not a regular file" : ": no such file"));
+        }
+        return path.toFile().length();
+    }
+
+    /** The position after the last such byte among the first {@code size}, or 0. */
+    private static long lengthUpTo(Path path, long size, IntPredicate wanted) {
+        for (long end = size; end > 0; end -= TAIL_BYTES) {
+            long start = Math.max(0, end - TAIL_BYTES);
+            byte[] bytes = read(path, end, start, TAIL_BYTES);
+            for (int at = bytes.length - 2; at >= 0; at--) {
+                if (wanted.test(bytes[at])) {
+                    return start + at + 1;
+                }
+            }
+        }
+        return 0;
     }
 
     private int find(String name, List<String> found) {
@@ -128,7 +181,7 @@ public final class CsvFile {
     }
 
     /** Up to {@code most} bytes, and then a line feed that stops every scan. */
-    private byte[] read(long offset, int most) {
+    private static byte[] read(Path path, long size, long offset, int most) {
         byte[] bytes = new byte[(int) Math.min(most, size - offset) + 1];
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             file.seek(offset);

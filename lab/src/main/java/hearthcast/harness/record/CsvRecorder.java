@@ -36,7 +36,9 @@ public final class CsvRecorder implements Recorder {
             throw new BadInput("cannot create the folder " + folder, e);
         }
         RunFile.write(folder, writer, run);
-        Arrays.stream(Kind.values()).forEach(this::row);
+        if (!durable) {
+            Arrays.stream(Kind.values()).forEach(this::row);
+        }
         mark("opened");
     }
 
@@ -45,9 +47,18 @@ public final class CsvRecorder implements Recorder {
         return new CsvRecorder(dir, writer, run, false);
     }
 
-    /** For a process that may be killed: each row is with the operating system before the call returns. */
+    /**
+     * For a process that may be killed: each row is with the operating system before the call returns. A file is made
+     * only for its first row, so one that a power cut leaves empty has lost something.
+     */
     public static CsvRecorder durable(Path dir, String writer, Run run) {
         return new CsvRecorder(dir, writer, run, true);
+    }
+
+    /** Leaves an empty file, which tells the check that rows of this kind are lost. */
+    public static void markLost(Path dir, Kind kind, String writer) throws IOException {
+        Path folder = Files.createDirectories(dir.resolve(Kind.FOLDER));
+        Files.write(folder.resolve(Kind.word(kind) + "-" + writer + ".csv"), new byte[0]);
     }
 
     /** Deletes the record of an earlier run in this folder. */

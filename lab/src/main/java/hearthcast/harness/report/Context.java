@@ -12,6 +12,7 @@ public record Context(
         List<String> regions,
         List<Event> events,
         List<String> notApplied,
+        List<String> filesCutShort,
         long clockErrorUs,
         long busiestSecondBytes,
         int hostsCheckedAlone,

@@ -144,7 +144,7 @@ final class Figures {
     }
 
     private void putEvidence(Findings findings) {
-        json.putObject("checked")
+        ObjectNode checked = json.putObject("checked")
                 .put("requests", score.totalRequests())
                 .put("boxes", context.boxes())
                 .put("leases", context.leases())
@@ -156,6 +156,7 @@ final class Figures {
                 .put("boxes_sampled_one_in", run.sampleOneIn())
                 .put("hosts_checked_alone", context.hostsCheckedAlone())
                 .put("scope", scope());
+        context.filesCutShort().forEach(checked.putArray("files_cut_short")::add);
         ObjectNode violations = json.putObject("violations");
         for (Promise promise : Promise.values()) {
             Findings.Stored found = findings.of(promise);

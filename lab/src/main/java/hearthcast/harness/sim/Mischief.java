@@ -10,11 +10,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Adds to a simulation the random faults that a scenario file cannot express. */
 final class Mischief {
     private static final int MOST_FAULTS = 12;
+    private static final int MOST_HOME_FAULTS = 3;
+    private static final int RESTARTS = 4;
 
     /** The record's number for a fault that is no event of the scenario. */
     private static final int NO_EVENT = -1;
@@ -34,12 +37,39 @@ final class Mischief {
     /** {@code diary} is told of each fault in a line. */
     static void addTo(Simulation simulation, Consumer<String> diary) {
         Mischief mischief = new Mischief(simulation);
-        for (int left = mischief.random.nextInt(1, MOST_FAULTS + 1); left > 0; left--) {
-            long fromUs = RandomScenario.drawStartUs(mischief.random);
-            long untilUs = fromUs + RandomScenario.drawLengthUs(mischief.random, fromUs);
-            String what = mischief.add(fromUs, untilUs);
+        mischief.addEach(mischief.random.nextInt(1, MOST_FAULTS + 1), mischief::add, diary);
+        mischief.addEach(mischief.random.nextInt(MOST_HOME_FAULTS + 1), mischief::addInHomes, diary);
+    }
+
+    private void addEach(int count, BiFunction<Long, Long, String> fault, Consumer<String> diary) {
+        for (int left = count; left > 0; left--) {
+            long fromUs = RandomScenario.drawStartUs(random);
+            long untilUs = fromUs + RandomScenario.drawLengthUs(random, fromUs);
+            String what = fault.apply(fromUs, untilUs);
             diary.accept(String.format(Locale.ROOT, "%.3f to %.3f s: %s", fromUs / 1e6, untilUs / 1e6, what));
         }
+    }
+
+    private String addInHomes(long fromUs, long untilUs) {
+        return random.nextBoolean() ? rebind(fromUs, untilUs) : restartAgainAndAgain(fromUs, untilUs);
+    }
+
+    private String rebind(long fromUs, long untilUs) {
+        BitSet homes = some(0, world.homes());
+        homes.stream()
+                .mapToObj(studio.network::machine)
+                .forEach(home -> home.lane().at(random.nextLong(fromUs, untilUs), home::rebind));
+        return "the routers of " + homes.cardinality() + " homes rebind";
+    }
+
+    /** Each outage is so short that leases and grants from before it are still running after it. */
+    private String restartAgainAndAgain(long fromUs, long untilUs) {
+        BitSet boxes = some(0, world.boxes());
+        boxes.stream()
+                .forEach(box -> random.longs(RESTARTS, fromUs, untilUs)
+                        .forEach(atUs ->
+                                hit(box, State.OFFLINE, atUs, Math.min(untilUs, atUs + random.nextLong(1, 300_000)))));
+        return boxes.cardinality() + " boxes restart " + RESTARTS + " times";
     }
 
     private String add(long fromUs, long untilUs) {

@@ -35,11 +35,15 @@ final class RandomScenario {
     private static final int MOST_EVENTS = 10;
 
     private final SplittableRandom random;
+    /** For what real homes add to a world. */
+    private final SplittableRandom homes;
+
     private final List<Area> regions;
     private final Library library;
 
-    private RandomScenario(SplittableRandom random) {
+    private RandomScenario(SplittableRandom random, SplittableRandom homes) {
         this.random = random;
+        this.homes = homes;
         regions = IntStream.range(0, random.nextInt(1, 4)).mapToObj(this::area).toList();
         library = new Library(
                 random.nextInt(1, 40),
@@ -53,7 +57,8 @@ final class RandomScenario {
     }
 
     static Scenario draw(long seed) {
-        return new RandomScenario(new SplittableRandom(seed).split()).scenario(seed);
+        SplittableRandom root = new SplittableRandom(seed);
+        return new RandomScenario(root.split(), root.split()).scenario(seed);
     }
 
     /** When a fault starts. */
@@ -80,8 +85,8 @@ final class RandomScenario {
                         oneOf(3_000_000, 4_000_000, 4_000_000, 6_000_000),
                         40_000_000,
                         List.of(oneOf(25, 50, 100) * MBPS),
-                        0,
-                        Scenario.Player.LIBRARY),
+                        List.of(0, 0, 6_000_000, 24_000_000, 24_000_000).get(homes.nextInt(5)),
+                        homes.nextBoolean() ? Scenario.Player.HLS : Scenario.Player.LIBRARY),
                 new Scenario.Network(
                         random.nextInt(60_000),
                         random.nextInt(20_000),
@@ -90,12 +95,32 @@ final class RandomScenario {
                         oneOf(0.0, 0.001, 0.01),
                         oneOf(0.0, 0.0, 0.05),
                         oneOf(0, 100, Tuning.MAX_DRIFT_PPM, Tuning.MAX_DRIFT_PPM),
-                        Scenario.Routers.NONE),
+                        routers()),
                 regions,
                 List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
-                Stream.generate(this::event)
-                        .limit(random.nextInt(MOST_EVENTS + 1))
+                Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
                         .toList());
+    }
+
+    /** Two in five homes at least can be reached from behind any router, so that no viewer is left without boxes. */
+    private Scenario.Routers routers() {
+        if (homes.nextInt(3) == 0) {
+            return Scenario.Routers.NONE;
+        }
+        return new Scenario.Routers(
+                List.of(homes.nextDouble(0.2), homes.nextDouble(0.2), homes.nextDouble(0.45), homes.nextDouble(0.15)),
+                homes.nextBoolean() ? 30_000_000 : 120_000_000,
+                homes.nextBoolean() ? Event.NEVER : 2_000_000_000L,
+                homes.nextBoolean() ? 0 : homes.nextDouble());
+    }
+
+    /** Now and then every scheduler of every region restarts at once. */
+    private Stream<Event> badDeploy() {
+        long atUs = drawStartUs(homes);
+        long forUs = drawLengthUs(homes, atUs);
+        return IntStream.range(0, homes.nextInt(4) == 0 ? regions.size() : 0)
+                .mapToObj(region ->
+                        new Event.Kill(atUs, new Target(Role.SCHEDULER, region, Target.ALL), forUs, Event.Disk.KEPT));
     }
 
     private Area area(int number) {
@@ -106,7 +131,7 @@ final class RandomScenario {
                 3 * viewers + 6 * schedulers + random.nextInt(20),
                 viewers,
                 schedulers,
-                Double.POSITIVE_INFINITY);
+                homes.nextInt(4) == 0 ? homes.nextInt(500, 2_000) : Double.POSITIVE_INFINITY);
     }
 
     private BoxClass boxClass(String name, double share, double worstRate) {
@@ -128,8 +153,8 @@ final class RandomScenario {
                 random.nextDouble(worstRate),
                 random.nextDouble(worstRate),
                 random.nextDouble(0.3),
-                0,
-                0);
+                sound ? 0 : homes.nextDouble(0.3),
+                homes.nextDouble(1, 40));
     }
 
     private Event event() {

@@ -99,6 +99,9 @@ public record RandomTrial(long seed, long requests, List<String> problems) {
         if (score.total(Measure.FETCHES_NOT_ALLOWED) > 0) {
             problems.add("viewers fetched beyond what they may read ahead");
         }
+        if (score.total(Measure.UPLOADS_NOT_HELD) > 0) {
+            problems.add("sources took on uploads of chunks that they did not have");
+        }
         if (!drained) {
             problems.add("receipts were still unanswered " + Scenario.DRAIN_US / 1_000_000 + " s after viewing ended");
         }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class CheckerTest {
@@ -285,6 +286,54 @@ class CheckerTest {
         assertThatThrownBy(() -> check(dir))
                 .isInstanceOf(BadInput.class)
                 .hasMessageEndingWith("ends-0.csv line 2: 2 fields where the header has 6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\0\0\0\0", "at_us,by", "at_us,bytes\n5,1\n70", "at_us,bytes\n5,1\n70,1\0\0\0"})
+    void aFileThatAPowerCutShortenedLeavesOnlyItsPromiseUnproven(String left) throws IOException {
+        sound().writeTo(dir);
+        Files.writeString(dir.resolve("record/egress-lost.csv"), left);
+
+        Report report = check(dir);
+
+        assertThat(report.violations()).containsExactly("cap: evidence is missing: egress-lost.csv is cut short");
+        assertThat(report.json().at("/checked/files_cut_short/0").asString()).isEqualTo("egress-lost.csv");
+    }
+
+    @Test
+    void aSchedulersHostThatLostPowerCostsNoPromise() throws IOException {
+        sound().writeTo(dir);
+        Files.writeString(dir.resolve("record/run-host3.json"), "");
+        Files.writeString(dir.resolve("record/run-host4.json"), "{\"version\":1,\"run\":{\"mo");
+        Files.writeString(dir.resolve("record/faults-host3.csv"), "");
+        Files.writeString(dir.resolve("record/measures-host3.csv"), "measure,region,second,amount\nscheduler_da");
+
+        assertThat(check(dir).violations()).isEmpty();
+
+        Files.writeString(dir.resolve("record/requests-checked.json"), "");
+        assertThat(check(dir).kept(Promise.DEADLINE)).isFalse();
+    }
+
+    @Test
+    void oneHoldersRowsForALeaseAreOneSpanAndAnotherHoldersAreNot() throws IOException {
+        sound().writeTo(dir);
+        Path more = dir.resolve("record/leases-more.csv");
+        String rows = "lease,box,holder,from_us,until_us\nL9,one,ann,20000000,22000000\n";
+        Files.writeString(more, rows + "L9,one,ann,21000000,23000000\n");
+        assertThat(check(dir).violations()).isEmpty();
+
+        Files.writeString(more, rows + "L9,one,bob,21000000,23000000\n");
+        assertThat(check(dir).kept(Promise.SLOTS)).isFalse();
+
+        Files.writeString(more, rows + "L9,one,ann,24000000,25000000\nL8,one,bob,22500000,23000000\n");
+        assertThat(check(dir).kept(Promise.SLOTS)).isFalse();
+    }
+
+    @Test
+    void aRequestPlayedAtTheLowerRungThatItAskedForIsDowngraded() {
+        sound().replace("asks", "r2", "r2,bob,east,film,0,2000,2000000,6000000").writeTo(dir);
+
+        assertThat(check(dir).score().downgraded(0, 100)).isEqualTo(1);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static hearthcast.harness.scenario.Scenarios.SMALL;
 import static hearthcast.harness.scenario.Scenarios.edited;
 import static hearthcast.harness.scenario.Scenarios.parse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import hearthcast.core.Node;
@@ -14,6 +15,7 @@ import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.core.transfer.Transfer.End;
 import hearthcast.harness.check.Audit;
+import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.Runs;
 import hearthcast.harness.world.World;
 import java.util.ArrayList;
@@ -157,6 +159,77 @@ class NetworkTest {
     }
 
     @Test
+    void aPullWaitsForTheSourcesRouterToOpenAndARebindBreaksTheTransfer() {
+        open(edited("[network]", "[network]\nnat.port_restricted = 1"));
+        Machine box = box(0);
+        long server =
+                network.addServer(lanes.all().getLast(), Machine.Kind.SERVER, 0).address();
+        long viewerSeen = network.machine(VIEWER).send(server);
+        Pull pull = new Pull(VIEWER, box.send(server));
+        lanes.runUntil(100_000);
+        process(0).sendNear(viewerSeen, new UnsafeBuffer(new byte[4]), 4);
+
+        lanes.runUntil(641_000);
+        assertThat(pull.transfer.verifiedChunks()).isEqualTo(16);
+        box.rebind();
+        lanes.runUntil(5_000_000);
+
+        assertThat(pull.transfer.verifiedChunks()).isEqualTo(16);
+        assertThat(pull.end).isNull();
+        assertThat(heardAtUs).isEmpty();
+    }
+
+    @Test
+    void aMovingTransferKeepsItsMappings() {
+        open(edited("[network]", "[network]\nnat.cone = 1\nnat.timeout_s = 0.2"));
+        long server =
+                network.addServer(lanes.all().getLast(), Machine.Kind.SERVER, 0).address();
+        Machine box = box(0);
+        long seen = box.send(server);
+        Pull pull = new Pull(VIEWER, seen);
+
+        lanes.runUntil(1_100_000);
+        pull.assertEnded(End.COMPLETE, 1_020);
+        assertThat(box.letsIn(server, seen)).isTrue();
+        lanes.runUntil(1_300_000);
+        assertThat(box.letsIn(server, seen)).isFalse();
+    }
+
+    @Test
+    void lossSlowsATransfer() {
+        open(edited("peer_rtt_ms = 20", "peer_rtt_ms = 100\nloss = 0.01"));
+        Pull pull = new Pull(VIEWER, box(0));
+        lanes.runUntil(5_000_000);
+        pull.assertEnded(End.COMPLETE, 100 + Math.round(1_000 / Goodput.ofPath(0.01, 100_000)));
+        assertThat(pull.endedUs).isGreaterThan(1_200_000);
+    }
+
+    @Test
+    void aSchedulersShardsShareItsBudgetAndDropWhatWouldWaitTooLong() {
+        open(edited("schedulers = 3", "schedulers = 3\nscheduler_datagrams_per_s = 50"));
+        Machine shard = network.addShard(lanes.all().getLast(), 0);
+        List<Machine> shards = List.of(shard, network.addShardBeside(shard));
+        shards.forEach(this::serve);
+        for (int sent = 0; sent < 20; sent++) {
+            process(0).send(shards.get(sent % 2).address(), new UnsafeBuffer(new byte[4]), 4);
+        }
+        lanes.runUntil(1_000_000);
+        assertThat(heardAtUs).containsExactly(4_000L, 24_000L, 44_000L, 64_000L, 84_000L, 104_000L);
+    }
+
+    @Test
+    void onlyVerifiedChunksCanBeRelayed() {
+        open(SMALL);
+        Pull pull = new Pull(VIEWER, box(0));
+        lanes.runUntil(541_000);
+        assertThat(pull.transfer.verifiedChunks()).isEqualTo(16);
+
+        assertThat(pull.assembly.part(8, 16).manifest()).isEqualTo(Tokens.part(SEGMENT, 8, 16));
+        assertThat(pull.assembly.part(8, 16).content()).hasSize(500_000);
+        assertThatThrownBy(() -> pull.assembly.part(8, 17)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
     void aDriftingClockConvertsBothWays() {
         open(edited("[network]", "[network]\nclock_drift_ppm = 1000"));
         Incarnation process = serve(network.machine(0));
@@ -209,9 +282,13 @@ class NetworkTest {
         long endedUs;
 
         Pull(int viewer, Machine source) {
+            this(viewer, source.address());
+        }
+
+        Pull(int viewer, long address) {
             assembly = transfers.transport(process(viewer)).assemble(SEGMENT);
             Ticket ticket = new Ticket(0, 0, 0, 0, SEGMENT, 0, Chunks.COUNT, 0, viewer, 0);
-            transfer = assembly.fetch(source.address(), ticket, 0, Chunks.COUNT, this::onEnd);
+            transfer = assembly.fetch(address, ticket, 0, Chunks.COUNT, this::onEnd);
         }
 
         private void onEnd(End how) {
