@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.ZoneId;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -59,7 +60,8 @@ final class Lender implements Consumer<Exchange> {
         historyFile = dataDir.resolve("uptime");
         history = readHistory(historyFile);
         saver = new DiskThreads("box-state", 1, 4);
-        allowance = new Allowance(household, Clock.systemDefaultZone(), dataDir.resolve("usage"), saver::offer);
+        allowance =
+                new Allowance(household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), saver::offer);
         cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         resources.add(() -> {

@@ -3,7 +3,6 @@ package hearthcast.hls.gateway;
 import hearthcast.client.Fetched.From;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
-import hearthcast.hls.TitleIndex.Rung;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -39,7 +38,6 @@ final class FileSender {
     private final ObjLongConsumer<GatewayCounter> counters;
     private final Playback playback;
     private final List<Piece> pieces;
-    private final List<Rung> rungs;
     private final String contentType;
     private final long size;
 
@@ -58,7 +56,6 @@ final class FileSender {
         this.counters = counters;
         playback = file.playback();
         pieces = file.pieces();
-        rungs = file.rungs();
         contentType = file.contentType();
         size = size(pieces);
     }
@@ -122,7 +119,7 @@ final class FileSender {
                 return end;
             }
             Playback.Pace pace = mayPace && isFirst
-                    ? playback.pace(piece, end - first, rungs, request.player().isBrowser())
+                    ? playback.pace(piece, end - first, request.player().isBrowser())
                     : Playback.Pace.NONE;
             long spreadNs = verified.isAwaited()
                     ? 0

@@ -9,9 +9,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.gateway.HandOver;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
-import hearthcast.hls.TitleIndex.Rung;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +74,7 @@ final class Playback {
      * How long after the request these bytes of the piece should have been handed over, for the player to take the rung
      * that is advised for the next segment.
      */
-    Pace pace(Piece piece, int bytes, List<Rung> rungs, boolean isBrowser) throws InterruptedException {
+    Pace pace(Piece piece, int bytes, boolean isBrowser) throws InterruptedException {
         Title title = fetcher.catalog().title(id);
         int track = piece.track();
         int top = title == null || track >= title.tracks().size() ? Track.NONE : HandOver.top(title, track);
@@ -90,11 +88,10 @@ final class Playback {
         if (advised != top) {
             segments.onShortage();
         }
-        long wholeUs = HandOver.delayUs(
-                title, rung -> declaredKbps(title, rungs, rung), track, advised, piece.length(), Integer.MAX_VALUE);
+        long wholeUs = HandOver.delayUs(title, track, advised, piece.length(), Integer.MAX_VALUE);
         Position position = positions.get(top);
         if (isBrowser && position != null && position.playsUntilNs - System.nanoTime() < SHORT_BUFFER.toNanos()) {
-            wholeUs = Math.max(wholeUs, HandOver.briskUs(declaredKbps(title, rungs, top), piece.length()));
+            wholeUs = Math.max(wholeUs, HandOver.briskUs(title.tracks().get(top).kbps(), piece.length()));
         }
         return new Pace(
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(wholeUs * bytes / piece.length())), advised != top);
@@ -112,13 +109,5 @@ final class Playback {
         long bufferNs = Math.max(0, before.playsUntilNs - nowNs) + (sequence - before.sequence) * segmentNs;
         positions.put(ladder, new Position(sequence, nowNs + bufferNs));
         return false;
-    }
-
-    private static int declaredKbps(Title title, List<Rung> rungs, int track) {
-        return rungs.stream()
-                .filter(rung -> rung.track() == track)
-                .mapToInt(Rung::kbps)
-                .min()
-                .orElse(title.tracks().get(track).kbps());
     }
 }

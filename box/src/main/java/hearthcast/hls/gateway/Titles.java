@@ -23,11 +23,10 @@ final class Titles {
 
     /** Holds nothing else of the index, which may be dropped while the answer is under way. */
     sealed interface Found {
-        /** @param query for the URIs in it */
+        /** A playlist or MPD, and the query for the URIs in it. */
         record Text(Document document, String query) implements Found {}
 
-        record File(Playback playback, String contentType, List<Piece> pieces, List<TitleIndex.Rung> rungs)
-                implements Found {}
+        record File(Playback playback, String contentType, List<Piece> pieces) implements Found {}
 
         record Redirect(String location) implements Found {}
 
@@ -77,11 +76,7 @@ final class Titles {
             return new Found.Text(document, target.token() + between + edition);
         }
         if (pieces != null) {
-            return new Found.File(
-                    opened.playback(),
-                    ContentTypes.of(target.path()),
-                    pieces,
-                    contents.index().rungs());
+            return new Found.File(opened.playback(), ContentTypes.of(target.path()), pieces);
         }
         if (target.path().isEmpty()) {
             String entry = "/"

@@ -2,20 +2,19 @@ package hearthcast.core.gateway;
 
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import java.util.function.IntUnaryOperator;
 
 /**
  * The pace at which a verified segment goes to a player, so that the player chooses the advised rung by itself.
  *
  * <p>Players choose by the throughput that they measure. They keep a rung at up
  * to 95% and climb to one at up to 85%, so the pace is just too slow for the rung above the advised one. No lower pace is used, because players also remember it,
- * and would be slower to climb back.
+ * and would be slower to climb back. Rungs count at their mean rates, the least that any player takes them for.
  */
 public final class HandOver {
     /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */
-    private static final double MOST_OF_PLAYING_TIME = 0.97;
+    private static final double MOST_OF_PLAYING_TIME = 0.99;
 
-    /** Times the rate of the rung above, for a player that is not above the advised one. */
+    /** For a player that is not above the advised rung, the pace is this many times the rate of the next one up. */
     private static final double SHORT_OF_CLIMBING = 1.15;
 
     private static final int BRISK_TIMES_TOP = 10;
@@ -30,17 +29,11 @@ public final class HandOver {
      * @param advised the one for the next segment
      */
     public static int delayUs(Title title, int track, int advised, int bytes, int deadlineUs) {
-        return delayUs(title, rung -> title.tracks().get(rung).kbps(), track, advised, bytes, deadlineUs);
-    }
-
-    /** @param declaredKbps each track's rate as the player was told it */
-    public static int delayUs(
-            Title title, IntUnaryOperator declaredKbps, int track, int advised, int bytes, int deadlineUs) {
         int above = above(title, advised);
         if (above == Track.NONE) {
             return 0;
         }
-        double kbps = declaredKbps.applyAsInt(above)
+        double kbps = title.tracks().get(above).kbps()
                 * (title.rungsBelow(track) > title.rungsBelow(advised) ? 1 : SHORT_OF_CLIMBING);
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;

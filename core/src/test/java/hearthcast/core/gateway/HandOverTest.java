@@ -29,11 +29,9 @@ class HandOverTest {
     }
 
     @Test
-    void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOneAsThePlayerKnowsIt() {
+    void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOne() {
         assertThat(delayUs(LOWEST, LOWEST, LONG_US)).isBetween(1_701_000, 1_800_000);
         assertThat(delayUs(LOWEST, MIDDLE, LONG_US)).isBetween(851_000, 900_000);
-        assertThat(HandOver.delayUs(FILM, _ -> 2_500, LOWEST, LOWEST, 500_000, LONG_US))
-                .isBetween(1_361_000, 1_440_000);
     }
 
     @Test
