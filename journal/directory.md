@@ -39,8 +39,8 @@ so only replacing and unpublishing are slow in a large fleet.
   up to eight other servers'. If all of those are stale too, it can still start on an old share; the cap is then the earlier one.
 - A control replica supplies nothing while it is outside a quorum, because it may be replaying its log.
 - Versions are the larger of the last plus one and the leader's clock. With a plain counter, a control that `recover` had set
-  back would be ignored by every node until it had counted past its old self. Title ids that were lost in such a disaster can
-  be given out again; nothing guards against that.
+  back would be ignored by every node until it had counted past its old self. That proved not to be enough: see
+  [in-force.md](in-force.md).
 
 ## Splitting the cap
 
@@ -78,3 +78,14 @@ its own mean sizes, as published films do; the array helps always. Homes keep ea
 A home also rewrote the whole catalogue, 2 MB with a sync, for every title published anywhere. It now stores pages by hash as
 they arrive and writes the head last. Servers keep the single file, since they hold the pages' bytes anyway to pass them on,
 and storing first would delay a revocation.
+
+## Names and IPv6
+
+| Who looks a server's name up | Verdict |
+|---|---|
+| Each home | Not built. It suits split DNS, but a home could not start without DNS, and homes could disagree about a shard. |
+| `apply`, once | Not built. A moved name would go unnoticed. |
+| **Control's leader, every 30 s, through the log** | Chosen. A name keeps its address while that is among the answers, so round-robin DNS changes nothing. |
+
+The head still numbers each server by IPv4 address and port, and lists IPv6 beside that. So caches of 0.2.0 open unchanged, and one format
+serves throughout an upgrade. A server with no IPv4 takes a number from 0.0.0.0/8.

@@ -29,3 +29,28 @@ The first version had each home change its key within a minute. That was a wrong
 
 The operator now gives the spread, and the directory carries it. At the default six hours, 0.13% of boxes are out and control
 sees 650 homes a second.
+
+## Replacing the keys that homes know
+
+A stolen certificate, directory key or manifest key meant a new cluster. A home that has been off for a year knows only its join file, so
+whatever replaces a key has to be provable from that. These options were weighed on paper; only the last was built.
+
+| Who signs a successor | Verdict |
+|---|---|
+| The key being replaced | Its thief can sign one too |
+| A new offline root key | Join files already in homes do not have it |
+| **The directory key and the manifest key together** | Both are in every join file, and no server or publisher holds both |
+
+Steps travel beside the directory, not inside its signed head. They then cost nothing until there is a new one, and a home that holds a thief's
+directory, with a version that nothing can outrank, still hears that its key is retired and drops it.
+
+There are three steps: accept, use, retire. With two, a server that missed the second would be refused by the very peers that could tell it.
+Sending the new secrets through the directory would have spared the operator a copy, and handed them to the thief of the old certificate.
+
+Replacing a trust manager is not enough for TLS, since open connections and resumed sessions are never checked again. Each change makes a new
+context, closes Raft's sockets and the clients' pools, and a listener checks the peer at each call. On nine local processes a whole
+replacement of the certificate took 1.6 s, and a live stream lost none of the 20 segments asked for through five rotations.
+
+Retiring a manifest key keeps every title, because origins' manifests are signed again, but not the boxes' copies. Keeping those needs either a
+way to fetch a signature alone, or a list of each title's old manifests under the new key; both change the peer path, and neither is built. So
+the manifest key is the one kind that is not retired by default.

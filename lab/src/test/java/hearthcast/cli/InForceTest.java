@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -106,10 +107,12 @@ class InForceTest {
     void aServerThatIgnoresControlFailsStatusAndCommands() throws Exception {
         standInForTheOrigin(() -> 1e15);
 
+        CompletableFuture<Program> announce =
+                CompletableFuture.supplyAsync(() -> run("announce --title t3 --viewers 1"));
         Program status = run("status");
         assertThat(status.status()).isOne();
         assertThat(status.out()).containsPattern("origin-0 .* stale .* ignores control");
-        assertThat(run("purge --title t3").status()).isOne();
+        assertThat(announce.get().status()).isOne();
     }
 
     @Test
