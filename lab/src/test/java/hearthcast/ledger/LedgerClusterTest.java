@@ -322,7 +322,7 @@ class LedgerClusterTest {
             TestCluster.eventually(
                     "the ledger has the keys",
                     () -> Survey.of(admin, cluster.spec().ledgers(), Duration.ofSeconds(5)).answers().values().stream()
-                                    .filter(status -> status.sum("directory_version") >= version)
+                                    .filter(status -> status.sum("directory_version") >= (double) version)
                                     .count()
                             == ClusterSpec.REPLICAS);
         }
