@@ -266,7 +266,7 @@ class LedgerClusterTest {
         startLedger();
         keys = cluster.initialKeyring();
         DatagramSocket socket = DatagramSocket.bind(loop, Address.of(127 << 24 | 1, 0));
-        env = new LoopEnv(loop, socket::send);
+        env = new LoopEnv(loop, socket);
         loop.run(() -> socket.receive((datagram, length, _) -> {
             Inbound inbound = new Inbound();
             if (inbound.open(datagram, length, keys, new Mac()) && inbound.type() == SettledDecoder.TEMPLATE_ID) {
