@@ -1,0 +1,38 @@
+# A world of real homes
+
+Version 0.2.0 scored well in a world where every box could be dialled, loss cost nothing, and schedulers were infinitely fast. With
+routers and a limit on datagrams added, the same cores refused 99,093 per 100,000 on a calm evening. That is the check that the new
+world bites.
+
+## What a line carries
+
+The released model counted a line's whole rate as content. The peer transport spends about a ninth on headers, tags and pulls.
+
+| Option | Against it |
+|---|---|
+| Charge headers always | No earlier figure stays comparable, even on an ideal network. |
+| Charge only what loss adds | Every line would be 12% faster than the real transport makes it. |
+| Whole lines without loss, the transport's own figure with any | A step between no loss and a little. Chosen: every scenario that is meant to be realistic has loss. |
+
+With it, the old cores' downgrades rose from 990 to 2,407 where 30% of pairs cannot connect, and from 9,543 to 12,729 close to the live
+edge. On slow lines they fell, from 67,180 to 30,038; the handshake between homes went in the same change, and the two effects were not
+measured apart.
+
+## Routers in a drill
+
+Thousands of homes share each socket, so the kernel cannot be their router. A socket for each home would cost a descriptor and a wake-up
+each, and network namespaces need privileges that a drill must not. So a home's address is made up, and datagrams carry both ends in a
+16-byte trailer. The address encodes the home and its thread, so any host finds the real socket without being told. The simulator and drills
+then share one class for routers.
+
+## Waste
+
+Waste used to be counted when a segment was assembled. With reading ahead, a segment can be assembled and never played, and bytes fetched in the
+warm-up are played after it: 24 s of 270 would have hidden up to 9% of waste, three times the mark. Bytes that were read ahead now count when
+their segment is asked for or left behind.
+
+## Power cuts
+
+Every writer used to open a file of every kind, so a scheduler's host that lost power left a dozen empty files, which had to be deleted by hand.
+Ignoring empty files would also pass an origin that had lost its egress. Writers that may be killed now make a file only for a first row, so
+an empty one means lost rows, and fails the promises that rest on its kind.
