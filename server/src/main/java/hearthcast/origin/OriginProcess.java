@@ -103,7 +103,7 @@ public final class OriginProcess implements AutoCloseable {
         store = resources.add(new OriginStore(dataDir.resolve("segments"), verifier, directory::isPurged));
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
         Peers peers = new Peers(watch);
-        repair = new Repair(store, directory::catalog, peers, this::announceIfLive);
+        repair = new Repair(store, directory::listing, peers, this::announceIfLive);
         cache = new SourceCache(dataDir.resolve("cache"), verifier, cacheBytes);
         sources = new Sources(store, peers, directory::listing);
         reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair));

@@ -7,6 +7,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Segment;
+import hearthcast.directory.Listing;
 import hearthcast.media.SegmentCodec;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -46,7 +48,7 @@ final class Repair {
     private static final int FAR_BEHIND = 100;
 
     private final OriginStore store;
-    private final Supplier<Catalog> catalog;
+    private final Supplier<Listing> listing;
     private final Peers peers;
     private final LongConsumer onStored;
     private final Map<Integer, Long> lackingByTitle = new ConcurrentHashMap<>();
@@ -63,9 +65,9 @@ final class Repair {
     /** {@link #catchUpLive} owns it. */
     private final Map<Server, Long> unsharedSeen = new HashMap<>();
 
-    Repair(OriginStore store, Supplier<Catalog> catalog, Peers peers, LongConsumer onStored) {
+    Repair(OriginStore store, Supplier<Listing> listing, Peers peers, LongConsumer onStored) {
         this.store = store;
-        this.catalog = catalog;
+        this.listing = listing;
         this.peers = peers;
         this.onStored = onStored;
     }
@@ -112,12 +114,13 @@ final class Repair {
 
     /** Checks the titles that are new in the catalogue, those of which the disk has nothing first. From one thread. */
     void follow() throws IOException {
-        Catalog now = catalog.get();
+        Catalog now = listing.get().catalog();
         if (now.equals(followed)) {
             return;
         }
-        listedSegments = now.titles().stream().mapToLong(Repair::segments).sum();
-        lackingByTitle.keySet().removeIf(id -> now.title(id) == null);
+        listedSegments =
+                listing.get().titles().stream().mapToLong(Repair::segments).sum();
+        lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
         Set<Integer> present = new HashSet<>(store.titles());
         for (Title title : now.titles().stream()
                 .filter(title -> !known.contains(title.id()))
@@ -130,11 +133,11 @@ final class Repair {
     }
 
     /** One round over the titles that are due: live ones first, then the most popular. */
-    Duration mendDue() throws InterruptedException {
+    Duration mendDue() throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         long before = repaired();
-        Catalog now = catalog.get();
-        lackingByTitle.keySet().removeIf(id -> now.title(id) == null);
+        Catalog now = listing.get().catalog();
+        lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
         due.removeIf(id -> now.title(id) == null);
         List<Callable<Boolean>> jobs = due.stream()
                 .map(now::title)
@@ -146,7 +149,9 @@ final class Repair {
                 .toList();
         try (ExecutorService threads =
                 Executors.newFixedThreadPool(TITLES_AT_ONCE, Thread.ofVirtual().factory())) {
-            threads.invokeAll(jobs);
+            for (Future<Boolean> job : threads.invokeAll(jobs)) {
+                OriginWatch.await(job, () -> false);
+            }
         }
         long idleNs = repaired() == before ? (System.nanoTime() - startNs) * IDLE_FACTOR : 0;
         return Duration.ofNanos(Math.clamp(idleNs, SHORTEST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
@@ -160,7 +165,7 @@ final class Repair {
             missed |= !unshared.equals(unsharedSeen.put(peer.getKey(), unshared));
         }
         if (missed) {
-            catalog.get().titles().stream().filter(Title::live).forEach(this::mend);
+            listing.get().catalog().titles().stream().filter(Title::live).forEach(this::mend);
         }
         return SHORTEST_PAUSE;
     }
@@ -208,7 +213,7 @@ final class Repair {
         List<Long> wanted = peers.stock(peer, title.id(), filter).stream()
                 .filter(key -> !held.contains(key) && !store.isTrimmed(key))
                 .toList();
-        while (!wanted.isEmpty() && catalog.get().title(title.id()) != null) {
+        while (!wanted.isEmpty() && listing.get().catalog().title(title.id()) != null) {
             List<Long> asked = wanted.subList(0, Math.min(wanted.size(), KEYS_PER_CALL));
             obstacle = null;
             Links links = peers.links(peer, title.id(), asked);
@@ -242,12 +247,17 @@ final class Repair {
                     - held.subSet(SegmentKey.of(title.id(), track, 0), SegmentKey.of(title.id(), track, segments))
                             .size();
         }
-        if (lacking == 0) {
+        if (lacking == 0 || !isCurrent(title.id())) {
             lackingByTitle.remove(title.id());
         } else {
             lackingByTitle.put(title.id(), lacking);
         }
         return lacking;
+    }
+
+    /** A replaced edition is repaired too, but is not counted: publishing again is the cure for a lost title. */
+    private boolean isCurrent(int title) {
+        return listing.get().pageOf(title).titles().containsKey(title);
     }
 
     private static long segments(Title title) {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads in-place titles from the service's own store, and passes on only what matches the signed hashes. A title stays
- * failing until the very segment that failed can be read again. Thread-safe; reads block.
+ * failing until the very segment that failed can be read again, or the title is published again. Thread-safe; reads block.
  */
 final class Sources {
     private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
@@ -94,7 +94,7 @@ final class Sources {
 
     /** Tries failing titles again. After a success the next are tried at once, so a source that returns clears quickly. */
     Duration retry() throws IOException {
-        failing.keySet().removeIf(title -> listing.get().catalog().title(title) == null);
+        failing.keySet().removeIf(title -> !listing.get().pageOf(title).titles().containsKey(title));
         List<Failure> failures = new ArrayList<>(failing.values());
         Collections.shuffle(failures);
         boolean cured = false;
@@ -162,10 +162,12 @@ final class Sources {
             return new Segment(link.manifest(), content);
         } catch (IOException e) {
             (e instanceof Changed ? changed : unavailable).increment();
-            Title title = listing.get().catalog().title(found.title());
-            String why = "'" + (title == null ? found.title() : title.name()) + "' cannot be read: " + e.getMessage();
-            if (failing.put(found.title(), new Failure(link.key(), why)) == null) {
-                LOG.warn("{}", why);
+            Title current = listing.get().pageOf(found.title()).titles().get(found.title());
+            if (current != null) {
+                String why = "'" + current.name() + "' cannot be read: " + e.getMessage();
+                if (failing.put(current.id(), new Failure(link.key(), why)) == null) {
+                    LOG.warn("{}", why);
+                }
             }
             return null;
         }

@@ -190,6 +190,24 @@ class OriginsTest {
     }
 
     @Test
+    void aTitleThatEveryOriginHasLostIsCuredByPublishingItAgain() throws Exception {
+        Title lost = publishAll(Map.of("film", edition("film", 2, 1_000, 1)))
+                .getFirst()
+                .title();
+        cluster.stopAndWipe(0);
+        cluster.stopAndWipe(1);
+        cluster.startBoth();
+        cluster.awaitProblem(0, "3 missing or damaged");
+
+        Upload.Result again =
+                publishAll(Map.of("film", edition("film", 2, 1_000, 1))).getFirst();
+
+        assertThat(again.title().id()).isGreaterThan(lost.id());
+        cluster.awaitHealthy(0);
+        cluster.awaitHealthy(1);
+    }
+
+    @Test
     void anOriginRefusesOtherBytesUnderAKeyThatOnlyTheOtherOriginHolds() throws Exception {
         long key = SegmentKey.of(cluster.control.begin("tv", "", false), 0, 0);
         cluster.stop(0);
