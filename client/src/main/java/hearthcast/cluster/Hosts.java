@@ -95,6 +95,11 @@ public final class Hosts {
                 .toList();
     }
 
+    /** The plain HTTP address of a port that has been bound. */
+    public static URI url(InetAddress host, int port) {
+        return uri("http", host.getHostAddress(), port);
+    }
+
     static URI uri(String scheme, String host, int port) {
         return URI.create(scheme + "://" + join(host, port));
     }

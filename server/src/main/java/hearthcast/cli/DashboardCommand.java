@@ -3,6 +3,7 @@ package hearthcast.cli;
 import hearthcast.BadInput;
 import hearthcast.admin.Listener;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.Hosts;
 import hearthcast.dashboard.Dashboard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -56,6 +57,6 @@ final class DashboardCommand implements Callable<Integer> {
     }
 
     private static URI url(InetSocketAddress host, int port) {
-        return URI.create("http://" + host.getAddress().getHostAddress() + ":" + port + "/");
+        return Hosts.url(host.getAddress(), port).resolve("/");
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.hls.gateway;
 
 import hearthcast.BadInput;
 import hearthcast.client.SegmentFetcher;
+import hearthcast.cluster.Hosts;
 import hearthcast.core.Counters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -66,7 +67,7 @@ public final class Gateway implements AutoCloseable {
         if (!bound.isSuccess()) {
             close();
             throw new BadInput(
-                    "the gateway cannot listen on " + listen.getHostString() + ":" + listen.getPort() + ": "
+                    "the gateway cannot listen on " + Hosts.join(listen.getHostString(), listen.getPort()) + ": "
                             + bound.cause().getMessage(),
                     bound.cause());
         }
