@@ -12,8 +12,7 @@ import hearthcast.core.Address;
 import hearthcast.core.Home;
 import hearthcast.hls.gateway.Gateway;
 import hearthcast.net.Addresses;
-import hearthcast.net.Endpoint;
-import hearthcast.net.Exchange;
+import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import hearthcast.process.FolderLock;
 import hearthcast.process.Resources;
@@ -26,22 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A box: plays for its household through the gateway and, within the household's limits, uploads to others. */
 public final class BoxProcess implements AutoCloseable {
-    /** Several times the most slots, which leaves room for holders that are being turned away. */
-    private static final int MAX_CONNECTIONS = 128;
-
     private final Resources resources;
     private final SegmentFetcher fetcher;
     private final BoxInfo info;
-
-    /** The loop's own. */
-    private @Nullable Lender serving;
 
     private BoxProcess(Resources resources, BoxSettings settings) throws IOException {
         this.resources = resources;
         JoinFile join = JoinFile.read(settings.joinFile());
         checkReachable(settings.listen(), join);
         Loop loop = resources.add(new Loop("box"));
-        Endpoint endpoint = Endpoint.bind(loop, settings.listen(), MAX_CONNECTIONS, this::onRequest);
+        DatagramSocket socket = DatagramSocket.bind(loop, settings.listen());
         AdminServer admin = settings.metrics() == null ? null : resources.add(AdminServer.plain(settings.metrics()));
         if (admin != null) {
             admin.health("start", () -> "enrolling");
@@ -50,7 +43,7 @@ public final class BoxProcess implements AutoCloseable {
         resources.add(FolderLock.take(dataDir));
         Files.deleteIfExists(dataDir.resolve(BoxInfo.FILE));
 
-        HomeHost host = resources.add(new HomeHost(loop, endpoint.socket(), join, settings.region(), dataDir));
+        HomeHost host = resources.add(new HomeHost(loop, socket, join, settings.region(), dataDir));
         Lender lender = Lender.isNeeded(settings)
                 ? new Lender(resources, loop, host, host.directory().verifier(), settings)
                 : null;
@@ -59,7 +52,6 @@ public final class BoxProcess implements AutoCloseable {
         host.start(extras(lender, metrics));
         if (lender != null) {
             lender.start();
-            loop.run(() -> serving = lender);
         }
         fetcher = new LocalFirst(host, lender == null ? null : lender.cache(), metrics);
 
@@ -72,7 +64,7 @@ public final class BoxProcess implements AutoCloseable {
         }
         info = new BoxInfo(
                 host.id(),
-                Address.format(endpoint.address()),
+                Address.format(socket.address()),
                 gateway == null
                         ? null
                         : url(gateway.address(), gateway.address().getPort()),
@@ -99,14 +91,6 @@ public final class BoxProcess implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
-    }
-
-    private void onRequest(Exchange exchange) {
-        if (serving == null) {
-            exchange.reset();
-        } else {
-            serving.accept(exchange);
-        }
     }
 
     private static HomeHost.Extras extras(@Nullable Lender lender, BoxMetrics metrics) {

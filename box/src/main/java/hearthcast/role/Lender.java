@@ -9,10 +9,8 @@ import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.transfer.Source;
 import hearthcast.ledger.FileReceiptStore;
 import hearthcast.media.Verifier;
-import hearthcast.net.Exchange;
 import hearthcast.net.Loop;
-import hearthcast.net.Pacer;
-import hearthcast.net.Uploader;
+import hearthcast.net.peer.Supply;
 import hearthcast.process.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,16 +19,14 @@ import java.time.Clock;
 import java.time.ZoneId;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The uploading half of a box: its cache, receipts and history on disk, and an offer that follows its limits. */
-final class Lender implements Consumer<Exchange> {
+final class Lender implements Source {
     private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
     private static final String RECEIPTS = "receipts";
-    private static final int TICK_US = 20_000;
     private static final long REVIEW_EVERY_US = 1_000_000;
 
     private static final int REVIEWS_PER_USAGE_SAVE = 10;
@@ -44,7 +40,6 @@ final class Lender implements Consumer<Exchange> {
     private final FileReceiptStore receipts;
     private final UptimeHistory history;
     private final Allowance allowance;
-    private final Uploader uploader;
     private final DiskThreads saver;
     private final LongAdder uploadedBytes = new LongAdder();
 
@@ -69,8 +64,6 @@ final class Lender implements Consumer<Exchange> {
             saveHistory(history.toBytes());
         });
         resources.add(saver);
-        uploader = new Uploader(
-                loop, this::open, cache, Pacer.shared(loop, allowance.metered(uploadedBytes::add), TICK_US));
         advertised = offer();
     }
 
@@ -84,6 +77,7 @@ final class Lender implements Consumer<Exchange> {
     void start() {
         cache.onLost(segment -> loop.execute(() -> host.home().onLost(segment)));
         host.directory().onChange(cache::dropUnpublished);
+        loop.run(() -> host.serve(new Supply(this, cache, allowance.metered(uploadedBytes::add))));
         loop.execute(this::review);
     }
 
@@ -112,11 +106,12 @@ final class Lender implements Consumer<Exchange> {
     }
 
     @Override
-    public void accept(Exchange exchange) {
-        uploader.accept(exchange);
+    public @Nullable Secret secret(Ticket presented) {
+        return host.home().secret(presented);
     }
 
-    private Source.@Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
+    @Override
+    public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         return allowance.mayUpload() ? host.home().open(ticket, first, end, cutOff) : null;
     }
 

@@ -1,6 +1,5 @@
 package hearthcast.role;
 
-import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
 import hearthcast.media.Stretch;
@@ -48,15 +47,7 @@ final class RelayedParts {
         for (int start = first; start >= 0 && !parts.isEmpty(); start--) {
             Stretch part = parts.get(new Place(segment, start));
             if (part != null && end <= part.end()) {
-                int size = part.segmentBytes();
-                int from = Chunks.offset(size, first);
-                return new Stretch(
-                        part.manifest(),
-                        size,
-                        end,
-                        part.bytes(),
-                        from - Chunks.offset(size, start),
-                        Chunks.offset(size, end) - from);
+                return Stretch.ofPart(new Segment(part.manifest(), part.bytes()), start, first, end);
             }
         }
         return null;

@@ -7,6 +7,7 @@ import hearthcast.core.Tuning;
 import hearthcast.core.Witness;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
@@ -17,11 +18,13 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.directory.HomeDirectory;
 import hearthcast.directory.RoutedSocket;
+import hearthcast.media.Dialer;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.DatagramSocket;
-import hearthcast.net.HttpDialer;
 import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
+import hearthcast.net.peer.HomeTransport;
+import hearthcast.net.peer.Supply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +70,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private final Path dataDir;
     private final Credentials enrolled;
     private final HomeDirectory directory;
+    private final HomeTransport transfers;
     private final Transport transport;
     private final Set<Pending<?>> open = ConcurrentHashMap.newKeySet();
 
@@ -91,20 +95,26 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.enrolled = Enrolment.credentials(join, region, dataDir);
         this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir);
         this.socket = new RoutedSocket(socket, directory);
-        this.transport = new VerifyingTransport(new HttpDialer(loop), directory.verifier());
+        this.transfers = loop.call(() -> new HomeTransport(loop, socket));
+        this.transport = new VerifyingTransport(this::dial, directory.verifier());
     }
 
     public void start(Extras with) {
         loop.run(() -> {
             extras = with;
             startCore(enrolled);
-            socket.receive(this::onDatagram);
+            socket.receive(transfers.before(this::onDatagram));
         });
         renewal = new KeyRenewal(
                 enrolled.epoch(),
                 directory,
                 () -> Enrolment.rekey(join, dataDir),
                 renewed -> loop.execute(() -> retireFor(renewed)));
+    }
+
+    /** Lets the home upload. Only on the loop, and once started. */
+    public void serve(Supply supply) {
+        transfers.serve(supply);
     }
 
     public long id() {
@@ -217,6 +227,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             open.remove(pending);
         }
         return pending;
+    }
+
+    private Dialer.Call dial(long address, Ticket ticket, int first, int end, Dialer.Receiver receiver) {
+        return transfers.dial(socket.route(address), ticket, first, end, receiver);
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {

@@ -22,8 +22,8 @@ import hearthcast.media.Verifier;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
-import hearthcast.net.HttpDialer;
 import hearthcast.net.Loop;
+import hearthcast.net.peer.HomeTransport;
 import hearthcast.process.Child;
 import hearthcast.process.Children;
 import hearthcast.process.Resources;
@@ -79,6 +79,7 @@ class BoxFaultTest {
     private final List<Claim> proven = new CopyOnWriteArrayList<>();
     private Neighbourhood cluster;
     private Home viewer;
+    private HomeTransport transfers;
     private int title;
 
     @AfterEach
@@ -222,11 +223,13 @@ class BoxFaultTest {
         var me = cluster.dir().initialKeyring().credentials(HomeId.of(0, 0, 1));
         var transport = new VerifyingTransport(this::dial, Verifier.of(join.manifestPublicKey()));
         DatagramSocket socket = DatagramSocket.bind(loop, Addresses.LOOPBACK);
+        transfers = loop.call(() -> new HomeTransport(loop, socket));
         viewer = loop.call(() -> Hosted.start(
                 loop,
                 socket,
                 Wiring.DIRECT,
                 env -> new Home(env, me, directory, transport, Tuning.DEFAULT, Witness.NONE, null)));
+        loop.run(() -> socket.receive(transfers.before(viewer::onDatagram)));
     }
 
     /** A connection that a cut has touched stays silent both ways, as if its packets were lost. */
@@ -264,7 +267,7 @@ class BoxFaultTest {
                 }
             }
         };
-        Dialer.Call call = new HttpDialer(loop).dial(address, ticket, first, end, tap);
+        Dialer.Call call = transfers.dial(address, ticket, first, end, tap);
         return (provenBytes, proof) -> {
             if (!tap.silent) {
                 if (provenBytes > 0 && !ticket.isCentral()) {

@@ -165,7 +165,7 @@ public final class OriginProcess implements AutoCloseable {
 
     private Uploader uploader(SegmentStore served, Hooks hooks) {
         Budget cap = new CapBudget(limiter).metered(hooks.beforeEgress().andThen(egressBytes::add));
-        return new Uploader(loop, origin, served, Pacer.oldestFirst(loop, cap, TICK_US), hooks.headDivisor());
+        return new Uploader(loop, origin, served, new Pacer(loop, cap, TICK_US), hooks.headDivisor());
     }
 
     /** Returns once the origin knows roughly how its disk compares with the others'. */

@@ -2,6 +2,7 @@ package hearthcast.media;
 
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
+import java.util.Objects;
 
 /**
  * Some consecutive chunks of a segment, ready to upload. Nobody changes the arrays.
@@ -15,5 +16,13 @@ public record Stretch(byte[] manifest, int segmentBytes, int end, byte[] bytes, 
         int size = whole.content().length;
         int offset = Chunks.offset(size, first);
         return new Stretch(whole.manifest(), size, end, whole.content(), offset, Chunks.offset(size, end) - offset);
+    }
+
+    /** From a relayed part: a verified manifest, and the content from chunk {@code partFirst} on. */
+    public static Stretch ofPart(Segment part, int partFirst, int first, int end) {
+        int size = Objects.requireNonNull(Manifest.parse(part.manifest())).size();
+        int from = Chunks.offset(size, first);
+        int offset = from - Chunks.offset(size, partFirst);
+        return new Stretch(part.manifest(), size, end, part.content(), offset, Chunks.offset(size, end) - from);
     }
 }

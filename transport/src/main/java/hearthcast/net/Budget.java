@@ -2,7 +2,7 @@ package hearthcast.net;
 
 import java.util.function.LongConsumer;
 
-/** How many bytes a {@link Pacer} may send. */
+/** How many bytes a box or origin may send. */
 public interface Budget {
     /** Takes up to {@code wanted} bytes and returns how many may be sent now. */
     long take(long wanted, long nowUs);

@@ -4,7 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.core.Address;
 import java.util.function.Consumer;
 
-/** A UDP socket and a TCP listener on one address and port, since a scheduler hands out the address that it heard. */
+/** An origin's UDP socket and TCP listener, on one address and port. */
 public final class Endpoint implements AutoCloseable {
     /** A port that is free for UDP may be taken for TCP. */
     private static final int FREE_PORT_ATTEMPTS = 50;

@@ -1,22 +1,16 @@
 package hearthcast.net;
 
-import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Source;
+import hearthcast.net.seal.Proof;
+import hearthcast.net.seal.SourceEnd;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One holder's request as a source sees it: well formed, but with its ticket unchecked. The loop's thread owns it. */
+/** A connection to an origin on which something has been asked. The loop's thread owns it. */
 public interface Exchange {
-    /** Hears that the holder is done. */
-    @FunctionalInterface
-    interface Closed {
-        /** Both are zero if the connection ended without a proof. */
-        void closed(int provenBytes, long proof);
-    }
-
-    Ticket ticket();
-
-    int first();
-
-    /** One past the last chunk. */
-    int end();
+    /** Null unless the holder knows the secret of a genuine ticket. Call once. */
+    @Nullable
+    SourceEnd authenticate(Source source);
 
     /** Sends part of the response. The array must not change afterwards. Ignored once the connection is gone. */
     void send(byte[] bytes, int offset, int length);
@@ -28,5 +22,5 @@ public interface Exchange {
     void reset();
 
     /** The listener is called at most once, and at once if the holder is already done. */
-    void onClosed(Closed listener);
+    void onClosed(Consumer<Proof> listener);
 }

@@ -1,15 +1,24 @@
 package hearthcast.net;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 
-/** Divides a {@link Budget} among open uploads. It ticks only while it has some. The loop's thread owns it. */
-public abstract sealed class Pacer permits SharedPacer, OldestFirstPacer {
-    /** The most that one write hands to a socket. */
-    static final int MAX_PIECE_BYTES = 256 << 10;
+/**
+ * Divides an origin's {@link Budget} among its uploads. It finishes old ones before new ones, so that a backlog makes a
+ * few late and not all. It ticks only while it has some. The loop's thread owns it.
+ *
+ * <p>Unsent bytes have been paid for, yet leave all together when a partition heals. So their sum stays within the
+ * burst. A flow gets a small piece at a time, and the next only when that has left; one reader that stops then holds
+ * little. If stopped readers ever hold most of the room, they are aborted.
+ */
+public final class Pacer {
+    private static final long STUCK_US = 1_000_000;
+    private static final int LEAST_PIECES_PER_BURST = 8;
 
     /** Bytes waiting for their turn. */
-    public interface Flow {
+    interface Flow {
+        /** The bytes that are ready now. */
         long remainingBytes();
 
         /** Bytes already sent that are still waiting in buffers. */
@@ -22,78 +31,99 @@ public abstract sealed class Pacer permits SharedPacer, OldestFirstPacer {
         void abort();
     }
 
-    final Budget budget;
-    final int tickUs;
-
     /** Oldest first. */
     final List<Flow> flows = new ArrayList<>();
 
+    private final IdentityHashMap<Flow, Long> sentAtUs = new IdentityHashMap<>();
     private final Loop loop;
-    private final Runnable onTimer = this::onTimer;
+    private final Budget budget;
+    private final int tickUs;
     private Loop.Timer timer = Loop.Timer.NONE;
     private long dueUs = Long.MAX_VALUE;
 
-    Pacer(Loop loop, Budget budget, int tickUs) {
+    public Pacer(Loop loop, Budget budget, int tickUs) {
         this.loop = loop;
         this.budget = budget;
         this.tickUs = tickUs;
     }
 
-    /** Gives all flows equal shares, as TCP would on a full uplink. Viewers judge a box by its steady progress. */
-    public static Pacer shared(Loop loop, Budget budget, int tickUs) {
-        return new SharedPacer(loop, budget, tickUs);
-    }
-
-    /**
-     * Finishes old flows before new ones, so that a backlog makes a few late and not all. It also keeps the unsent
-     * bytes of all flows within the budget's burst.
-     */
-    public static Pacer oldestFirst(Loop loop, Budget budget, int tickUs) {
-        return new OldestFirstPacer(loop, budget, tickUs);
-    }
-
     /** Adds a flow, which stays until it is removed. It is never called from within this call. */
-    public final void add(Flow flow) {
-        insert(flows.size(), flow);
+    void add(Flow flow) {
+        flows.addLast(flow);
+        resume();
     }
 
     /** Adds a few bytes that should not wait behind a backlog. */
-    public final void addUrgent(Flow flow) {
-        insert(0, flow);
+    void addUrgent(Flow flow) {
+        flows.addFirst(flow);
+        resume();
     }
 
-    public void remove(Flow flow) {
+    void remove(Flow flow) {
         flows.remove(flow);
+        sentAtUs.remove(flow);
     }
 
     /** A flow that had nothing to send has more now. */
-    public final void resume() {
-        tickIn(onArrival());
-    }
-
-    /** A flow has joined or has more to send. Returns the delay until the next tick. */
-    abstract long onArrival();
-
-    /** Sends what may be sent. Returns the delay until the next tick, or -1 if none is needed. */
-    abstract long tick();
-
-    private void insert(int index, Flow flow) {
-        flows.add(index, flow);
-        resume();
+    void resume() {
+        tickIn(0);
     }
 
     private void tickIn(long delayUs) {
         long atUs = Loop.nowUs() + delayUs;
-        if (delayUs >= 0 && atUs < dueUs) {
+        if (atUs < dueUs) {
             dueUs = atUs;
             timer.cancel();
-            timer = loop.at(atUs, onTimer);
+            timer = loop.at(atUs, this::tick);
         }
     }
 
-    private void onTimer() {
+    private void tick() {
         dueUs = Long.MAX_VALUE;
         timer = Loop.Timer.NONE;
-        tickIn(tick());
+        long burst = budget.burstBytes();
+        long room = burst;
+        for (Flow flow : flows) {
+            room -= Math.min(burst, flow.unsentBytes());
+        }
+        long piece = Math.max(1, burst / Math.max(LEAST_PIECES_PER_BURST, 2L * flows.size()));
+        if (room < burst / 4) {
+            abortStuck();
+        }
+        serve(piece, room);
+        if (flows.stream().anyMatch(flow -> flow.remainingBytes() > 0)) {
+            tickIn(tickUs);
+        }
+    }
+
+    private void serve(long piece, long room) {
+        // One burst a tick at most, or a machine slower than its cap would never get back to its sockets.
+        long left = budget.burstBytes();
+        for (Flow flow : List.copyOf(flows)) {
+            while (flow.remainingBytes() > 0 && flow.unsentBytes() == 0) {
+                long wanted = Math.min(Math.min(piece, flow.remainingBytes()), Math.min(room, left));
+                long nowUs = Loop.nowUs();
+                long taken = wanted > 0 ? budget.take(wanted, nowUs) : 0;
+                if (taken > 0) {
+                    sentAtUs.put(flow, nowUs);
+                    flow.send((int) taken);
+                    left -= taken;
+                    room -= Math.min(taken, flow.unsentBytes());
+                }
+                if (taken == 0 || taken < wanted) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private void abortStuck() {
+        long nowUs = Loop.nowUs();
+        for (Flow flow : List.copyOf(flows)) {
+            if (flow.unsentBytes() > 0 && nowUs - sentAtUs.getOrDefault(flow, nowUs) > STUCK_US) {
+                remove(flow);
+                flow.abort();
+            }
+        }
     }
 }

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import hearthcast.BadInput;
 import hearthcast.core.Address;
-import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Source;
+import hearthcast.net.seal.Kind;
+import hearthcast.net.seal.Packet;
+import hearthcast.net.seal.Proof;
+import hearthcast.net.seal.SourceEnd;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -15,20 +19,19 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accepts peer connections and turns each into an {@link Exchange}. The loop's thread owns it.
+ * Accepts an origin's connections and turns each into an {@link Exchange}. The loop's thread owns it.
  *
  * <p>When the table is full, the connection that has been silent longest makes room, so idle connections cannot keep
  * holders out.
@@ -39,6 +42,7 @@ final class UploadListener implements AutoCloseable {
     /** A backstop. The source cuts an upload off much sooner, when its lease expires. */
     private static final long MAX_LIFE_US = 60_000_000;
 
+    private static final int LONGEST_REQUEST_BYTES = 256;
     private static final int BACKLOG = 4_096;
 
     /** Where the kernel cannot be asked what is unsent, a small buffer bounds it. */
@@ -108,15 +112,15 @@ final class UploadListener implements AutoCloseable {
         Served served = new Served(channel);
         connections.add(served);
         silent.add(served);
-        channel.pipeline().addLast(new HttpRequestDecoder(PeerHttp.limits()), served);
-        served.watch();
+        served.watch(LONGEST_REQUEST_BYTES);
         served.dropAfter(REQUEST_PATIENCE_US);
     }
 
-    private final class Served extends PeerConnection implements Exchange {
-        private PeerHttp.@Nullable Ask ask;
-        private PeerHttp.@Nullable Proof outcome;
-        private @Nullable Closed listening;
+    private final class Served extends PacketConnection implements Exchange {
+        private @Nullable DirectBuffer opening;
+        private @Nullable SourceEnd keys;
+        private @Nullable Proof outcome;
+        private @Nullable Consumer<Proof> listening;
 
         /** Spares a system call for each connection that has nothing new to send. */
         private boolean drained = true;
@@ -126,58 +130,43 @@ final class UploadListener implements AutoCloseable {
         }
 
         @Override
-        void onMessage(HttpObject message) {
-            if (message instanceof HttpRequest request) {
-                if (ask == null) {
-                    onAsk(request);
-                } else {
-                    finish(PeerHttp.readProof(request));
-                }
-            } else if (message instanceof HttpContent body && body.content().isReadable()) {
-                drop();
-            }
-        }
-
-        private void onAsk(HttpRequest request) {
-            ask = PeerHttp.readAsk(request);
-            if (ask == null) {
-                drop();
+        void onFrame(DirectBuffer frame) {
+            if (opening == null) {
+                byte[] copy = new byte[frame.capacity()];
+                frame.getBytes(0, copy);
+                opening = new UnsafeBuffer(copy);
+                silent.remove(this);
+                dropAfter(MAX_LIFE_US);
+                uploads.accept(this);
                 return;
             }
-            silent.remove(this);
-            dropAfter(MAX_LIFE_US);
-            uploads.accept(this);
+            Packet packet = Packet.read(frame, frame.capacity());
+            ByteBuffer body = keys != null && packet != null && packet.kind() == Kind.CLOSE ? keys.read(packet) : null;
+            finish(body == null ? Proof.NONE : Proof.read(body));
         }
 
         @Override
         void onGone() {
-            finish(PeerHttp.Proof.NONE);
+            finish(Proof.NONE);
         }
 
-        private void finish(PeerHttp.Proof proof) {
+        private void finish(Proof proof) {
             if (outcome == null) {
                 outcome = proof;
-                Closed told = listening;
+                Consumer<Proof> told = listening;
                 reset();
                 if (told != null) {
-                    told.closed(proof.bytes(), proof.proof());
+                    told.accept(proof);
                 }
             }
         }
 
         @Override
-        public Ticket ticket() {
-            return requireNonNull(ask).ticket();
-        }
-
-        @Override
-        public int first() {
-            return requireNonNull(ask).first();
-        }
-
-        @Override
-        public int end() {
-            return requireNonNull(ask).end();
+        public @Nullable SourceEnd authenticate(Source source) {
+            DirectBuffer first = requireNonNull(opening);
+            Packet packet = Packet.read(first, first.capacity());
+            keys = packet == null ? null : SourceEnd.accept(packet, source);
+            return keys;
         }
 
         @Override
@@ -211,11 +200,11 @@ final class UploadListener implements AutoCloseable {
         }
 
         @Override
-        public void onClosed(Closed listener) {
+        public void onClosed(Consumer<Proof> listener) {
             if (outcome == null) {
                 listening = listener;
             } else {
-                listener.closed(outcome.bytes(), outcome.proof());
+                listener.accept(outcome);
             }
         }
     }

@@ -1,25 +1,24 @@
 package hearthcast.net;
 
-import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
 import hearthcast.media.SegmentStore;
-import hearthcast.media.Stretch;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import hearthcast.media.Slice;
+import hearthcast.media.UploadBytes;
+import hearthcast.net.seal.Kind;
+import hearthcast.net.seal.Packet;
+import hearthcast.net.seal.Proof;
+import hearthcast.net.seal.SourceEnd;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves requests for one box or origin: the core admits, the store reads, the pacer sends, and the holder's proof goes
- * back to the core. The loop's thread owns it.
+ * Serves an origin's requests: the core admits, the store reads, the pacer sends, and the holder's proof goes back to
+ * the core. The loop's thread owns it.
  */
 public final class Uploader implements Consumer<Exchange> {
     /** How long a holder that was turned away has to read the answer and close. */
     private static final long TURNED_AWAY_PATIENCE_US = 1_000_000;
-
-    /** One being sent and one in hand, so that the disk never holds the uplink up. */
-    private static final int STRETCHES_AHEAD = 2;
 
     private static final byte[] EMPTY = {};
 
@@ -29,11 +28,7 @@ public final class Uploader implements Consumer<Exchange> {
     private final Pacer pacer;
     private final int headDivisor;
 
-    public Uploader(Loop loop, Source source, SegmentStore store, Pacer pacer) {
-        this(loop, source, store, pacer, 1);
-    }
-
-    /** For runs with scaled-down segments and rates: headers and manifest are charged at the same scale. */
+    /** @param headDivisor 1, unless segments and rates are scaled down: all but content then costs that much less */
     public Uploader(Loop loop, Source source, SegmentStore store, Pacer pacer, int headDivisor) {
         this.loop = loop;
         this.source = source;
@@ -44,116 +39,83 @@ public final class Uploader implements Consumer<Exchange> {
 
     @Override
     public void accept(Exchange exchange) {
-        Response response = new Response(exchange);
-        response.upload = source.open(exchange.ticket(), exchange.first(), exchange.end(), response::cutOff);
-        exchange.onClosed(response::onClosed);
-        if (response.over) {
-            return;
-        }
-        if (response.upload == null) {
-            response.turnAway();
+        SourceEnd keys = exchange.authenticate(source);
+        if (keys == null) {
+            exchange.reset();
         } else {
-            response.start(store.reader(exchange.ticket().segment(), exchange.first(), exchange.end()));
+            new Response(exchange, keys).start();
         }
     }
 
-    private final class Response implements Pacer.Flow {
+    private final class Response implements Pacer.Flow, UploadBytes.Listener {
         private final Exchange exchange;
+        private final SourceEnd keys;
         private Source.@Nullable Upload upload;
+        private @Nullable UploadBytes bytes;
+        private boolean paced;
         private boolean over;
 
-        private byte[] head = EMPTY;
-        private int headSent;
-        private final Queue<Stretch> stretches = new ArrayDeque<>(STRETCHES_AHEAD);
-        private int sentOfFirst;
-        private long bufferedBytes;
+        private byte[] frame = EMPTY;
+        private int cost;
+        private int paid;
 
-        /** Null while a read is under way, and after the last. */
-        private SegmentStore.@Nullable Reader idleReader;
-
-        Response(Exchange exchange) {
+        Response(Exchange exchange, SourceEnd keys) {
             this.exchange = exchange;
+            this.keys = keys;
         }
 
-        void start(SegmentStore.Reader reader) {
-            idleReader = reader;
-            readAhead();
-        }
-
-        private void readAhead() {
-            SegmentStore.Reader reader = idleReader;
-            if (reader != null && !over && stretches.size() < STRETCHES_AHEAD) {
-                idleReader = null;
-                reader.next(stretch -> loop.execute(() -> onRead(reader, stretch)));
-            }
-        }
-
-        private void onRead(SegmentStore.Reader reader, @Nullable Stretch stretch) {
-            boolean first = head.length == 0;
+        void start() {
+            SourceEnd.Ask ask = keys.ask();
+            upload = source.open(ask.ticket(), ask.first(), ask.end(), this::cutOff);
+            exchange.onClosed(this::onClosed);
             if (over) {
                 return;
-            } else if (stretch == null && first) {
-                endUpload(0, 0);
-                turnAway();
-                return;
-            } else if (stretch == null) {
-                abort();
+            }
+            if (upload == null) {
+                onMissing();
+            } else {
+                SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
+                bytes = new UploadBytes(reader, ask.end(), loop, this);
+                bytes.start();
+            }
+        }
+
+        @Override
+        public void onMore() {
+            if (remainingBytes() > 0) {
                 return;
             }
-            boolean starved = remainingBytes() == 0;
-            if (stretch.length() > 0) {
-                stretches.add(stretch);
-                bufferedBytes += stretch.length();
-            }
-            idleReader = stretch.end() < exchange.end() ? reader : null;
-            if (first) {
-                head = head(stretch);
-                pacer.add(this);
-            } else if (starved) {
+            sealNext();
+            if (paced) {
                 pacer.resume();
+            } else {
+                paced = true;
+                pacer.add(this);
             }
-            readAhead();
         }
 
-        private byte[] head(Stretch stretch) {
-            byte[] manifest = stretch.manifest();
-            int size = stretch.segmentBytes();
-            int bodyBytes =
-                    manifest.length + Chunks.offset(size, exchange.end()) - Chunks.offset(size, exchange.first());
-            byte[] headers = PeerHttp.partialContent(exchange.first(), exchange.end(), bodyBytes);
-            return ByteBuffer.allocate(headers.length + manifest.length)
-                    .put(headers)
-                    .put(manifest)
-                    .array();
-        }
-
-        void turnAway() {
-            head = PeerHttp.TURNED_AWAY;
+        @Override
+        public void onMissing() {
+            endUpload(Proof.NONE);
+            load(keys.lastWord(Kind.REFUSED), 0);
             pacer.addUrgent(this);
             loop.after(TURNED_AWAY_PATIENCE_US, this::cutOff);
         }
 
-        void onClosed(int provenBytes, long proof) {
-            stop();
-            endUpload(provenBytes, proof);
-        }
-
-        void cutOff() {
-            if (!over) {
-                stop();
-                exchange.reset();
-            }
+        @Override
+        public void onFailed() {
+            abort();
         }
 
         @Override
         public void abort() {
             cutOff();
-            endUpload(0, 0);
+            endUpload(Proof.NONE);
         }
 
         @Override
         public long remainingBytes() {
-            return headCharge() + bufferedBytes;
+            return cost - paid;
         }
 
         @Override
@@ -162,50 +124,58 @@ public final class Uploader implements Consumer<Exchange> {
         }
 
         @Override
-        public void send(int bytes) {
-            int forHead = Math.min(bytes, headCharge());
-            if (forHead > 0) {
-                int from = headSent;
-                headSent = (int) Math.min(head.length, from + (long) forHead * headDivisor);
-                exchange.send(head, from, headSent - from);
+        public void send(int amount) {
+            int from = sentOfFrame();
+            paid += amount;
+            exchange.send(frame, from, sentOfFrame() - from);
+            if (paid == cost) {
+                sealNext();
             }
-            for (int left = bytes - forHead; left > 0 && !stretches.isEmpty(); ) {
-                left -= sendContent(left);
-            }
-            readAhead();
         }
 
-        private int sendContent(int most) {
-            Stretch stretch = stretches.element();
-            int from = stretch.offset() + sentOfFirst;
-            int length = Math.min(most, stretch.length() - sentOfFirst);
-            bufferedBytes -= length;
-            sentOfFirst += length;
-            if (sentOfFirst == stretch.length()) {
-                stretches.remove();
-                sentOfFirst = 0;
-            }
-            exchange.send(stretch.bytes(), from, length);
-            return length;
+        private int sentOfFrame() {
+            return (int) ((long) frame.length * paid / cost);
         }
 
-        private int headCharge() {
-            return Math.ceilDiv(head.length - headSent, headDivisor);
+        private void sealNext() {
+            Slice slice = bytes == null ? null : bytes.take(Packet.MAX_DATA_BYTES);
+            if (slice != null) {
+                load(keys.data(slice, false), slice.isManifest() ? 0 : slice.length());
+            }
+        }
+
+        private void load(DirectBuffer packet, int contentBytes) {
+            frame = PacketConnection.frame(packet);
+            cost = contentBytes + Math.ceilDiv(frame.length - contentBytes, headDivisor);
+            paid = 0;
+        }
+
+        private void onClosed(Proof proof) {
+            stop();
+            endUpload(proof);
+        }
+
+        private void cutOff() {
+            if (!over) {
+                stop();
+                exchange.reset();
+            }
         }
 
         private void stop() {
             over = true;
-            headSent = head.length;
-            bufferedBytes = 0;
-            stretches.clear();
+            paid = cost;
+            if (bytes != null) {
+                bytes.close();
+            }
             pacer.remove(this);
         }
 
-        private void endUpload(int provenBytes, long proof) {
+        private void endUpload(Proof proof) {
             Source.Upload open = upload;
             upload = null;
             if (open != null) {
-                open.end(provenBytes, proof);
+                open.end(proof.bytes(), proof.proof());
             }
         }
     }

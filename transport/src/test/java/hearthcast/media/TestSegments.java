@@ -1,7 +1,9 @@
 package hearthcast.media;
 
+import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Source;
 import java.util.Random;
 
 /** A publisher for tests. */
@@ -9,6 +11,8 @@ public final class TestSegments {
     public static final Signer SIGNER = new Signer(bytes(32, 1));
     public static final Signer STRANGER = new Signer(bytes(32, 2));
     public static final Verifier VERIFIER = Verifier.of(SIGNER.publicKey());
+
+    private static final long SEAL = 22;
 
     private TestSegments() {}
 
@@ -23,6 +27,15 @@ public final class TestSegments {
     }
 
     public static Ticket ticket(long segment) {
-        return new Ticket(7, 11, 0, 9, segment, 1_000_000, 32, 0, 21, 22);
+        return ticket(segment, 9);
+    }
+
+    public static Ticket ticket(long segment, long holder) {
+        return new Ticket(7, 11, 0, holder, segment, 1_000_000, 32, 0, 21, SEAL, new Key(segment, holder));
+    }
+
+    /** What the source of those tickets knows. */
+    public static Source.Secret secret(Ticket presented) {
+        return presented.seal() == SEAL ? new Source.Secret(new Key(presented.segment(), presented.holder()), 0) : null;
     }
 }

@@ -1,6 +1,5 @@
 package hearthcast.net;
 
-import static hearthcast.media.TestSegments.ticket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Node;
@@ -46,7 +45,7 @@ class BusyLoopTest {
                 while (holders.size() < WAITING) {
                     holders.add(new Socket());
                     holders.getLast().connect(Addresses.toSocket(source.address()));
-                    holders.getLast().getOutputStream().write(PeerHttp.ask(source.address(), ticket(1), 0, 32));
+                    holders.getLast().getOutputStream().write(Rig.request(1));
                 }
             } finally {
                 allWaiting.complete(true);

@@ -1,14 +1,21 @@
 package hearthcast.net;
 
 import static hearthcast.media.TestSegments.segment;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Transfer.End;
+import hearthcast.media.Manifest;
+import hearthcast.media.TestSegments;
+import hearthcast.net.seal.Packet;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -19,19 +26,6 @@ class PacerTest {
     private static final long CAP = 2_000_000;
 
     private record Sent(long atUs, long bytes) {}
-
-    @Test
-    void aBoxSharesItsRateEquallyAndNeverExceedsIt() throws Exception {
-        try (Rig rig = Rig.atRate(true, 1_000_000)) {
-            rig.segments.put(KEY, segment(KEY, 500_000));
-            long startUs = Loop.nowUs();
-            List<Rig.Fetch> both = rig.loop.call(() -> List.of(rig.fetch(KEY, 0, 32), rig.fetch(KEY, 0, 32)));
-            assertThat(both.getFirst().end()).isEqualTo(End.COMPLETE);
-            assertThat(rig.loop.call(both.getLast().transfer()::receivedBytes)).isGreaterThan(250_000);
-            assertThat(both.getLast().end()).isEqualTo(End.COMPLETE);
-            assertThat(Loop.nowUs() - startUs).isGreaterThanOrEqualTo(1_000_000);
-        }
-    }
 
     @Test
     void theOriginFinishesOldTransfersFirstAndStaysUnderItsCapInEverySecond() throws Exception {
@@ -49,14 +43,34 @@ class PacerTest {
             fetches.forEach(fetch -> assertThat(fetch.end()).isEqualTo(End.COMPLETE));
             assertThat(lastWhenFirstEnded.join()).isLessThan(500_000);
         }
-        int head = PeerHttp.partialContent(0, 32, 1_000_624).length + 624;
-        assertThat(egress.stream().mapToLong(Sent::bytes).sum()).isEqualTo(3L * (1_000_000 + head));
+        int frames = 1 + Math.ceilDiv(1_000_000, Packet.MAX_DATA_BYTES);
+        int overhead = Manifest.BYTES + frames * (Short.BYTES + Packet.DATA_OVERHEAD_BYTES);
+        assertThat(egress.stream().mapToLong(Sent::bytes).sum()).isEqualTo(3L * (1_000_000 + overhead));
         for (Sent start : egress) {
             assertThat(egress.stream()
                             .filter(sent -> sent.atUs >= start.atUs && sent.atUs <= start.atUs + 1_000_000)
                             .mapToLong(Sent::bytes)
                             .sum())
                     .isLessThanOrEqualTo(CAP);
+        }
+    }
+
+    @Test
+    void everyByteThatLeavesIsCountedAndNoneIsInTheClear() throws Exception {
+        LongAdder counted = new LongAdder();
+        ByteArrayOutputStream heard = new ByteArrayOutputStream();
+        try (Rig rig = origin(counted::add);
+                Socket holder = rig.connect()) {
+            rig.segments.put(
+                    KEY, TestSegments.SIGNER.sign(KEY, "film".repeat(25_000).getBytes(ISO_8859_1)));
+            holder.getOutputStream().write(Rig.request(KEY));
+            DataInputStream in = new DataInputStream(holder.getInputStream());
+            int frames = 0;
+            for (; heard.size() - frames * Packet.DATA_OVERHEAD_BYTES < 100_000 + Manifest.BYTES; frames++) {
+                heard.writeBytes(in.readNBytes(in.readUnsignedShort()));
+            }
+            assertThat(counted.sum()).isEqualTo(heard.size() + frames * Short.BYTES);
+            assertThat(heard.toString(ISO_8859_1)).doesNotContain("filmfilm");
         }
     }
 
@@ -68,7 +82,7 @@ class PacerTest {
             rig.segments.put(KEY, segment(KEY, 1_000_000));
             for (int i = 0; i < Rig.MAX_CONNECTIONS - 1; i++) {
                 stopped.add(rig.connect());
-                stopped.getLast().getOutputStream().write(rig.request(KEY));
+                stopped.getLast().getOutputStream().write(Rig.request(KEY));
             }
             Rig.Fetch healthy = rig.fetch(KEY, 0, 32);
             long mostUnsent = 0;
@@ -90,6 +104,6 @@ class PacerTest {
 
     private static Rig origin(LongConsumer meter) {
         Budget cap = new CapBudget(new EgressLimiter(CAP, Loop.nowUs()));
-        return new Rig(true, loop -> Pacer.oldestFirst(loop, cap.metered(meter), 2_000));
+        return new Rig(true, loop -> new Pacer(loop, cap.metered(meter), 2_000));
     }
 }

@@ -9,7 +9,10 @@ import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.media.TestSegments;
 import hearthcast.media.VerifyingTransport;
+import hearthcast.net.seal.HolderEnd;
+import hearthcast.net.seal.Proof;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.Socket;
@@ -23,7 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** A source that admits everyone, and a holder, on one loop with real sockets between them. */
+/** An origin that admits everyone, and a holder, on one loop with real sockets between them. */
 final class Rig implements Source, AutoCloseable {
     static final int MAX_CONNECTIONS = 16;
     static final int PATIENCE_S = 20;
@@ -37,7 +40,7 @@ final class Rig implements Source, AutoCloseable {
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     final Map<Long, Segment> segments = new ConcurrentHashMap<>();
     final BlockingQueue<Runnable> cutOffs = new LinkedBlockingQueue<>();
-    final BlockingQueue<PeerHttp.Proof> proofs = new LinkedBlockingQueue<>();
+    final BlockingQueue<Proof> proofs = new LinkedBlockingQueue<>();
     final Loop loop;
     final Pacer pacer;
     final Endpoint endpoint;
@@ -46,12 +49,12 @@ final class Rig implements Source, AutoCloseable {
     Rig(boolean epoll, Function<Loop, Pacer> pacing) {
         loop = new Loop("rig", failures::add, epoll && Epoll.isAvailable());
         pacer = pacing.apply(loop);
-        Uploader uploader = new Uploader(loop, this, (key, done) -> done.accept(segments.get(key)), pacer);
+        Uploader uploader = new Uploader(loop, this, (key, done) -> done.accept(segments.get(key)), pacer, 1);
         endpoint = Endpoint.bind(loop, Addresses.LOOPBACK, MAX_CONNECTIONS, uploader);
     }
 
     static Rig atRate(boolean epoll, long bytesPerS) {
-        return new Rig(epoll, loop -> Pacer.shared(loop, new Rate(bytesPerS), 20_000));
+        return new Rig(epoll, loop -> new Pacer(loop, new Rate(bytesPerS), 2_000));
     }
 
     static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
@@ -61,17 +64,22 @@ final class Rig implements Source, AutoCloseable {
     }
 
     @Override
+    public Secret secret(Ticket presented) {
+        return TestSegments.secret(presented);
+    }
+
+    @Override
     public Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         if (!admits) {
             return null;
         }
         cutOffs.add(cutOff);
-        return (bytes, proof) -> proofs.add(new PeerHttp.Proof(bytes, proof));
+        return (bytes, proof) -> proofs.add(new Proof(bytes, proof));
     }
 
     Fetch fetch(long key, int first, int end) {
         return loop.call(() -> {
-            Assembly assembly = new VerifyingTransport(new HttpDialer(loop), VERIFIER).assemble(key);
+            Assembly assembly = new VerifyingTransport(new OriginDialer(loop), VERIFIER).assemble(key);
             CompletableFuture<Transfer.End> ended = new CompletableFuture<>();
             Transfer transfer = assembly.fetch(endpoint.address(), ticket(key), first, end, ended::complete);
             return new Fetch(assembly, transfer, ended);
@@ -87,8 +95,8 @@ final class Rig implements Source, AutoCloseable {
         return socket;
     }
 
-    byte[] request(long key) {
-        return PeerHttp.ask(endpoint.address(), ticket(key), 0, 32);
+    static byte[] request(long key) {
+        return PacketConnection.frame(new HolderEnd(ticket(key)).open(0, 32));
     }
 
     @Override

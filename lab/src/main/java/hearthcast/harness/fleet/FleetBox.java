@@ -8,6 +8,8 @@ import hearthcast.harness.record.Recorder;
 import hearthcast.harness.world.BoxLife;
 import hearthcast.harness.world.TokenCache;
 import hearthcast.harness.world.World;
+import hearthcast.media.SegmentStore;
+import hearthcast.media.Stretch;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -83,7 +85,7 @@ final class FleetBox {
             UptimeHistory past = Objects.requireNonNull(history);
             session = lane.begin(
                     home, new Home.Box(lane.world().offer(home), disk, past, receipts), UnaryOperator.identity());
-            session.serveFrom(this::read);
+            session.serveFrom(new Store());
         }
         return session;
     }
@@ -96,12 +98,24 @@ final class FleetBox {
         }
     }
 
-    private void read(long segment, Consumer<@Nullable Segment> done) {
-        if (disk.has(segment)) {
-            lane.fleet().titles().read(segment, done);
-        } else {
-            lane.tally("served_from_empty_disk", 1);
-            done.accept(null);
+    private final class Store implements SegmentStore {
+        @Override
+        public Reader reader(long segment, int first, int end) {
+            TokenCache.Relayed held = disk.relayed(segment, first, end);
+            if (held == null) {
+                return SegmentStore.super.reader(segment, first, end);
+            }
+            return done -> done.accept(Stretch.ofPart(held.part(), held.first(), first, end));
+        }
+
+        @Override
+        public void read(long segment, Consumer<@Nullable Segment> done) {
+            if (disk.has(segment)) {
+                lane.fleet().titles().read(segment, done);
+            } else {
+                lane.tally("served_from_empty_disk", 1);
+                done.accept(null);
+            }
         }
     }
 }

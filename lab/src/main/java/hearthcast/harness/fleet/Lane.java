@@ -25,10 +25,9 @@ import hearthcast.harness.world.ViewerDriver;
 import hearthcast.harness.world.World;
 import hearthcast.media.Dialer;
 import hearthcast.net.Addresses;
-import hearthcast.net.Endpoint;
-import hearthcast.net.Exchange;
-import hearthcast.net.HttpDialer;
+import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
+import hearthcast.net.OriginDialer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,10 +44,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One thread of a fleet, with the homes that share its datagram socket and its listener. */
+/** One thread of a fleet, with the homes that share its datagram socket. */
 final class Lane implements ViewerDriver.Stage {
     private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
-    private static final int MAX_CONNECTIONS = 15_000;
     private static final int SECOND_US = 1_000_000;
     /** Boxes, and later viewers, are switched on evenly over this long. */
     private static final int POWER_ON_US = 4 * SECOND_US;
@@ -61,8 +59,8 @@ final class Lane implements ViewerDriver.Stage {
     private final int[] homes;
     private final Loop loop;
     private final DelayLine timers;
-    private final Dialer dialer;
-    private final Endpoint endpoint;
+    private final Dialer origins;
+    private final DatagramSocket socket;
     private final Recorder recorder;
     private final LeaseLog leases;
     private final Listing directory;
@@ -83,7 +81,7 @@ final class Lane implements ViewerDriver.Stage {
         world = rig.world();
         loop = new Loop("lane-" + number);
         timers = new DelayLine(loop);
-        dialer = new HttpDialer(loop);
+        origins = new OriginDialer(loop);
         recorder = CsvRecorder.buffered(rig.dir().out(), plan.label("lane" + number), plan.run(world));
         leases = new LeaseLog(recorder);
         directory = new Listing(
@@ -94,8 +92,8 @@ final class Lane implements ViewerDriver.Stage {
                 .filter(home -> home < world.boxes())
                 .forEach(box -> boxes.add(new FleetBox(this, box, disks.apply(box))));
         long address = Addresses.of(Hosts.resolve(plan.host(), plan.lanePort(number)));
-        endpoint = Endpoint.bind(loop, address, MAX_CONNECTIONS, this::onExchange);
-        fleet.overlay().publish(number, endpoint.address());
+        socket = DatagramSocket.bind(loop, address);
+        fleet.overlay().publish(number, socket.address());
         Arrays.stream(homes).forEach(home -> wires.put(home, new HomeWire(this, home, number)));
     }
 
@@ -106,7 +104,7 @@ final class Lane implements ViewerDriver.Stage {
             long trueUs = nowUs();
             loopAheadUs = Math.min(loopAheadUs, Loop.nowUs() - trueUs);
         }
-        endpoint.socket().receive(this::onDatagram);
+        socket.receive(this::onDatagram);
         wires.values().forEach(wire -> wire.planRebind(0));
         long wallStartS = (System.currentTimeMillis() - nowUs() / 1_000) / 1_000;
         for (int i = 0; i < boxes.size(); i++) {
@@ -170,7 +168,7 @@ final class Lane implements ViewerDriver.Stage {
     }
 
     void send(long to, DirectBuffer datagram, int length) {
-        endpoint.socket().send(to, datagram, length);
+        socket.send(to, datagram, length);
     }
 
     void count(Measure measure, int region, long amount) {
@@ -221,8 +219,8 @@ final class Lane implements ViewerDriver.Stage {
         return fleet.paths();
     }
 
-    Dialer dialer() {
-        return dialer;
+    Dialer origins() {
+        return origins;
     }
 
     Recorder recorder() {
@@ -276,14 +274,6 @@ final class Lane implements ViewerDriver.Stage {
             if (wire != null) {
                 wire.onDatagram(datagram, length - Overlay.TRAILER_BYTES, socket, Overlay.from(datagram, length), to);
             }
-        }
-    }
-
-    /** A box that is offline leaves the request unanswered. */
-    private void onExchange(Exchange exchange) {
-        Session session = sessions.get(World.home(exchange.ticket().box()));
-        if (session != null) {
-            session.onExchange(exchange);
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
 final class Link {
     private static final int TICK_US = 20_000;
     /** Covers the gap between two of an uplink's paced pieces. */
-    private static final int BURST_US = 2 * Session.UPLINK_TICK_US;
+    private static final int BURST_US = 160_000;
 
     private final DelayLine timers;
     private final double bytesPerUs;

@@ -4,18 +4,18 @@ import hearthcast.cluster.Sha256;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Signer;
 import hearthcast.media.Verifier;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.Addresses;
-import hearthcast.net.Endpoint;
-import hearthcast.net.HttpDialer;
+import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
-import hearthcast.net.Pacer;
 import hearthcast.net.Rate;
-import hearthcast.net.Uploader;
+import hearthcast.net.peer.HomeTransport;
+import hearthcast.net.peer.Supply;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -23,20 +23,27 @@ import java.util.function.BooleanSupplier;
  * Runs the transport until the JVM has compiled it, with a throwaway key and on a socket of its own. A real home makes
  * one request at a time; a fleet goes from none to thousands a second at time 0, which interpreted code cannot carry.
  */
-final class Rehearsal {
+final class Rehearsal implements Source {
     private static final int TRANSFERS = 6_000;
     private static final int SEGMENT_BYTES = 16 << 10;
-    private static final int TICK_US = 1_000;
     private static final int AT_ONCE = 16;
     private static final long UPLINK_BYTES_PER_S = 1_000L * SEGMENT_BYTES;
 
     private final Signer signer = new Signer(Signer.newSeed());
     private final Loop loop;
+    private final DatagramSocket socket;
     private final VerifyingTransport transport;
 
     private Rehearsal(Loop loop) {
         this.loop = loop;
-        transport = new VerifyingTransport(new HttpDialer(loop), Verifier.of(signer.publicKey()));
+        socket = DatagramSocket.bind(loop, Addresses.LOOPBACK);
+        SegmentStore store = (segment, done) -> done.accept(signer.sign(segment, new byte[SEGMENT_BYTES]));
+        HomeTransport home = loop.call(() -> new HomeTransport(loop, socket));
+        loop.run(() -> {
+            home.serve(new Supply(this, store, new Rate(UPLINK_BYTES_PER_S)));
+            socket.receive(home.before((_, _, _) -> {}));
+        });
+        transport = new VerifyingTransport(home, Verifier.of(signer.publicKey()));
     }
 
     static void run(BooleanSupplier hasTime) {
@@ -45,19 +52,24 @@ final class Rehearsal {
         }
     }
 
+    @Override
+    public Secret secret(Ticket presented) {
+        return new Secret(presented.secret(), socket.address());
+    }
+
+    @Override
+    public Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
+        return (_, _) -> {};
+    }
+
     private void repeat(BooleanSupplier hasTime) {
-        SegmentStore store = (segment, done) -> done.accept(signer.sign(segment, new byte[SEGMENT_BYTES]));
-        Pacer pacer = Pacer.shared(loop, new Rate(UPLINK_BYTES_PER_S), TICK_US);
-        Uploader uploader = new Uploader(loop, (_, _, _, _) -> (_, _) -> {}, store, pacer);
-        try (Endpoint source = Endpoint.bind(loop, Addresses.LOOPBACK, 4 * AT_ONCE, uploader)) {
-            for (int done = 0; done < TRANSFERS && hasTime.getAsBoolean(); done += AT_ONCE) {
-                CompletableFuture<?>[] round = new CompletableFuture<?>[AT_ONCE];
-                for (int i = 0; i < AT_ONCE; i++) {
-                    long segment = (long) done + i;
-                    round[i] = loop.call(() -> fetch(source.address(), segment));
-                }
-                CompletableFuture.allOf(round).join();
+        for (int done = 0; done < TRANSFERS && hasTime.getAsBoolean(); done += AT_ONCE) {
+            CompletableFuture<?>[] round = new CompletableFuture<?>[AT_ONCE];
+            for (int i = 0; i < AT_ONCE; i++) {
+                long segment = (long) done + i;
+                round[i] = loop.call(() -> fetch(socket.address(), segment));
             }
+            CompletableFuture.allOf(round).join();
         }
     }
 

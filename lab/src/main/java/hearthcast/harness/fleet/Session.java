@@ -6,10 +6,7 @@ import hearthcast.core.Tuning;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Receipt;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Submitter;
-import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transport;
 import hearthcast.harness.rig.DelayLine;
 import hearthcast.harness.rig.DriftingEnv;
@@ -19,12 +16,11 @@ import hearthcast.harness.world.World;
 import hearthcast.media.Dialer;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.VerifyingTransport;
-import hearthcast.net.Exchange;
 import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
-import hearthcast.net.Pacer;
 import hearthcast.net.Rate;
-import hearthcast.net.Uploader;
+import hearthcast.net.peer.PeerPath;
+import hearthcast.net.peer.Supply;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -36,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * lane's thread owns it.
  */
 final class Session implements Node {
-    /** Coarser than a real box's, to spare the machine. An upload's last piece is still timed exactly. */
-    static final int UPLINK_TICK_US = 80_000;
-
     /** About what a frozen process's socket buffer holds. */
     private static final int FROZEN_DATAGRAMS = 256;
 
@@ -53,7 +46,8 @@ final class Session implements Node {
     private final Rate uplink = new Rate(0);
     private final Home core;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>(1);
-    private @Nullable Uploader uploader;
+    private final LoopEnv pathEnv;
+    private final PeerPath path;
     private boolean frozen;
     private boolean over;
 
@@ -68,6 +62,17 @@ final class Session implements Node {
         loopEnv = new LoopEnv(lane.loop(), wire, wire::ownAddresses);
         env = new DriftingEnv(loopEnv, world.driftPpm(home), wire);
         downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS(home));
+        pathEnv = new LoopEnv(lane.loop(), this::sendPacket);
+        path = new PeerPath(pathEnv);
+        pathEnv.start(new Node() {
+            @Override
+            public void onDatagram(DirectBuffer datagram, int length, long from) {}
+
+            @Override
+            public void onWake() {
+                whenRunning(path::onWake);
+            }
+        });
         Dialer dialer = (address, ticket, first, end, to) -> new ShapedCall(this, address, ticket, first, end, to);
         Transport transport =
                 watch.apply(new VerifyingTransport(dialer, lane.fleet().verifier()));
@@ -78,9 +83,16 @@ final class Session implements Node {
 
     /** Lets a box upload from this store. */
     void serveFrom(SegmentStore store) {
-        Pacer pacer = Pacer.shared(lane.loop(), uplink, UPLINK_TICK_US);
-        uploader =
-                new Uploader(lane.loop(), this::open, store, pacer, lane.world().shrink());
+        FaultyUploads uploads = new FaultyUploads(this, store);
+        path.serve(new Supply(uploads, uploads, uplink, lane.world().shrink()), lane.loop());
+    }
+
+    Dialer peers() {
+        return path;
+    }
+
+    long sendingTakesUs(int bytes) {
+        return bytes * 1_000_000L / Math.max(1, uplink.bytesPerS());
     }
 
     Lane lane() {
@@ -128,19 +140,20 @@ final class Session implements Node {
         frozen = true;
     }
 
-    /** From now on the core hears nothing and nothing is heard of it. Uploads under way run out into the void. */
+    /** From now on the core hears nothing and nothing is heard of it. */
     void end() {
         over = true;
         wire.deliverTo(null);
         loopEnv.stop();
-        run(Math.max(1, uplink.bytesPerS()));
+        pathEnv.stop();
+        run(0);
     }
 
-    /** Runs the task now, or in order once the home is no longer frozen. */
-    void whenThawed(Runnable task) {
+    /** Runs the task now, or in order once the home is no longer frozen; or never, if it is switched off first. */
+    void whenRunning(Runnable task) {
         if (frozen) {
-            backlog.add(task);
-        } else {
+            backlog.add(() -> whenRunning(task));
+        } else if (!over) {
             task.run();
         }
     }
@@ -153,38 +166,21 @@ final class Session implements Node {
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         if (!frozen) {
-            core.onDatagram(datagram, length, from);
+            deliver(datagram, length, from);
         } else if (backlog.size() < FROZEN_DATAGRAMS) {
             DirectBuffer copy = DelayLine.copy(datagram, length);
-            whenRunning(() -> core.onDatagram(copy, length, from));
+            whenRunning(() -> deliver(copy, length, from));
         }
     }
 
-    void onExchange(Exchange exchange) {
-        World world = lane.world();
-        Ticket ticket = exchange.ticket();
-        int bytes = world.programme()
-                .tracks()
-                .get(SegmentKey.track(ticket.segment()))
-                .segmentBytes();
-        Uploader serving = uploader;
-        if (serving != null) {
-            whenRunning(() ->
-                    serving.accept(new FaultyExchange(exchange, this, world.uploadFault(home, ticket.mint()), bytes)));
+    private void deliver(DirectBuffer datagram, int length, long from) {
+        (PeerPath.isPacket(datagram, length) ? path : core).onDatagram(datagram, length, from);
+    }
+
+    private void sendPacket(long to, DirectBuffer packet, int length) {
+        if (!frozen && !over) {
+            wire.send(to, packet, length);
         }
-    }
-
-    private Source.@Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        Source.Upload upload = core.open(ticket, first, end, cutOff);
-        return upload == null ? null : (provenBytes, proof) -> whenRunning(() -> upload.end(provenBytes, proof));
-    }
-
-    private void whenRunning(Runnable task) {
-        whenThawed(() -> {
-            if (!over) {
-                task.run();
-            }
-        });
     }
 
     private void resubmit(Receipt receipt) {

@@ -2,7 +2,6 @@ package hearthcast.harness.fleet;
 
 import hearthcast.core.auth.Ticket;
 import hearthcast.harness.record.Measure;
-import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.world.World;
 import hearthcast.media.Dialer;
 import hearthcast.media.Manifest;
@@ -12,10 +11,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One transfer's path, seen from its holder: a real connection, behind the world's distance, bottlenecks and outages.
+ * One transfer's path, seen from its holder, behind the world's bottlenecks.
  *
- * <p>The handshake and the request cost two round trips, all taken before dialling. While the holder is frozen or cut
- * off from the origin, everything in either direction waits in order, as it would in TCP's buffers.
+ * <p>A box's packets meet distance and loss on the {@link HomeWire}. An origin's connection is real, so its two round
+ * trips are taken here, before dialling; and while the holder is frozen or cut off, everything in either direction
+ * waits in order, as it would in TCP's buffers.
  */
 final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     private static final int LOST_SYN_US = 1_000_000;
@@ -25,6 +25,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     private final Lane lane;
     private final long address;
     private final boolean crossesRegions;
+    private final boolean isCentral;
     private final int rttUs;
     private final Dialer.Receiver receiver;
     private final ArrayDeque<Runnable> held = new ArrayDeque<>(1);
@@ -40,23 +41,18 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         this.address = address;
         this.receiver = receiver;
         World world = lane.world();
-        Scenario.Network network = world.scenario().network();
-        int source = World.home(ticket.box());
-        crossesRegions = !ticket.isCentral() && world.region(source) != session.region();
-        rttUs = network.peerRttUs() + (crossesRegions ? network.crossRegionRttUs() : 0);
-        if (lane.isOpenForTransfers() && (ticket.isCentral() || world.reachable(session.home(), source))) {
-            lane.timers()
-                    .after(
-                            2L * rttUs + (lane.paths().loses() ? LOST_SYN_US : 0),
-                            () -> inTurn(() -> connect(path -> lane.dialer()
-                                    .dial(
-                                            ticket.isCentral()
-                                                    ? address
-                                                    : lane.fleet().overlay().socketOf(address),
-                                            ticket,
-                                            first,
-                                            end,
-                                            path))));
+        isCentral = ticket.isCentral();
+        crossesRegions = !isCentral && world.region(World.home(ticket.box())) != session.region();
+        rttUs = world.scenario().network().peerRttUs();
+        if (!lane.isOpenForTransfers()) {
+            return;
+        }
+        Dialer dialer = isCentral ? lane.origins() : session.peers();
+        Runnable connect = () -> connect(path -> dialer.dial(address, ticket, first, end, path));
+        if (isCentral) {
+            lane.timers().after(2L * rttUs + (lane.paths().loses() ? LOST_SYN_US : 0), () -> inTurn(connect));
+        } else {
+            connect.run();
         }
     }
 
@@ -106,7 +102,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         if (open != null) {
             lane.timers()
                     .after(
-                            rttUs / 2,
+                            isCentral ? rttUs / 2 : 0,
                             () -> inTurn(() -> {
                                 open.close(provenBytes, proof);
                                 closeStreams();

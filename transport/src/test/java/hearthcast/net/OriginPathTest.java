@@ -1,12 +1,12 @@
 package hearthcast.net;
 
 import static hearthcast.media.TestSegments.segment;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Address;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transfer.End;
+import hearthcast.net.seal.Proof;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -14,6 +14,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PeerTransportTest {
+class OriginPathTest {
     private static final long KEY = 42;
     private static final Segment SEGMENT = segment(KEY, 2_000_000);
     private static final long FAST = 1_000_000_000;
@@ -37,7 +38,7 @@ class PeerTransportTest {
             assertThat(rig.proofs).isEmpty();
 
             rig.loop.run(() -> fetch.transfer().close(2_000_000, -5));
-            assertThat(Rig.next(rig.proofs)).isEqualTo(new PeerHttp.Proof(2_000_000, -5));
+            assertThat(Rig.next(rig.proofs)).isEqualTo(new Proof(2_000_000, -5));
         }
     }
 
@@ -49,7 +50,7 @@ class PeerTransportTest {
             rig.loop.run(() -> fetch.transfer().shorten(5));
             assertThat(fetch.end()).isEqualTo(End.COMPLETE);
             rig.loop.run(() -> fetch.transfer().close(fetch.transfer().verifiedBytes(), 9));
-            assertThat(Rig.next(rig.proofs)).isEqualTo(new PeerHttp.Proof(125_000, 9));
+            assertThat(Rig.next(rig.proofs)).isEqualTo(new Proof(125_000, 9));
         }
     }
 
@@ -59,7 +60,7 @@ class PeerTransportTest {
             Rig.Fetch fetch = rig.fetch(KEY, 0, 32);
             Rig.next(rig.cutOffs);
             rig.loop.run(() -> fetch.transfer().close(0, 0));
-            assertThat(Rig.next(rig.proofs)).isEqualTo(PeerHttp.Proof.NONE);
+            assertThat(Rig.next(rig.proofs)).isEqualTo(Proof.NONE);
             assertThat(fetch.ended()).isNotDone();
         }
     }
@@ -72,7 +73,7 @@ class PeerTransportTest {
             assertThat(cut.end()).isEqualTo(End.BROKEN);
 
             assertThat(rig.fetch(KEY + 1, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
-            assertThat(Rig.next(rig.proofs)).isEqualTo(PeerHttp.Proof.NONE);
+            assertThat(Rig.next(rig.proofs)).isEqualTo(Proof.NONE);
 
             rig.admits = false;
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
@@ -99,23 +100,16 @@ class PeerTransportTest {
     }
 
     @Test
-    void malformedAndOversizedRequestsNeverReachTheSource() throws Exception {
+    void alteredAndOversizedRequestsNeverReachTheSource() throws Exception {
         try (Rig rig = serving(true, FAST)) {
-            String good = new String(rig.request(KEY), US_ASCII);
-            for (String bad : List.of(
-                    good.replace("0-31", "0-32"),
-                    good.replace("0-31", "9-3"),
-                    good.replace("chunks=", "bytes="),
-                    good.replace("GET", "PUT"),
-                    good.replace("/v1/", "/v2/"),
-                    good.replace("/42 ", "/43 "),
-                    good.replace("Lease ", "Lease A"),
-                    good.replace("Host:", "X: " + "x".repeat(5_000) + "\r\nHost:"),
-                    "GET /" + "x".repeat(5_000),
-                    "\0\1\2\r\n\r\n")) {
+            for (int at = 0; at < Rig.request(KEY).length; at++) {
+                byte[] bad = Rig.request(KEY);
+                bad[at] ^= at == 1 ? 0x20 : 0x01;
                 try (Socket socket = rig.connect()) {
-                    socket.getOutputStream().write(bad.getBytes(US_ASCII));
-                    assertThat(bytesUntilClosed(socket)).as(bad).isZero();
+                    socket.getOutputStream().write(Arrays.copyOf(bad, 1_000));
+                    assertThat(bytesUntilClosed(socket))
+                            .as("byte %d changed", at)
+                            .isZero();
                 }
             }
             assertThat(rig.cutOffs).isEmpty();

@@ -1,0 +1,146 @@
+package hearthcast.net.peer;
+
+import hearthcast.core.Env;
+import hearthcast.core.auth.Ticket;
+import hearthcast.media.Dialer;
+import hearthcast.net.seal.HolderEnd;
+import hearthcast.net.seal.Kind;
+import hearthcast.net.seal.Packet;
+import hearthcast.net.seal.Proof;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A holder's side of one transfer. It opens, pulls and closes; whenever the source is silent it repeats the step that
+ * it is at, which also shows the source that it is still there, and where.
+ */
+final class Download implements Dialer.Call {
+    private static final int FIRST_REPEAT_US = 120_000;
+    private static final int LONGEST_REPEAT_US = 300_000;
+
+    /** A proof is worth repeating for longer than a source waits for it. */
+    private static final int PROOF_PATIENCE_US = 3_000_000;
+
+    private static final int BARE_CLOSE_PATIENCE_US = 500_000;
+
+    private final Env env;
+    private final HolderEnd keys;
+    private final int first;
+    private final int end;
+    private final Reassembly reassembly = new Reassembly();
+    private long address;
+    private long largestAtUs;
+    private int repeatUs = FIRST_REPEAT_US;
+    private long repeatAtUs;
+    private long overAtUs = Long.MAX_VALUE;
+
+    /** Null once the transfer has ended, for either side's reason. */
+    private Dialer.@Nullable Receiver receiver;
+
+    private Proof proof = Proof.NONE;
+
+    Download(Env env, long address, Ticket ticket, int first, int end, Dialer.Receiver receiver) {
+        this.env = env;
+        this.address = address;
+        this.keys = new HolderEnd(ticket);
+        this.first = first;
+        this.end = end;
+        this.receiver = receiver;
+    }
+
+    long transfer() {
+        return keys.transfer();
+    }
+
+    boolean isOver() {
+        return env.nowUs() >= overAtUs;
+    }
+
+    void ask() {
+        long now = env.nowUs();
+        DirectBuffer packet;
+        if (receiver == null) {
+            packet = keys.close(proof);
+        } else if (keys.largest() < 0) {
+            packet = keys.open(first, end);
+        } else {
+            packet = keys.pull(largestAtUs, Math.clamp(now - largestAtUs, 0, Integer.MAX_VALUE), reassembly.limit());
+        }
+        env.send(address, packet, packet.capacity());
+        repeatAtUs = now + repeatUs;
+        env.wakeAt(repeatAtUs);
+    }
+
+    void onWake() {
+        if (isOver()) {
+            return;
+        }
+        if (env.nowUs() >= repeatAtUs) {
+            repeatUs = Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2);
+            ask();
+        }
+        env.wakeAt(repeatAtUs);
+    }
+
+    void onPacket(Packet packet, long from) {
+        int largest = keys.largest();
+        ByteBuffer body = isOver() ? null : keys.read(packet);
+        if (body == null) {
+            return;
+        }
+        if (keys.largest() > largest) {
+            largestAtUs = env.nowUs();
+            address = from;
+        }
+        Kind kind = packet.kind();
+        if (kind.isData()) {
+            onData(body, kind == Kind.LAST_DATA || packet.number() != largest + 1);
+        } else if (kind != Kind.CHALLENGE) {
+            onEnded(kind);
+        } else if (keys.echo(body.getLong()) && receiver != null) {
+            ask();
+        }
+    }
+
+    @Override
+    public void close(int provenBytes, long proven) {
+        if (receiver != null) {
+            receiver = null;
+            proof = new Proof(provenBytes, proven);
+            overAtUs = env.nowUs() + (provenBytes > 0 ? PROOF_PATIENCE_US : BARE_CLOSE_PATIENCE_US);
+            repeatUs = FIRST_REPEAT_US;
+            ask();
+        }
+    }
+
+    private void onData(ByteBuffer body, boolean answerNow) {
+        Dialer.Receiver listening = receiver;
+        if (listening == null) {
+            return;
+        }
+        if (!reassembly.add(body.getInt(), body, this::pass)) {
+            close(0, 0);
+            listening.onBroken();
+        } else if (answerNow && receiver != null) {
+            ask();
+        }
+    }
+
+    private void pass(ByteBuffer data) {
+        if (receiver != null) {
+            receiver.onBytes(data);
+        }
+    }
+
+    private void onEnded(Kind kind) {
+        Dialer.Receiver listening = receiver;
+        receiver = null;
+        overAtUs = 0;
+        if (listening != null && kind == Kind.REFUSED) {
+            listening.onTurnedAway();
+        } else if (listening != null) {
+            listening.onBroken();
+        }
+    }
+}

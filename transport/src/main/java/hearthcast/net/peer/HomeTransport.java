@@ -1,0 +1,46 @@
+package hearthcast.net.peer;
+
+import hearthcast.core.auth.Ticket;
+import hearthcast.media.Dialer;
+import hearthcast.net.DatagramSocket;
+import hearthcast.net.Loop;
+import hearthcast.net.LoopEnv;
+import hearthcast.net.OriginDialer;
+import hearthcast.net.Sender;
+
+/** Runs a home's transfers on a loop: with other homes through its one socket, and from origins over TCP. */
+public final class HomeTransport implements Dialer {
+    private final Loop loop;
+    private final PeerPath peers;
+    private final OriginDialer origins;
+
+    /** Call on the loop, as all else. */
+    public HomeTransport(Loop loop, Sender socket) {
+        LoopEnv env = new LoopEnv(loop, socket);
+        this.loop = loop;
+        peers = new PeerPath(env);
+        origins = new OriginDialer(loop);
+        env.start(peers);
+    }
+
+    /** What the socket should deliver to. It passes on all datagrams but the transport's own. */
+    public DatagramSocket.Receiver before(DatagramSocket.Receiver core) {
+        return (datagram, length, from) -> {
+            if (PeerPath.isPacket(datagram, length)) {
+                peers.onDatagram(datagram, length, from);
+            } else {
+                core.onDatagram(datagram, length, from);
+            }
+        };
+    }
+
+    /** Lets the home upload. */
+    public void serve(Supply supply) {
+        peers.serve(supply, loop);
+    }
+
+    @Override
+    public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
+        return (ticket.isCentral() ? origins : peers).dial(address, ticket, first, end, receiver);
+    }
+}

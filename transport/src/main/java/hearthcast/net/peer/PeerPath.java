@@ -1,0 +1,75 @@
+package hearthcast.net.peer;
+
+import hearthcast.core.Env;
+import hearthcast.core.Node;
+import hearthcast.core.auth.Ticket;
+import hearthcast.media.Dialer;
+import hearthcast.net.seal.Packet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One home's transfers from and to other homes. Its host gives it the datagrams that {@link #isPacket} picks out, and an
+ * {@link Env} of its own. One thread owns it.
+ */
+public final class PeerPath implements Node, Dialer {
+    private final Env env;
+    private final List<Download> downloads = new ArrayList<>(2);
+    private @Nullable Uploads uploads;
+
+    public PeerPath(Env env) {
+        this.env = env;
+    }
+
+    /** Tells the path's datagrams from the cores'. */
+    public static boolean isPacket(DirectBuffer datagram, int length) {
+        return Packet.addressee(datagram, length) >= 0;
+    }
+
+    /** Lets the home upload. {@code thread} runs tasks on the thread that owns the path, later and from any other. */
+    public void serve(Supply supply, Executor thread) {
+        uploads = new Uploads(env, supply, thread);
+    }
+
+    @Override
+    public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
+        Download download = new Download(env, address, ticket, first, end, receiver);
+        downloads.add(download);
+        download.ask();
+        return download;
+    }
+
+    @Override
+    public void onDatagram(DirectBuffer datagram, int length, long from) {
+        Packet packet = Packet.read(datagram, length);
+        if (packet == null) {
+            return;
+        }
+        if (!packet.kind().isFromHolder()) {
+            toDownload(packet, from);
+        } else if (uploads != null) {
+            uploads.onPacket(packet, from);
+        }
+    }
+
+    @Override
+    public void onWake() {
+        downloads.forEach(Download::onWake);
+        downloads.removeIf(Download::isOver);
+        if (uploads != null) {
+            uploads.onWake();
+        }
+    }
+
+    private void toDownload(Packet packet, long from) {
+        for (Download download : downloads) {
+            if (download.transfer() == packet.transfer()) {
+                download.onPacket(packet, from);
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package hearthcast.net.peer;
+
+import hearthcast.core.transfer.Source;
+import hearthcast.media.SegmentStore;
+import hearthcast.media.Slice;
+import hearthcast.net.Budget;
+
+/**
+ * What a box uploads with.
+ *
+ * @param source admits leases, and takes proofs
+ * @param budget the household's limit, which pays for manifests and content each time they are sent, but not for headers
+ * @param headDivisor for runs with scaled-down segments and rates, in which a manifest costs that much less
+ */
+public record Supply(Source source, SegmentStore store, Budget budget, int headDivisor) {
+    public Supply(Source source, SegmentStore store, Budget budget) {
+        this(source, store, budget, 1);
+    }
+
+    int cost(Slice slice) {
+        return slice.isManifest() ? Math.ceilDiv(slice.length(), headDivisor) : slice.length();
+    }
+}

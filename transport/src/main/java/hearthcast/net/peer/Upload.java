@@ -1,0 +1,176 @@
+package hearthcast.net.peer;
+
+import hearthcast.core.Env;
+import hearthcast.core.transfer.Source;
+import hearthcast.media.Slice;
+import hearthcast.media.UploadBytes;
+import hearthcast.net.seal.Kind;
+import hearthcast.net.seal.Proof;
+import hearthcast.net.seal.Pull;
+import hearthcast.net.seal.SourceEnd;
+import java.util.concurrent.Executor;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A box's side of one transfer to a proven address. The {@link Uplink} decides when it sends. */
+final class Upload implements UploadBytes.Listener {
+    /** A holder that is there says so several times a second. */
+    static final int IDLE_US = 2_000_000;
+
+    final SourceEnd keys;
+    final Flight flight = new Flight();
+
+    private final Env env;
+    private final Supply supply;
+    private final Uplink uplink;
+    private final UploadBytes bytes;
+    private Source.@Nullable Upload slot;
+    private long address;
+    private Route route;
+    private long heardUs;
+    private int limit = Reassembly.WINDOW_BYTES;
+
+    /** Null while the transfer is open. */
+    private @Nullable Kind lastWord;
+
+    Upload(Env env, Supply supply, Uplink uplink, Executor thread, SourceEnd keys, long address) {
+        this.env = env;
+        this.supply = supply;
+        this.uplink = uplink;
+        this.keys = keys;
+        this.address = address;
+        SourceEnd.Ask ask = keys.ask();
+        route = uplink.route(ask.ticket().holder(), address);
+        heardUs = env.nowUs();
+        slot = supply.source().open(ask.ticket(), ask.first(), ask.end(), this::cutOff);
+        bytes = new UploadBytes(
+                slot == null ? _ -> {} : supply.store().reader(ask.ticket().segment(), ask.first(), ask.end()),
+                ask.end(),
+                thread,
+                this);
+        if (slot == null) {
+            end(Kind.REFUSED, Proof.NONE);
+        } else {
+            uplink.add(this);
+            bytes.start();
+        }
+    }
+
+    long address() {
+        return address;
+    }
+
+    Route route() {
+        return route;
+    }
+
+    boolean isOpen() {
+        return lastWord == null;
+    }
+
+    long idleAtUs() {
+        return heardUs + IDLE_US;
+    }
+
+    void onHeard() {
+        heardUs = env.nowUs();
+    }
+
+    void moveTo(long proven) {
+        address = proven;
+        route = uplink.route(keys.ask().ticket().holder(), proven);
+    }
+
+    void onPull(Pull pull) {
+        long now = env.nowUs();
+        limit = Math.max(limit, pull.limit());
+        Flight.Arrival arrival = flight.onPull(pull, route, now);
+        Flight.Sent newest = arrival.newest();
+        if (newest != null) {
+            long roundTripUs = now - newest.atUs();
+            long heldUs = Math.clamp(pull.heldUs(), 0, roundTripUs);
+            uplink.onSample(route, roundTripUs - heldUs, pull.receivedUs() - newest.atUs());
+        }
+        uplink.onAcknowledged(route, arrival.bytes());
+    }
+
+    boolean hasData() {
+        if (flight.isStalled()) {
+            return flight.isProbeDue();
+        }
+        return !flight.waiting().isEmpty() || mayTake();
+    }
+
+    /** Returns what the next burst costs. Only if it {@link #hasData}. */
+    int prepareBurst(int packets, int packetBytes) {
+        while (flight.waiting().size() < burst(packets) && mayTake()) {
+            flight.waiting().add(bytes.take(packetBytes));
+        }
+        return flight.waiting().stream()
+                .sorted(flight.waiting().comparator())
+                .limit(burst(packets))
+                .mapToInt(supply::cost)
+                .sum();
+    }
+
+    void sendBurst(int packets) {
+        long now = env.nowUs();
+        for (int left = Math.min(burst(packets), flight.waiting().size()); left > 0; left--) {
+            Slice slice = flight.waiting().remove();
+            flight.onSent(keys.nextNumber(), slice, now);
+            send(address, keys.data(slice, left == 1));
+        }
+    }
+
+    void send(long to, DirectBuffer packet) {
+        env.send(to, packet, packet.capacity());
+    }
+
+    /** Ends the transfer if it is open, and tells the holder in either case. */
+    void end(Kind word, Proof proof) {
+        if (lastWord == null) {
+            lastWord = word;
+            bytes.close();
+            flight.clear();
+            uplink.remove(this);
+        }
+        send(address, keys.lastWord(lastWord));
+        Source.Upload held = slot;
+        slot = null;
+        if (held != null) {
+            held.end(proof.bytes(), proof.proof());
+        }
+    }
+
+    @Override
+    public void onMore() {
+        uplink.pump();
+    }
+
+    @Override
+    public void onMissing() {
+        end(Kind.REFUSED, Proof.NONE);
+    }
+
+    @Override
+    public void onFailed() {
+        end(Kind.END, Proof.NONE);
+    }
+
+    private void cutOff() {
+        slot = null;
+        if (isOpen()) {
+            end(Kind.END, Proof.NONE);
+        }
+    }
+
+    private boolean mayTake() {
+        int next = bytes.nextPosition();
+        return next >= 0 && next < limit;
+    }
+
+    /** The first packet goes alone, to measure the route without a queue of its own making. */
+    private int burst(int packets) {
+        return flight.isStalled() || flight.isUnused() ? 1 : packets;
+    }
+}

@@ -1,0 +1,39 @@
+package hearthcast.net.seal;
+
+import hearthcast.core.auth.Ticket;
+
+/** What a packet says. Its place in this list is its code on the wire. */
+public enum Kind {
+    /** The holder shows its ticket and asks for a range of chunks. */
+    OPEN(Ticket.BYTES, 2),
+    /** The holder says what has arrived, and how far the source may go. */
+    PULL(0, Pull.BYTES),
+    /** The holder is done, and hands over its proof. */
+    CLOSE(0, Proof.BYTES),
+    /** The source sends some of the manifest and chunks. */
+    DATA(0, Integer.BYTES),
+    /** The same, ending a burst: the holder answers it at once. */
+    LAST_DATA(0, Integer.BYTES),
+    /** The source asks the holder to echo a token from its address. */
+    CHALLENGE(0, Long.BYTES),
+    /** The source will not serve this lease. */
+    REFUSED(0, 0),
+    /** The source has ended the transfer, or heard that the holder did. */
+    END(0, 0);
+
+    final int clearBytes;
+    final int leastBodyBytes;
+
+    Kind(int clearBytes, int leastBodyBytes) {
+        this.clearBytes = clearBytes;
+        this.leastBodyBytes = leastBodyBytes;
+    }
+
+    public boolean isFromHolder() {
+        return this == OPEN || this == PULL || this == CLOSE;
+    }
+
+    public boolean isData() {
+        return this == DATA || this == LAST_DATA;
+    }
+}

@@ -1,0 +1,73 @@
+package hearthcast.net.seal;
+
+import hearthcast.core.auth.Ticket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.function.Consumer;
+import javax.crypto.SecretKey;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Seals one direction of one transfer. Nothing else encrypts. An instance derives its key from a salt that it has just
+ * drawn, and gives every packet, even a repeated one, the next number; so no nonce is used twice under a key.
+ */
+final class Sealer {
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    private static final class Scratch {
+        final ByteBuffer packet = ByteBuffer.allocate(Packet.MAX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        final ByteBuffer body = ByteBuffer.allocate(Packet.MAX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        final UnsafeBuffer view = new UnsafeBuffer(0, 0);
+        final Gcm gcm = new Gcm();
+    }
+
+    private final long salt = Keys.newSalt();
+    private final Ticket ticket;
+    private final long transfer;
+    private final SecretKey key;
+    private int next;
+
+    /** The holder's. */
+    Sealer(Ticket ticket) {
+        this.ticket = ticket;
+        this.transfer = salt;
+        this.key = Keys.fromHolder(ticket.secret(), salt);
+    }
+
+    /** The source's. */
+    Sealer(Ticket ticket, long transfer) {
+        this.ticket = ticket;
+        this.transfer = transfer;
+        this.key = Keys.fromSource(ticket.secret(), transfer, salt);
+    }
+
+    long salt() {
+        return salt;
+    }
+
+    int nextNumber() {
+        return next;
+    }
+
+    /** The whole buffer is the packet, valid until the thread seals another. */
+    DirectBuffer seal(Kind kind, long saltOrToken, Consumer<ByteBuffer> body) {
+        Scratch scratch = SCRATCH.get();
+        int number = next;
+        next = Math.incrementExact(next);
+        ByteBuffer packet = scratch.packet
+                .clear()
+                .putLong(~(kind.isFromHolder() ? ticket.box() : ticket.holder()))
+                .putLong(transfer)
+                .put((byte) (Packet.FIRST_CODE + kind.ordinal()))
+                .putInt(number)
+                .putLong(saltOrToken);
+        if (kind == Kind.OPEN) {
+            packet.put(ticket.toBytes());
+        }
+        body.accept(scratch.body.clear());
+        int length = scratch.gcm.seal(key, number, packet.array(), packet.position(), scratch.body);
+        scratch.view.wrap(packet.array(), 0, length);
+        return scratch.view;
+    }
+}

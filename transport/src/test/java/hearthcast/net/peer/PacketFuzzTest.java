@@ -1,0 +1,118 @@
+package hearthcast.net.peer;
+
+import static hearthcast.net.peer.Street.BOX;
+import static hearthcast.net.peer.Street.MBPS;
+import static hearthcast.net.peer.Street.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.transfer.Transfer.End;
+import hearthcast.net.peer.Street.Datagram;
+import hearthcast.net.peer.Street.Fetch;
+import hearthcast.net.peer.Street.Host;
+import hearthcast.net.seal.Forger;
+import hearthcast.net.seal.Kind;
+import hearthcast.net.seal.Packet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** No packet may throw, from a stranger or from a home that has the keys, and none may stop an honest transfer. */
+class PacketFuzzTest {
+    private static final int BYTES = 300_000;
+    private static final int[] EDGES = {0, 1, -1, 31, 33, 624, Integer.MAX_VALUE, Integer.MIN_VALUE};
+
+    private final Street street = new Street(20 * MBPS, 20 * MBPS);
+    private final SplittableRandom random = street.random;
+    private final Host viewer = street.viewer(20_000);
+    private long transfer;
+
+    @Test
+    void alteredCopiesThatArriveFirstChangeNothing() {
+        street.provesAddress = false;
+        street.passes = datagram -> {
+            for (int copy = 0; copy < 100; copy++) {
+                byte[] bytes = Arrays.copyOf(
+                        datagram.bytes(), copy % 2 == 0 ? datagram.bytes().length : random.nextInt(1, 1_500));
+                bytes[random.nextInt(Math.min(bytes.length, copy % 4 == 0 ? 1_500 : 100))] ^=
+                        (byte) random.nextInt(1, 256);
+                (datagram.to() == BOX ? street.box : viewer).hear(new Datagram(datagram.from(), datagram.to(), bytes));
+            }
+            return true;
+        };
+        Fetch fetch = viewer.fetch(BYTES);
+        street.run(SECOND);
+
+        assertThat(fetch.end).isEqualTo(End.COMPLETE);
+        assertThat(street.cutOffs).hasSize(1);
+        assertThat(street.proofs).isEmpty();
+    }
+
+    @Test
+    void aHolderThatSealsNonsenseGetsNoMoreThanTheLimitAndStarvesNobody() {
+        Host liar = street.viewer(20_000);
+        long[] sent = {0};
+        street.passes = datagram -> (sent[0] += datagram.from() == BOX ? datagram.bytes().length : 0) >= 0;
+        for (int round = 0; round < 100; round++) {
+            Forger forger = Forger.holder(liar.ticket(BYTES));
+            street.box.hear(new Datagram(liar.address, BOX, forger.seal(Kind.OPEN, this::nonsense)));
+            street.box.hear(new Datagram(
+                    liar.address, BOX, forger.seal(Kind.OPEN, body -> body.put(new byte[] {0, 32}))));
+            for (int packet = 0; packet < 200; packet++) {
+                street.run(500);
+                byte[] bytes = random.nextInt(50) == 0
+                        ? forger.seal(anyKind(), this::nonsense)
+                        : forger.seal(Kind.PULL, body -> nonsense(body.putInt(random.nextInt(250))));
+                street.box.hear(new Datagram(liar.address, BOX, bytes));
+            }
+        }
+        assertThat(sent[0]).isPositive().isLessThan(11L * 20 * MBPS);
+
+        street.run(Upload.IDLE_US);
+        assertThat(street.proofs).hasSameSizeAs(street.cutOffs);
+        Fetch fetch = viewer.fetch(BYTES);
+        street.run(3 * SECOND);
+        assertThat(fetch.end).isEqualTo(End.COMPLETE);
+    }
+
+    @Test
+    void aSourceThatSealsNonsenseGetsNothingPlayed() {
+        street.passes = datagram -> {
+            transfer = Packet.read(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length)
+                    .transfer();
+            return false;
+        };
+        for (int round = 0; round < 300; round++) {
+            Fetch fetch = viewer.fetch(BYTES);
+            Forger forger = Forger.source(viewer.ticket(BYTES), transfer);
+            for (int packet = 0; packet < 50; packet++) {
+                viewer.hear(new Datagram(
+                        BOX, viewer.address, forger.seal(packet % 10 == 9 ? anyKind() : Kind.DATA, this::nonsense)));
+            }
+            assertThat(fetch.transfer.verifiedBytes()).isZero();
+            fetch.transfer.close(0, 0);
+            street.run(SECOND);
+        }
+    }
+
+    @Test
+    void aSourceCannotFillAHoldersMemoryWithDataBeyondAGap() {
+        Reassembly reassembly = new Reassembly();
+        int at = 1;
+        while (reassembly.add(at, ByteBuffer.allocate(1_000), _ -> {})) {
+            at++;
+        }
+        assertThat(at * 1_000).isLessThan(2 * Reassembly.WINDOW_BYTES);
+    }
+
+    private Kind anyKind() {
+        return Kind.values()[random.nextInt(Kind.values().length)];
+    }
+
+    private void nonsense(ByteBuffer body) {
+        for (int words = random.nextInt(random.nextInt(10) == 0 ? 300 : 16); words > 0; words--) {
+            body.putInt(random.nextBoolean() ? EDGES[random.nextInt(EDGES.length)] : random.nextInt());
+        }
+    }
+}

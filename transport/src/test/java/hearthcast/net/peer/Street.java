@@ -1,0 +1,245 @@
+package hearthcast.net.peer;
+
+import hearthcast.core.Address;
+import hearthcast.core.Env;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Assembly;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transfer;
+import hearthcast.media.TestSegments;
+import hearthcast.media.VerifyingTransport;
+import hearthcast.net.Rate;
+import hearthcast.net.seal.Proof;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A box behind an uplink with a deep buffer, and its viewers, in virtual time. The box admits every lease. */
+final class Street implements Source {
+    static final long BOX = Address.of(1, 1);
+    static final int MBPS = 125_000;
+    static final int SECOND = 1_000_000;
+
+    private static final int HEADER_BYTES = 42;
+    private static final int BUFFER_US = 200_000;
+    private static final Map<Integer, Segment> BY_SIZE = new HashMap<>();
+
+    record Datagram(long from, long to, byte[] bytes) {}
+
+    private record Event(long atUs, long order, Runnable task) {}
+
+    final SplittableRandom random = new SplittableRandom(12);
+    final Line uplink;
+    final Host box = new Host(BOX, 0);
+    final List<Proof> proofs = new ArrayList<>();
+    final List<Runnable> cutOffs = new ArrayList<>();
+    Predicate<Datagram> passes = _ -> true;
+    double loss;
+    int jitterUs;
+    boolean admits = true;
+    boolean provesAddress = true;
+    long nowUs;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
+    private final List<Host> viewers = new ArrayList<>();
+    private long order;
+
+    Street(int lineBytesPerS, int limitBytesPerS) {
+        uplink = new Line(lineBytesPerS);
+        Supply supply = new Supply(
+                this, (key, done) -> done.accept(key == 0 ? null : segment((int) key)), new Rate(limitBytesPerS));
+        box.path.serve(supply, task -> after(0, task));
+    }
+
+    /** Its key is its size. The box lacks segment 0. */
+    static synchronized Segment segment(int bytes) {
+        return BY_SIZE.computeIfAbsent(bytes, _ -> TestSegments.segment(bytes, bytes));
+    }
+
+    Host viewer(int roundTripUs) {
+        viewers.add(new Host(Address.of(2 + viewers.size(), 1), roundTripUs / 2));
+        return viewers.getLast();
+    }
+
+    void after(long delayUs, Runnable task) {
+        events.add(new Event(nowUs + Math.max(0, delayUs), order++, task));
+    }
+
+    void run(long forUs) {
+        long endUs = nowUs + forUs;
+        while (!events.isEmpty() && events.element().atUs <= endUs) {
+            nowUs = events.element().atUs;
+            events.remove().task.run();
+        }
+        nowUs = endUs;
+    }
+
+    @Override
+    public Secret secret(Ticket presented) {
+        Secret secret = TestSegments.secret(presented);
+        return secret == null || !provesAddress ? secret : new Secret(secret.key(), presented.holder());
+    }
+
+    @Override
+    public Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
+        if (!admits) {
+            return null;
+        }
+        cutOffs.add(cutOff);
+        return (bytes, proof) -> proofs.add(new Proof(bytes, proof));
+    }
+
+    private void carry(Datagram datagram) {
+        if (!passes.test(datagram)) {
+            return;
+        }
+        long viewerAt = datagram.from == BOX ? datagram.to : datagram.from;
+        viewers.stream().filter(viewer -> viewer.address == viewerAt).forEach(viewer -> {
+            int bytes = datagram.bytes.length + HEADER_BYTES;
+            if (datagram.from == BOX) {
+                uplink.carry(
+                        bytes, () -> travel(viewer, () -> viewer.downlink.carry(bytes, () -> viewer.hear(datagram))));
+            } else {
+                travel(viewer, () -> box.hear(datagram));
+            }
+        });
+    }
+
+    private void travel(Host viewer, Runnable arrival) {
+        if (random.nextDouble() >= loss) {
+            after(viewer.oneWayUs + random.nextInt(jitterUs + 1), arrival);
+        }
+    }
+
+    /** A bottleneck that drops what its buffer cannot hold. */
+    final class Line {
+        final int bytesPerS;
+        int bufferUs = BUFFER_US;
+        private long freeAtUs;
+
+        Line(int bytesPerS) {
+            this.bytesPerS = bytesPerS;
+        }
+
+        long queueUs() {
+            return Math.max(0, freeAtUs - nowUs);
+        }
+
+        boolean carry(int bytes, Runnable through) {
+            if (queueUs() > bufferUs) {
+                return false;
+            }
+            freeAtUs = nowUs + queueUs() + (long) bytes * SECOND / bytesPerS;
+            after(freeAtUs - nowUs, through);
+            return true;
+        }
+    }
+
+    /** One lease. */
+    static final class Fetch {
+        Assembly assembly;
+        Transfer transfer;
+        Transfer.End end;
+        long tookUs;
+    }
+
+    final class Host implements Env {
+        final PeerPath path = new PeerPath(this);
+        final int oneWayUs;
+        Line downlink = new Line(1_000 * MBPS);
+        long address;
+        double clockRate = 1;
+        long playedBytes;
+
+        private final long id;
+        private long wakeUs = Long.MAX_VALUE;
+
+        Host(long address, int oneWayUs) {
+            this.id = address;
+            this.address = address;
+            this.oneWayUs = oneWayUs;
+        }
+
+        Ticket ticket(int bytes) {
+            return TestSegments.ticket(bytes, id);
+        }
+
+        /** Leaves the transfer open. */
+        Fetch fetch(Ticket ticket, Consumer<Fetch> ended) {
+            Fetch fetch = new Fetch();
+            long startUs = nowUs;
+            fetch.assembly = new VerifyingTransport(path, TestSegments.VERIFIER).assemble(ticket.segment());
+            fetch.transfer = fetch.assembly.fetch(BOX, ticket, 0, 32, end -> {
+                fetch.end = end;
+                fetch.tookUs = nowUs - startUs;
+                ended.accept(fetch);
+            });
+            return fetch;
+        }
+
+        Fetch fetch(int bytes) {
+            return fetch(ticket(bytes), _ -> {});
+        }
+
+        /** Takes one lease after another until then. */
+        void play(int bytes, long untilUs) {
+            fetch(ticket(bytes), fetch -> {
+                playedBytes += fetch.transfer.verifiedBytes();
+                fetch.transfer.close(fetch.transfer.verifiedBytes(), 1);
+                if (nowUs < untilUs) {
+                    play(bytes, untilUs);
+                }
+            });
+        }
+
+        void hear(Datagram datagram) {
+            path.onDatagram(new UnsafeBuffer(datagram.bytes), datagram.bytes.length, datagram.from);
+        }
+
+        @Override
+        public long nowUs() {
+            return oneWayUs * 1_000_000L + (long) (nowUs * clockRate);
+        }
+
+        @Override
+        public long wallMs() {
+            return 0;
+        }
+
+        @Override
+        public void send(long to, DirectBuffer datagram, int length) {
+            byte[] bytes = new byte[length];
+            datagram.getBytes(0, bytes);
+            carry(new Datagram(address, to, bytes));
+        }
+
+        @Override
+        public void wakeAt(long atUs) {
+            if (atUs < wakeUs) {
+                wakeUs = atUs;
+                after(1 + (long) ((atUs - nowUs()) / clockRate), () -> {
+                    if (wakeUs == atUs) {
+                        wakeUs = Long.MAX_VALUE;
+                        path.onWake();
+                    }
+                });
+            }
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+    }
+}
