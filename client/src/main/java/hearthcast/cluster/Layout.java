@@ -43,7 +43,7 @@ public record Layout(
         Map<Long, String> ipv6 = new HashMap<>();
         Map<Server, List<Long>> numbers = new HashMap<>();
         for (Server server : spec.servers()) {
-            long host = numbers.size() + 1;
+            long host = numbers.size() + 1L;
             String second = null;
             for (InetAddress address : server.addresses(lookups)) {
                 if (address instanceof Inet6Address) {

@@ -33,7 +33,7 @@ final class SettingsCommands {
     }
 
     /** A command that may change the cap. It needs the word of every origin that could pass it, down or not. */
-    private abstract static class OfCap extends OperatorCommand {
+    abstract static class OfCap extends OperatorCommand {
         private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
 
         final int settle(ControlClient control, String change) throws IOException, InterruptedException {

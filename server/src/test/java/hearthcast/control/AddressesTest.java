@@ -115,6 +115,9 @@ class AddressesTest {
     void flagsTakeNamesAndBracketedAddresses() {
         assertThat(Hosts.parse("[::1]:7700")).isEqualTo(InetSocketAddress.createUnresolved("::1", 7700));
         assertThat(Hosts.parse("Box.example.:1")).isEqualTo(InetSocketAddress.createUnresolved("box.example", 1));
+        assertThat(Hosts.url(InetAddress.ofLiteral("::1"), 80))
+                .hasHost("[0:0:0:0:0:0:0:1]")
+                .hasPort(80);
         assertThatThrownBy(() -> Hosts.parse("::1:7700")).hasMessageContaining("brackets");
     }
 
