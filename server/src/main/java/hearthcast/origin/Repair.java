@@ -143,7 +143,7 @@ final class Repair {
                 .map(now::title)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparing(Title::live)
-                        .thenComparing(Title::popularity)
+                        .thenComparingDouble(Title::popularity)
                         .reversed())
                 .<Callable<Boolean>>map(title -> () -> mend(title))
                 .toList();

@@ -1,0 +1,35 @@
+# Origins: one upload, and repair from each other
+
+In 0.2.0 the publisher sent everything to every origin and failed if one did not answer, and no origin knew what it ought to hold. With one
+of two down a live stream lost 17 segments in 40 s, and an origin with an empty disk reported healthy.
+
+## Who copies
+
+| Option | Why not, or why |
+|---|---|
+| The publisher sends to all, and carries on if one takes it | Two origins halve a 12 Mbps line, and repair is needed anyway. Not built. |
+| A majority must take it | Two origins could then lose neither. Not built. |
+| The publisher sends to one, which passes it on | Chosen. The bytes cross the slow line once. |
+
+Segments are signed and never change, so origins need no agreement: whatever verifies is right. The price is that a live segment which only one origin took
+is out of reach while that origin is. An on-demand title is checked against the origins in reach before it is committed.
+
+A frozen origin and a slow line look the same to a large request, so the decision rests on small probes. With the publisher's origin stopped by SIGSTOP, a stream of 1 s
+segments had one gap of 2.5 s and lost none of 32. With one origin killed and the other frozen later, it lost none of 51.
+
+## Slices
+
+The JDK's server has one limit on request time for the whole process, 30 s. Raising it would not have made an upload resume, so bodies go in slices that double or halve to take 1 to 4 s.
+
+The first version failed its first real trial: 96 MB through a 12 Mbps proxy, with a 6 s cut and a kill, put 137 MB on the line. I guessed that the upload had moved to the other origin after the
+cut. That could happen, and an origin now counts as down only if another answered meanwhile. But the progress log showed nothing arriving for 34 s: every quick *failure* during the cut had
+doubled the slice, up to 8 MB, and then each one timed out. With both fixed, the same package with a cut and a kill took 101 MB.
+
+## What an origin lacks
+
+The catalogue gives an on-demand title's segments, so an origin needs nobody's word to know that it is behind. It lists neither keys nor live segments; for those the origin wants what another holds.
+
+"Take no requests while anything is missing" would let two origins that each lost a different file stop the service. So an origin stands back only if it lacks 1% of the catalogue more than another does, and otherwise serves
+through: 20 segments that were damaged on one of two origins each reached the gateway's caller in 37 to 63 ms. An emptied origin fetched 17,206 segments of about 5,300 small titles in 10 s, its start included.
+
+At first replaced editions counted as lacking too, so publishing a lost title again would have left its origins unhealthy for hours. They are repaired but not counted.
