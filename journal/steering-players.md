@@ -61,3 +61,31 @@ fewer sounds), and none of six browser runs stalled. Six runs cannot show that a
 
 The return to the top rung is slower in the runs without a stall, before the change as well as after. hls.js weights its
 bandwidth estimate by how long each load took, so a few slow loads outweigh many instant ones.
+
+## From refusals to pacing
+
+The 429 stopped hls.js for good when a quality had been chosen, and Chromium's own player too. It also needed a setting in
+hls.js 1.7. With a viewer that reads ahead, the gateway has verified segments in hand when supply falls, and can slow them down
+instead. `tools/shortage` was written first, and these steps ran against a stand-in viewer: one link of 1.8 Mbps, 24 s of reading
+ahead, and advice that lagged by 2 to 4 s. They are two to five runs each, so they show mechanisms, not rates.
+
+| Step | Shaka 5.3: stalled, top again | hls.js 1.7.5: asks for the top again | Chromium's own player |
+|---|---|---|---|
+| Pace at the rate of the rung above; 503 at 7 s | 2 of 2, 18 to 20 s | 7 to 9 s, having reached only the middle rung | Stopped for good at the 503 |
+| No 4 s first attempt while the advice is low; redirects | 1 of 3, 12 to 22 s | 19 to 25 s | Survived, with stalls of up to 3 s |
+| Instead of what follows, 32 s of reading ahead | 0 of 5, 15 to 26 s | | |
+| Never faster than ten times the top rung | 0 of 5, 18 to 20 s | 28 to 38 s | |
+| That only under 20 s of buffer; a pace 15% higher | 0 of 4, 11 to 22 s | 15 to 21 s | No stall in 4 |
+
+- The guess was that two or three paced segments would bring a player down. hls.js and Shaka weight each sample by its
+  duration, so a history of instant loads is forgotten only with time: they took five or six. That is why the gateway paces by
+  what supply can sustain, and not by what is held. GStreamer looks at the last segment, and followed after one.
+- Shaka decides every 8 s and its buffer is 10 s, so it is the one that stalls. Capping the speed in calm times shortens its memory.
+  The same cap made hls.js step down earlier, fill its 110 s buffer further with low rungs, and wait longer before it needed anything.
+  Hence the cap applies only while the gateway reckons the buffer short.
+- hls.js chooses the top rung within 5 s, but has by then buffered past its target for that rung, and asks for nothing until
+  that has played out. The tool reports both times.
+- A pace 15% above the rung's declared peak made Shaka climb during the shortage in two runs of four. Rungs now count at their
+  mean rates, which is also what players use when a playlist declares them.
+- Sending the headers early would end the silence too, but a fetch that then failed would be a broken 200. A redirect to the same
+  URL keeps every answer whole. Pacing slower than the playing time, and sending most bytes first, were reasoned about and not built.

@@ -8,7 +8,7 @@ from drill_rules import first, group
 from story import HIGH_CAP_MBPS, LOW_CAP_MBPS
 from viewers import RUNGS, content
 
-ANSWER_S = 9.5  # The gateway tries for 9 s; the rest is for this program's own threads.
+ANSWER_S = 7.5  # The gateway tries for 7 s; the rest is for this program's own threads.
 SPREAD_S = 3  # For a change to reach every server and home, which poll every 0.5 s.
 CREDIT_SLACK = 0.01  # Chunks that two racing sources both sent, and indexes, earn credit that no HTTP client sees.
 UPLOADED, EGRESS = "box_uploaded_bytes_total", "origin_egress_bytes_total"
@@ -91,7 +91,6 @@ def ends_in_time(r):
             200: source(q) in ("peer", "central", "mixed", "cache"),
             206: source(q) in ("peer", "central", "mixed", "cache"),
             503: "retry-after" in q["headers"] and q["text"],
-            429: q["browser"] and q["path"].startswith("high/"),
             404: q["at"] > gone,
             0: killed(r, q),
         }

@@ -155,7 +155,7 @@ class Story:
         self.set_cap(LOW_CAP_MBPS)
         cluster.command("set", "--peer-upload", "off")
         with self.phase("shortage"):
-            self.viewers.start(5, browsers=0.3)
+            self.viewers.start(5)
             sleep(20)
             origin.pause()
             sleep(3)

@@ -40,11 +40,11 @@ class Viewers:
         self.position = collections.defaultdict(lambda: itertools.count(17 * len(self.position)))
         self.requests, self.stopped, self.pacer = [], threading.Event(), None
 
-    def start(self, per_home_per_s, browsers=0.0):
+    def start(self, per_home_per_s):
         def pace():
             while not self.stopped.wait(1 / per_home_per_s):
                 for home in self.homes:
-                    self.ask(home, self.random.random() < browsers)
+                    self.ask(home)
 
         self.stopped.clear()
         self.pacer = threading.Thread(target=pace, daemon=True)
@@ -56,17 +56,17 @@ class Viewers:
         while self.requests:
             self.requests.pop().join(PATIENCE_S)
 
-    def ask(self, home, browser):
+    def ask(self, home):
         if gateway := home.gateway:
             rung = "high" if self.random.random() < 0.8 else "low"
             path = f"{rung}/{next(self.position[home.name]) % SEGMENTS}.ts"
             part = sorted(self.random.sample(range(RUNGS[rung]), 2)) if self.random.random() < 0.1 else None
-            request = dict(id=next(self.ids), node=home.name, path=path, range=part, browser=browser)
+            request = dict(id=next(self.ids), node=home.name, path=path, range=part)
             self.requests.append(threading.Thread(target=self.fetch, args=(gateway, request), daemon=True))
             self.requests[-1].start()
 
     def fetch(self, gateway, request):
-        headers = {"Origin": "http://127.0.0.1"} if request["browser"] else {}
+        headers = {}
         if request["range"]:
             headers["Range"] = "bytes={}-{}".format(*request["range"])
         self.record.add("request", **request)
