@@ -110,6 +110,14 @@ groups:
           summary: "{{ $labels.instance }} turns viewers away from segments that it can get nowhere."
           runbook: docs/origins.md#repair
 
+      - alert: HearthcastChannelFrozen
+        expr: min(hearthcast_origin_frozen_channels) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} live titles get no new segments; `hearthcast status` names them."
+          runbook: docs/publishing.md#a-frozen-channel
+
       - alert: HearthcastOriginBehind
         expr: hearthcast_origin_segments_lacking > 0 unless delta(hearthcast_origin_segments_lacking[10m]) < 0
         for: 10m

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
-/** hls.js in headless Chromium, on a page of another origin than the gateway's. The page reports ten times a second. */
+/** hls.js or dash.js in headless Chromium, on a page of another origin than the gateway's. The page reports ten times a second. */
 public final class Browser implements AutoCloseable {
     /** The page's origin, whatever port serves it. */
     public static final String ORIGIN = "http://player.test";
@@ -52,10 +52,13 @@ public final class Browser implements AutoCloseable {
 
     /** {@code config} is JSON for the Hls constructor. The system property {@code hlsjs} names another build of hls.js. */
     public Browser(Path scratch, String playlistUrl, String config) throws IOException {
-        String otherBuild = System.getProperty("hlsjs");
-        byte[] player = otherBuild == null ? resource(HLS_JS) : Files.readAllBytes(Path.of(otherBuild));
+        this(scratch, playlistUrl, config, hlsJs());
+    }
+
+    /** The page plays an MPD with dash.js, so {@code player} has to be that. */
+    public Browser(Path scratch, String playlistUrl, String config, byte[] player) throws IOException {
         server.createContext("/", exchange -> reply(exchange, "text/html", resource("player.html")));
-        server.createContext("/hls.js", exchange -> reply(exchange, "text/javascript", player));
+        server.createContext("/player.js", exchange -> reply(exchange, "text/javascript", player));
         server.createContext("/state", exchange -> {
             state = Json.MAPPER.readValue(exchange.getRequestBody(), State.class);
             reply(exchange, "text/plain", seekTo.getAndSet("").getBytes(UTF_8));
@@ -92,6 +95,11 @@ public final class Browser implements AutoCloseable {
     public void close() {
         chromium.close();
         server.stop(0);
+    }
+
+    private static byte[] hlsJs() throws IOException {
+        String otherBuild = System.getProperty("hlsjs");
+        return otherBuild == null ? resource(HLS_JS) : Files.readAllBytes(Path.of(otherBuild));
     }
 
     private static byte[] resource(String name) throws IOException {

@@ -62,3 +62,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="HearthcastSourceFailing", instance="origin-0"}', value: 1}
           - {labels: '{alertname="HearthcastOriginBehind", instance="origin-1"}', value: 1}
+
+  - name: a channel pages when it is frozen at every origin, and not when one origin is cut off
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_origin_frozen_channels{instance="origin-0"}', values: 1x20}
+      - {series: 'hearthcast_origin_frozen_channels{instance="origin-1"}', values: 0x10 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="HearthcastChannelFrozen"}', value: 1}

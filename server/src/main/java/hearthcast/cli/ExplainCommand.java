@@ -13,6 +13,8 @@ import hearthcast.core.scheduler.BoxReport;
 import hearthcast.core.scheduler.TitleReport;
 import hearthcast.directory.Fetcher;
 import hearthcast.directory.Listing;
+import hearthcast.origin.Channels;
+import hearthcast.origin.Channels.Frozen;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -61,10 +63,16 @@ final class ExplainCommand extends OperatorCommand {
             return;
         }
         say("%s is %s, with id %d.".formatted(title.name(), title.live() ? "live" : "on demand", title.id()));
+        List<Frozen> frozen =
+                Channels.ask(client, title.live() ? listing.settings().spec().origins() : List.of(), TIMEOUT).stream()
+                        .filter(channel -> channel.id() == title.id())
+                        .toList();
+        frozen.forEach(channel -> say(channel.sentence()));
         for (RegionSpec region : listing.settings().spec().regions()) {
             say("Region " + region.name() + ":");
             List<TitleReport> reports = ask(client, region, "/explain/title?id=" + title.id(), TitleReport[].class);
-            Explanation.ofTitle(title, listing.settings(), reports).forEach(line -> say("  " + line));
+            Explanation.ofTitle(title, !frozen.isEmpty(), listing.settings(), reports)
+                    .forEach(line -> say("  " + line));
         }
     }
 

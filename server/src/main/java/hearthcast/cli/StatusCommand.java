@@ -14,6 +14,8 @@ import hearthcast.control.Rollout;
 import hearthcast.directory.Fetcher;
 import hearthcast.directory.Listing;
 import hearthcast.directory.Settings;
+import hearthcast.origin.Channels;
+import hearthcast.origin.Channels.Frozen;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +28,8 @@ import picocli.CommandLine.Command;
 /** Asks the servers themselves and not control's leader, so that it works while control is down. */
 @Command(
         name = "status",
-        description = "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory.")
+        description =
+                "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory, and no live title is frozen.")
 final class StatusCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -54,7 +57,7 @@ final class StatusCommand extends OperatorCommand {
             }
             long version = Rollout.versionAtControl(survey);
             List<Server> answering = List.copyOf(survey.answers().keySet());
-            return tabulate(
+            int status = tabulate(
                     spec,
                     survey,
                     version == 0
@@ -62,6 +65,11 @@ final class StatusCommand extends OperatorCommand {
                             : Rollout.await(client, answering, version, SETTLE_LIMIT)
                                     .lagging(),
                     listing == null ? Set.of() : listing.settings().drained());
+            List<Server> origins =
+                    spec.origins().stream().filter(answering::contains).toList();
+            List<Frozen> frozen = Channels.ask(client, origins, TIMEOUT);
+            frozen.forEach(channel -> say(channel.sentence()));
+            return frozen.isEmpty() ? status : INCOMPLETE;
         }
     }
 

@@ -18,8 +18,8 @@ public final class Explanation {
 
     private Explanation() {}
 
-    /** Why a title is, or is not, being refused in one region. */
-    public static List<String> ofTitle(Title title, Settings settings, List<TitleReport> shards) {
+    /** Why a title is, or is not, being refused in one region. A {@code frozen} one has nothing new to be sent. */
+    public static List<String> ofTitle(Title title, boolean frozen, Settings settings, List<TitleReport> shards) {
         if (shards.isEmpty()) {
             return List.of("No scheduler answers, so viewers go to a neighbouring region or are refused.");
         }
@@ -53,7 +53,7 @@ public final class Explanation {
                             : "No origin is lending this region a share of the cap; check the origins with `status`.");
         }
         if (lines.isEmpty()) {
-            lines.add("Nothing stands in its way.");
+            lines.add(frozen ? "What has been published can be delivered." : "Nothing stands in its way.");
         }
         String held = title.live()
                 ? "it has %,d relays, counting a box once for each track".formatted(relays)

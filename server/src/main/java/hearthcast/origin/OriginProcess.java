@@ -9,6 +9,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
+import hearthcast.core.transfer.Segment;
 import hearthcast.directory.DirectorySync;
 import hearthcast.directory.RoutedSocket;
 import hearthcast.media.SegmentStore;
@@ -80,13 +81,14 @@ public final class OriginProcess implements AutoCloseable {
     private final Sources sources;
     private final ReadThrough reads;
     private final Janitor janitor;
+    private final Channels channels = new Channels(this::content);
     private final PartialUploads partials =
             new PartialUploads(Runtime.getRuntime().maxMemory() / 4);
     private final LongAdder egressBytes = new LongAdder();
 
     private volatile @Nullable OriginRoutes routes;
     private volatile boolean lending;
-    private Set<Integer> liveTitles = Set.of();
+    private Set<Title> liveTitles = Set.of();
     private Consumer<Exchange> uploads = Exchange::reset;
 
     private OriginProcess(
@@ -96,6 +98,7 @@ public final class OriginProcess implements AutoCloseable {
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
         admin.health("start", () -> routes != null ? null : "waiting for the directory");
         OriginRoutes.serve(admin, () -> routes);
+        channels.serve(admin);
         resources.add(FolderLock.take(dataDir));
         loop = resources.add(new Loop("origin"));
         directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
@@ -131,6 +134,7 @@ public final class OriginProcess implements AutoCloseable {
         }
         decideLending();
         chores.repeat("decide whether to lend", this::decideLending);
+        chores.repeat("look for frozen channels", this::checkChannels);
         report(admin);
         routes = new OriginRoutes(store, directory, peers, repair, partials, this::announceIfLive);
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
@@ -202,11 +206,11 @@ public final class OriginProcess implements AutoCloseable {
         loop.run(() -> limiter.setCap(cap, Loop.nowUs()));
     }
 
-    /** Announces what live titles already have on disk, which covers a restart, and deletes what nobody needs. */
+    /** Announces what live titles already have on disk, which covers a restart and a new track, and deletes what nobody needs. */
     private Duration sweep() throws IOException {
-        Set<Integer> live = new HashSet<>();
+        Set<Title> live = new HashSet<>();
         for (Title title : directory.catalog().titles()) {
-            if (title.live() && live.add(title.id()) && !liveTitles.contains(title.id())) {
+            if (title.live() && live.add(title) && !liveTitles.contains(title)) {
                 store.newest(title.id()).forEach(this::announceIfLive);
             }
         }
@@ -222,7 +226,18 @@ public final class OriginProcess implements AutoCloseable {
                 && title.live()
                 && SegmentKey.track(segment) < title.tracks().size()) {
             published(segment);
+            channels.onStored(segment, Loop.nowUs() / 1000);
         }
+    }
+
+    private Duration checkChannels() {
+        channels.check(directory.listing().titles(), Loop.nowUs() / 1000);
+        return Channels.CHECK_EVERY;
+    }
+
+    private byte @Nullable [] content(long key) {
+        Segment segment = store.read(key);
+        return segment == null ? null : segment.content();
     }
 
     private void report(AdminServer admin) {

@@ -19,13 +19,13 @@ class ExplanationTest {
         TitleReport well = new TitleReport(true, 64, 64, 3, 0, 10, false, 125_000);
         TitleReport bare = new TitleReport(true, 64, 64, 0, 0, 10, true, 0);
 
-        assertThat(Explanation.ofTitle(title(0, "film"), settings, List.of(well, well)))
+        assertThat(Explanation.ofTitle(title(0, "film"), false, settings, List.of(well, well)))
                 .containsExactly(
                         "Nothing stands in its way.",
                         "20 boxes are lending and each shard has at least 3 copies of its parts. Central allows 2 Mbps.");
-        assertThat(String.join(" ", Explanation.ofTitle(title(0, "film"), settings, List.of(well, bare))))
+        assertThat(String.join(" ", Explanation.ofTitle(title(0, "film"), false, settings, List.of(well, bare))))
                 .contains("on no box", "1 of 2 shards");
-        assertThat(Explanation.ofTitle(title(0, "film"), settings, List.of(bare)))
+        assertThat(Explanation.ofTitle(title(0, "film"), false, settings, List.of(bare)))
                 .anyMatch(line -> line.startsWith("No origin"));
     }
 
