@@ -34,6 +34,7 @@ class LiveTest {
     private long nowMs = 1_000_000;
     private String tags = "";
     private int window = 3;
+    private long endAfterMs = END_AFTER_MS;
 
     @Test
     void aLateJoinerGetsTheEncodersOwnWindowWithOneFetch() throws Exception {
@@ -177,6 +178,100 @@ class LiveTest {
                 .allSatisfy((name, _) -> assertThat(content(index, name)).startsWith("a"));
     }
 
+    @Test
+    void byDefaultAnEncoderMayBreakForFiveSecondsAndThenNeedASegmentAndMore() throws Exception {
+        endAfterMs = LiveStream.USUAL_END;
+        encode("a", 0);
+        rewrite(Files.readString(folder.resolve("live.m3u8")) + "#EXT-X-ENDLIST\n");
+        stream.poll(cluster, nowMs);
+
+        assertThat(stream.poll(cluster, nowMs + 5000 + 2 * 2000)).isTrue();
+        assertThat(newestIndex().hasEnded()).isFalse();
+        assertThat(stream.poll(cluster, nowMs + 15_000)).isFalse();
+        assertThat(newestIndex().hasEnded()).isTrue();
+    }
+
+    @Test
+    void anEncoderThatRestartsOnTheSamePicturesIsSplicedOn() throws Exception {
+        window = 9;
+        for (int segment : new int[] {0, 1, 2, 3, 0, 1}) {
+            encode("slate", segment);
+        }
+
+        assertThat(playlist().replace("#EXTINF:2,\n", "")).endsWith("2.ts\n3.ts\n#EXT-X-DISCONTINUITY\n0.ts\n1.ts\n");
+        assertThat(track(Layout.FIRST_MEDIA_TRACK))
+                .containsExactly("slate0", "slate1", "slate2", "slate3", "slate0", "slate1");
+    }
+
+    @Test
+    void aSegmentThatNeverComesLeavesAGapAndOneThatIsLateDoesNot() throws Exception {
+        tags = "#EXT-X-PLAYLIST-TYPE:EVENT\n";
+        window = 9;
+        encode("a", 0);
+        list(1);
+        assertThat(playlist()).endsWith("0.ts\n");
+        Files.writeString(folder.resolve("1.ts"), "a1");
+        stream.poll(cluster, nowMs + 100);
+        assertThat(playlist()).endsWith("1.ts\n");
+
+        list(2);
+        encode("a", 3);
+        encode("a", 4);
+        assertThat(playlist().replace("#EXTINF:2,\n", "")).endsWith("0.ts\n1.ts\n#EXT-X-GAP\n2.ts\n3.ts\n4.ts\n");
+        assertThat(track(Layout.FIRST_MEDIA_TRACK)).containsExactly("a0", "a1", "\0", "a3", "a4");
+        assertThat(cluster.get("tv/2.ts").statusCode()).isEqualTo(404);
+        assertThat(notices).anyMatch(notice -> notice.startsWith("2.ts never came"));
+    }
+
+    @Test
+    void aFileThatGrowsIsMendedAndLaterOnesSettleFirst() throws Exception {
+        encode("a", 0);
+        encode("a", 1);
+        Files.writeString(folder.resolve("1.ts"), "a1 and its tail");
+        stream.poll(cluster, nowMs + 300);
+        assertThat(notices).singleElement().asString().startsWith("1.ts grew after it was listed");
+
+        encode("a", 2);
+        Files.writeString(folder.resolve("2.ts"), "a2 and its tail");
+        stream.poll(cluster, nowMs + 300);
+        assertThat(playlist()).endsWith("1.ts\n");
+        stream.poll(cluster, nowMs + 700);
+
+        assertThat(playlist()).isEqualTo(Files.readString(folder.resolve("live.m3u8")));
+        assertThat(cluster.text("tv/1.ts")).isEqualTo("a1 and its tail");
+        assertThat(track(Layout.FIRST_MEDIA_TRACK).getLast()).isEqualTo("a2 and its tail");
+    }
+
+    /** RFC 8216, 6.2.2: for its own duration plus the playlist's, from when it is removed. */
+    @Test
+    void aSegmentOutlastsALongWindowByThatWindowAgain() throws Exception {
+        window = 150;
+        for (int segment = 0; segment < window; segment++) {
+            encode("a", segment);
+        }
+        nowMs += 600_000;
+        int segment = window;
+        for (long removedMs = nowMs + 2000; nowMs <= removedMs + (window + 1) * 2000L; segment++) {
+            encode("a", segment);
+            assertThat(content(newestIndex(), "0.ts")).isEqualTo("a0");
+        }
+        for (int more = 0; more < 30; more++) {
+            encode("a", segment++);
+        }
+        assertThat(newestIndex().files()).doesNotContainKey("0.ts");
+        assertThat(track(Layout.FIRST_MEDIA_TRACK)).doesNotContain("a0");
+    }
+
+    private String playlist() throws IOException {
+        return newestIndex().playlists().get("live.m3u8");
+    }
+
+    private List<String> track(int track) {
+        return cluster.stored.subMap(SegmentKey.of(0, track, 0), SegmentKey.of(0, track + 1, 0)).values().stream()
+                .map(bytes -> new String(bytes, UTF_8))
+                .toList();
+    }
+
     private void startRun(String run) throws IOException {
         Files.writeString(folder.resolve("init.mp4"), "init " + run);
         Files.writeString(folder.resolve("k.key"), "key " + run);
@@ -184,7 +279,13 @@ class LiveTest {
 
     /** Writes one more segment and the playlist, as ffmpeg does, and lets the publisher look. */
     private String encode(String run, int segment) throws IOException {
-        Files.writeString(folder.resolve(segment + ".ts"), run + segment);
+        Files.setLastModifiedTime(
+                Files.writeString(folder.resolve(segment + ".ts"), run + segment), FileTime.fromMillis(nowMs));
+        list(segment);
+        return run + segment;
+    }
+
+    private void list(int segment) throws IOException {
         int first = Math.max(0, segment + 1 - window);
         StringBuilder playlist = new StringBuilder(
                 "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + first + "\n" + tags);
@@ -193,11 +294,10 @@ class LiveTest {
         }
         rewrite(playlist.toString());
         if (stream == null) {
-            stream = new LiveStream(folder.resolve("live.m3u8"), END_AFTER_MS, notices::add);
+            stream = new LiveStream(folder.resolve("live.m3u8"), endAfterMs, notices::add);
             stream.start(cluster, "tv", nowMs);
         }
         stream.poll(cluster, nowMs);
-        return run + segment;
     }
 
     private void rewrite(String playlist) throws IOException {

@@ -1,5 +1,6 @@
 package hearthcast.hls;
 
+import hearthcast.BadInput;
 import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
@@ -25,6 +26,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +129,10 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
             if (failsToStore.test(segment.getKey())) {
                 throw new IOException("the origin is down");
             }
-            stored.put(segment.getKey(), segment.getValue());
+            byte[] before = stored.putIfAbsent(segment.getKey(), segment.getValue());
+            if (before != null && !Arrays.equals(before, segment.getValue())) {
+                throw new BadInput("it is already published with other bytes");
+            }
         }
     }
 

@@ -92,12 +92,15 @@ final class DashPackage {
         if (segments > Representation.MAX_SEGMENTS) {
             throw new BadInput(mpd.path() + " has more than " + Representation.MAX_SEGMENTS + " segments");
         }
-        String template = one.template() == null ? "" : servedTemplate(one);
+        boolean fetched = slots.stream()
+                .limit(1)
+                .anyMatch(slot -> locate(one, one.address(slot), Kind.SEGMENT).url() != null);
+        String template = fetched && one.template() != null ? servedTemplate(one) : "";
         List<Segment> listed = new ArrayList<>();
         for (Slot slot : slots) {
             Address address = one.address(slot);
             Found found = locate(one, address, Kind.SEGMENT);
-            if (found.url() != null && !template.isEmpty()) {
+            if (!template.isEmpty()) {
                 String uri = one.fill(template, slot.number(), slot.time());
                 String path = Locator.resolve(mpd.path(), Uris.decode(uri));
                 found = new Found(Objects.requireNonNull(path), found.url(), uri);

@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,10 @@ public final class LiveStream {
     private final Map<Watched, LiveManifest> manifests = new LinkedHashMap<>();
     private final Deque<List<Part>> unsent = new ArrayDeque<>();
     private final long endAfterMs;
+    private final Consumer<String> notices;
+
+    /** What players will see is told once it is sent, since another publisher may have taken over meanwhile. */
+    private final Queue<String> untold = new ConcurrentLinkedQueue<>();
 
     private @Nullable LiveListing listing;
     private @Nullable TitleIndex adopted;
@@ -81,7 +87,8 @@ public final class LiveStream {
      * @param notices hears of restarts, gaps and files that could not be read, from any thread
      */
     public LiveStream(Input input, long endAfterMs, Consumer<String> notices) {
-        this.live = new LiveTitle(input, notices);
+        this.live = new LiveTitle(input, untold::add);
+        this.notices = notices;
         this.tops =
                 live.source.tops().stream().map(top -> new Watched(live, top)).toList();
         this.endAfterMs = endAfterMs;
@@ -94,6 +101,18 @@ public final class LiveStream {
 
     /** Reads the package without sending anything, and tells whether players could start on it. */
     boolean prepare(long nowMs) {
+        boolean ready = refresh(nowMs);
+        tell();
+        return ready;
+    }
+
+    private void tell() {
+        for (String notice = untold.poll(); notice != null; notice = untold.poll()) {
+            notices.accept(notice);
+        }
+    }
+
+    private boolean refresh(long nowMs) {
         for (Watched top : tops) {
             if (!manifests.containsKey(top)) {
                 open(top, nowMs);
@@ -205,12 +224,13 @@ public final class LiveStream {
         if (ended) {
             return false;
         }
-        prepare(nowMs);
+        refresh(nowMs);
         ended = isEnding(nowMs);
         if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
             flush(destination, nowMs);
         }
+        tell();
         listing().update(destination, live.tracks(), tracks(), segmentMs(), nowMs);
         if (nowMs - trimmedAtMs >= TRIM_EVERY_MS) {
             trimmedAtMs = nowMs;
