@@ -14,7 +14,7 @@ The released model counted a line's whole rate as content. The peer transport sp
 | Charge only what loss adds | Every line would be 12% faster than the real transport makes it. |
 | Whole lines without loss, the transport's own figure with any | A step between no loss and a little. Chosen: every scenario that is meant to be realistic has loss. |
 
-With it, the old cores' downgrades rose from 990 to 2,407 where 30% of pairs cannot connect, and from 9,543 to 12,729 close to the live
+With it, the old cores' downgrades rose from 990 to 2,407 where half of all pairs cannot connect, and from 9,543 to 12,729 close to the live
 edge. On slow lines they fell, from 67,180 to 30,038; the handshake between homes went in the same change, and the two effects were not
 measured apart.
 
