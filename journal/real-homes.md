@@ -6,17 +6,21 @@ world bites.
 
 ## What a line carries
 
-The released model counted a line's whole rate as content. The peer transport spends about a ninth on headers, tags and pulls.
+The released model counted a line's whole rate as content. The peer transport spends 6.3% on headers and tags; the first guess was 11%.
 
 | Option | Against it |
 |---|---|
 | Charge headers always | No earlier figure stays comparable, even on an ideal network. |
-| Charge only what loss adds | Every line would be 12% faster than the real transport makes it. |
+| Charge only what loss adds | Every line would be 7% faster than the real transport makes it. |
 | Whole lines without loss, the transport's own figure with any | A step between no loss and a little. Chosen: every scenario that is meant to be realistic has loss. |
 
-With it, the old cores' downgrades rose from 990 to 2,407 where half of all pairs cannot connect, and from 9,543 to 12,729 close to the live
+With the first guess, the old cores' downgrades rose from 990 to 2,407 where half of all pairs cannot connect, and from 9,543 to 12,729 close to the live
 edge. On slow lines they fell, from 67,180 to 30,038; the handshake between homes went in the same change, and the two effects were not
 measured apart.
+
+The guess was also that loss lowers the rate, to 75% at 1% and 100 ms. Measured, the rate hardly moves up to 3%. What loss costs is a wait
+of about a round trip when one of a transfer's last packets is lost, so short transfers pay most: 500 KB at 100 ms takes 319 ms
+without loss and 435 ms at 3%. The model now draws that wait, and a test holds it to five of the measured times.
 
 ## Routers in a drill
 

@@ -6,6 +6,7 @@ import hearthcast.core.transfer.Source;
 import hearthcast.harness.world.UploadFault;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
+import java.io.Reader;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class FaultyUploads implements Source, SegmentStore {
     /** A stalled upload stays silent even when its lease runs out. */
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        fault = session.lane().world().uploadFault(session.home(), ticket.mint());
+        fault = session.lane().world().uploadFault(session.home(), ticket.mint() + ticket.number());
         Upload upload =
                 session.core().open(ticket, first, end, fault.kind() == UploadFault.Kind.STALL ? () -> {} : cutOff);
         return upload == null ? null : (bytes, proof) -> session.whenRunning(() -> upload.end(bytes, proof));

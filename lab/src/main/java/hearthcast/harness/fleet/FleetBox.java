@@ -4,12 +4,14 @@ import hearthcast.core.Home;
 import hearthcast.core.ledger.MemoryReceiptStore;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.transfer.Segment;
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.Recorder;
 import hearthcast.harness.world.BoxLife;
 import hearthcast.harness.world.TokenCache;
 import hearthcast.harness.world.World;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
+import java.io.Reader;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -72,7 +74,9 @@ final class FleetBox {
                 }
             }
             case RUNNING ->
-                powerOn().run(Math.round(lane.world().realUplinkBytesPerS(home) * life.uplinkShareAt(atUs)));
+                powerOn()
+                        .run(Math.round(
+                                lane.world().realUplinkBytesPerS(home) * life.uplinkShareAt(atUs) * lane.lineShare()));
         }
         long nextUs = life.nextChangeUs(atUs);
         if (nextUs != Long.MAX_VALUE) {
@@ -113,7 +117,7 @@ final class FleetBox {
             if (disk.has(segment)) {
                 lane.fleet().titles().read(segment, done);
             } else {
-                lane.tally("served_from_empty_disk", 1);
+                lane.count(Measure.UPLOADS_NOT_HELD, region(), 1);
                 done.accept(null);
             }
         }

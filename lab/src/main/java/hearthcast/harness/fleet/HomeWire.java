@@ -24,6 +24,7 @@ final class HomeWire implements Sender {
     private final Attachment attachment;
     private final int home;
     private final int region;
+    private int rebinds;
     private DatagramSocket.@Nullable Receiver receiver;
 
     HomeWire(Lane lane, int home, int laneNumber) {
@@ -42,6 +43,7 @@ final class HomeWire implements Sender {
         if (atUs != Long.MAX_VALUE) {
             lane.at(atUs, () -> {
                 attachment.rebind();
+                rebinds++;
                 planRebind(atUs);
             });
         }
@@ -50,6 +52,10 @@ final class HomeWire implements Sender {
     /** Nothing receives while the home is off. */
     void deliverTo(DatagramSocket.@Nullable Receiver next) {
         receiver = next;
+    }
+
+    int rebinds() {
+        return rebinds;
     }
 
     List<Long> ownAddresses() {

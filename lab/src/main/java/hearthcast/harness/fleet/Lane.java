@@ -20,6 +20,7 @@ import hearthcast.harness.rig.DelayLine;
 import hearthcast.harness.rig.Overlay;
 import hearthcast.harness.rig.Plan;
 import hearthcast.harness.rig.Rig;
+import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.TokenCache;
 import hearthcast.harness.world.ViewerDriver;
 import hearthcast.harness.world.World;
@@ -169,6 +170,11 @@ final class Lane implements ViewerDriver.Stage {
 
     void send(long to, DirectBuffer datagram, int length) {
         socket.send(to, datagram, length);
+    }
+
+    /** Headers do not shrink, so they are charged as a share of each line. */
+    double lineShare() {
+        return Goodput.ofLine(world.scenario().network().loss());
     }
 
     void count(Measure measure, int region, long amount) {

@@ -61,7 +61,7 @@ final class Session implements Node {
         credentials = lane.fleet().keyring().credentials(world.id(home));
         loopEnv = new LoopEnv(lane.loop(), wire, wire::ownAddresses);
         env = new DriftingEnv(loopEnv, world.driftPpm(home), wire);
-        downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS(home));
+        downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS(home) * lane.lineShare());
         pathEnv = new LoopEnv(lane.loop(), this::sendPacket);
         path = new PeerPath(pathEnv);
         pathEnv.start(new Node() {
@@ -121,6 +121,10 @@ final class Session implements Node {
 
     boolean isOver() {
         return over;
+    }
+
+    int rebinds() {
+        return wire.rebinds();
     }
 
     boolean isCutFrom(long server) {

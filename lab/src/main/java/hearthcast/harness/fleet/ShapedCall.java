@@ -27,6 +27,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     private final boolean crossesRegions;
     private final boolean isCentral;
     private final int rttUs;
+    private final int rebindsBefore;
     private final Dialer.Receiver receiver;
     private final ArrayDeque<Runnable> held = new ArrayDeque<>(1);
     private Dialer.@Nullable Call connection;
@@ -41,6 +42,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         this.address = address;
         this.receiver = receiver;
         World world = lane.world();
+        rebindsBefore = session.rebinds();
         isCentral = ticket.isCentral();
         crossesRegions = !isCentral && world.region(World.home(ticket.box())) != session.region();
         rttUs = world.scenario().network().peerRttUs();
@@ -154,8 +156,9 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         }
     }
 
+    /** A connection does not survive its router's rebinding. */
     private boolean isHeard() {
-        return !closed && !session.isOver();
+        return !closed && !session.isOver() && (!isCentral || session.rebinds() == rebindsBefore);
     }
 
     private boolean mustWait() {

@@ -149,7 +149,7 @@ public final class World {
         return new Viewing(scenario, programme, dice, census.block(home), home);
     }
 
-    /** {@code upload} is any number that tells this box's uploads apart, such as the ticket's mint. */
+    /** {@code upload} is any number that tells this box's uploads apart, such as the ticket's mint plus its number. */
     public UploadFault uploadFault(int box, long upload) {
         BoxClass type = boxClass(box);
         SplittableRandom random = dice.stream(Use.UPLOAD, box, upload);

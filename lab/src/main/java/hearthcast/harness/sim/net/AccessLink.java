@@ -55,6 +55,10 @@ public abstract class AccessLink {
         shareUplink();
     }
 
+    double uplinkPerUs() {
+        return uplinkPerUs;
+    }
+
     double downlinkPerUs() {
         return downlinkPerUs;
     }

@@ -18,13 +18,8 @@ final class Download extends Flow<Download> implements Transfer {
     /** TCP's first retransmission. */
     private static final int TCP_RETRY_US = 1_000_000;
 
-    /** TCP's and then the encryption's. */
-    private static final int ORIGIN_HANDSHAKE_ROUND_TRIPS = 2;
-
-    private static final int SOONEST_REPEAT_US = 20_000;
-    /** Later repeats are twice as far apart each time, up to {@link #TCP_RETRY_US}. */
-    private static final int QUICK_REPEATS = 4;
-
+    private static final int FIRST_REPEAT_US = 120_000;
+    private static final int LONGEST_REPEAT_US = 300_000;
     private static final int MOST_REPEATS = 30;
 
     /** The response's head and the signed manifest, which precede the chunks. */
@@ -49,6 +44,7 @@ final class Download extends Flow<Download> implements Transfer {
     private double offeredPerUs;
     private long pulledUs;
     private int repeats;
+    private int repeatUs = FIRST_REPEAT_US;
     private boolean severed;
     private int end;
     private int verified;
@@ -81,7 +77,7 @@ final class Download extends Flow<Download> implements Transfer {
         process = assembly.holder;
         segmentBytes = assembly.segmentBytes;
         oneWayUs = transfers.network.roundTripUs(source, process.machine) / 2;
-        goodput = Goodput.ofPath(transfers.world.scenario().network().loss(), 2 * oneWayUs);
+        goodput = Goodput.ofPath(transfers.world.scenario().network().loss());
         upload = new Upload(this);
     }
 
@@ -92,10 +88,9 @@ final class Download extends Flow<Download> implements Transfer {
 
     /** The pull did not get through. */
     void onMissed() {
-        long firstUs = source.kind.isHome() ? repeatUs() : TCP_RETRY_US;
-        if (repeats < MOST_REPEATS) {
-            long waitUs = Math.min(firstUs << Math.max(0, ++repeats - QUICK_REPEATS), Math.max(firstUs, TCP_RETRY_US));
-            lane.at(pulledUs + waitUs, () -> process.call(this::pull));
+        if (repeats++ < MOST_REPEATS) {
+            lane.at(pulledUs + (source.kind.isHome() ? repeatUs : TCP_RETRY_US), () -> process.call(this::pull));
+            repeatUs = Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2);
         }
     }
 
@@ -120,13 +115,9 @@ final class Download extends Flow<Download> implements Transfer {
             onMissed();
         } else {
             Upload other = upload;
-            long legs = 1L + (toHome ? 0 : 2 * ORIGIN_HANDSHAKE_ROUND_TRIPS);
+            long legs = toHome ? 1 : 3;
             lane.post(source.lane, legs * oneWayUs, () -> other.onRequest(from));
         }
-    }
-
-    private long repeatUs() {
-        return Math.max(SOONEST_REPEAT_US, 4L * oneWayUs);
     }
 
     @Override
@@ -162,7 +153,7 @@ final class Download extends Flow<Download> implements Transfer {
             closed = true;
             assembly.countReceived(receivedBytes, source);
             Upload other = upload;
-            long delayUs = oneWayUs + (transfers.network.drawLoss(lane) ? repeatUs() : 0);
+            long delayUs = oneWayUs + (transfers.network.drawLoss(lane) ? FIRST_REPEAT_US : 0);
             long from = source.kind.isHome() ? holder().send(address) : holder().address();
             if (!severed) {
                 lane.post(source.lane, delayUs, () -> other.onClosed(from, provenBytes, proof));

@@ -9,6 +9,9 @@ final class OriginPacer {
     /** Half the time in which the limiter's bucket fills, so that no tokens spill. */
     private static final int TICK_US = 5_000;
 
+    /** The limiter also pays for framing and tags. */
+    private static final double SENT_PER_CONTENT_BYTE = 1.003;
+
     private final Incarnation origin;
     private final Lane lane;
     private final EgressLimiter limiter;
@@ -23,7 +26,7 @@ final class OriginPacer {
         Paced(Upload upload) {
             this.upload = upload;
             mostPerTick = (long) Math.ceil(upload.contentPerUs(Double.POSITIVE_INFINITY) * TICK_US);
-            leftBytes = upload.bytesToGoal();
+            leftBytes = (long) Math.ceil(SENT_PER_CONTENT_BYTE * (double) upload.bytesToGoal()) + 1;
         }
     }
 
@@ -65,7 +68,8 @@ final class OriginPacer {
             dry |= taken < wanted;
             sentBytes += taken;
             paced.leftBytes -= taken;
-            paced.upload.sendAt((double) (paced.leftBytes == 0 ? paced.mostPerTick : taken) / TICK_US);
+            paced.upload.sendAt(
+                    (double) (paced.leftBytes == 0 ? paced.mostPerTick : taken) / TICK_US / SENT_PER_CONTENT_BYTE);
         }
         if (sentBytes > 0) {
             lane.recorder().egress(lane.nowUs(), sentBytes);

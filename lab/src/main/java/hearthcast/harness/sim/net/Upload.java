@@ -2,6 +2,7 @@ package hearthcast.harness.sim.net;
 
 import hearthcast.core.transfer.Source;
 import hearthcast.harness.record.Measure;
+import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.UploadFault;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * that it tells the holder takes half a round trip. A source that is offline or unreachable just never answers.
  */
 final class Upload extends Flow<Upload> {
+
+    /** A holder that has been silent for this long loses its slot. */
+    private static final int SILENT_HOLDER_US = 2_000_000;
 
     private final Download download;
     private final Machine source;
@@ -78,13 +82,17 @@ final class Upload extends Flow<Upload> {
         }
     }
 
-    /** A router on the way has rebound. The slot stays taken until the core cuts the upload off. */
+    /** A router on the way has rebound. */
     void sever() {
         if (!stopped) {
             sendAt(0);
             stop();
         }
         severed = true;
+        Incarnation process = server;
+        if (process != null) {
+            lane.after(SILENT_HOLDER_US, () -> process.call(() -> freeSlot(0, 0)));
+        }
     }
 
     void sendAt(double perUs) {
@@ -118,12 +126,18 @@ final class Upload extends Flow<Upload> {
         }
     }
 
-    /** A box first has an address that it did not send the ticket to echo a token. */
+    /** A box is silent to a key that it does not share, and has an address that it did not send the ticket to echo a token. */
     private void greet(Incarnation process) {
-        source.send(holderAddress);
         Source core = process.source();
-        Source.Secret secret = core == null || !source.kind.isHome() ? null : core.secret(download.ticket);
-        if (secret == null || secret.provenAddress() == holderAddress) {
+        // The rivals' tickets are unsealed, and have no keys.
+        boolean keyed = download.ticket.seal() != 0;
+        Source.Secret secret = keyed && core != null ? core.secret(download.ticket) : null;
+        if (keyed && (secret == null || !secret.key().equals(download.ticket.secret()))) {
+            tell(source.kind.isHome() ? download::onMissed : download::onReset);
+            return;
+        }
+        source.send(holderAddress);
+        if (secret == null || !source.kind.isHome() || secret.provenAddress() == holderAddress) {
             open(process);
         } else {
             lane.after(2L * download.oneWayUs, () -> process.call(() -> open(process)));
@@ -151,7 +165,25 @@ final class Upload extends Flow<Upload> {
             untold = fault;
             truncates = fault.kind() == UploadFault.Kind.TRUNCATE;
             setGoal(download.lastPosition(fault));
+            startAfterRepairs(process);
+        }
+    }
+
+    /** The wait for lost packets is taken first, which ends the transfer at the same time. */
+    private void startAfterRepairs(Incarnation process) {
+        int roundTripUs = 2 * download.oneWayUs;
+        double linePerUs = source.kind.isHome() ? source.uplinkPerUs() : Double.POSITIVE_INFINITY;
+        double lastBytes = Math.min((double) bytesToGoal(), contentPerUs(linePerUs) * roundTripUs);
+        long idleUs = Goodput.idleUs(
+                download.transfers.world.scenario().network().loss(), roundTripUs, lastBytes, lane.random);
+        if (idleUs == 0) {
             download.transfers.startSending(this, source);
+        } else {
+            lane.after(idleUs, () -> {
+                if (!stopped && process.isAlive()) {
+                    download.transfers.startSending(this, source);
+                }
+            });
         }
     }
 

@@ -15,7 +15,6 @@ import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.core.transfer.Transfer.End;
 import hearthcast.harness.check.Audit;
-import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.Runs;
 import hearthcast.harness.world.World;
 import java.util.ArrayList;
@@ -25,6 +24,8 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Holds the model against times worked out by hand. A segment is 2 MB, and a test's boxes upload 2 MB a second. */
 class NetworkTest {
@@ -96,7 +97,7 @@ class NetworkTest {
         process.crash();
         lanes.runUntil(5_000_000);
 
-        assertThat(first.endedUs).isBetween(1_060_000L, 1_100_000L);
+        assertThat(first.endedUs).isBetween(1_040_000L, 1_080_000L);
         second.assertEnded(End.BROKEN, 1_515);
     }
 
@@ -169,7 +170,7 @@ class NetworkTest {
         lanes.runUntil(100_000);
         process(0).sendNear(viewerSeen, new UnsafeBuffer(new byte[4]), 4);
 
-        lanes.runUntil(641_000);
+        lanes.runUntil(661_000);
         assertThat(pull.transfer.verifiedChunks()).isEqualTo(16);
         box.rebind();
         lanes.runUntil(5_000_000);
@@ -195,13 +196,27 @@ class NetworkTest {
         assertThat(box.letsIn(server, seen)).isFalse();
     }
 
-    @Test
-    void lossSlowsATransfer() {
-        open(edited("peer_rtt_ms = 20", "peer_rtt_ms = 100\nloss = 0.01"));
-        Pull pull = new Pull(VIEWER, box(0));
+    /** The times are the real transport's, for 500 KB on a 20 Mbps line. */
+    @ParameterizedTest
+    @CsvSource({"20, 0.001, 237", "20, 0.03, 257", "60, 0.01, 308", "100, 0.01, 368", "100, 0.03, 435"})
+    void lossCostsWhatTheRealTransportPays(int roundTripMs, double loss, double measuredMs) {
+        open(edited(
+                "peer_rtt_ms = 20",
+                "peer_rtt_ms = " + roundTripMs + "\nloss = " + loss,
+                "4000, 1000",
+                "1000",
+                "viewers = 60",
+                "viewers = 200"));
+        List<Pull> pulls = IntStream.range(0, 200)
+                .mapToObj(n -> new Pull(VIEWER + n, box(n)))
+                .toList();
+        IntStream.range(0, 200).forEach(n -> network.machine(n).setUplink(2_500_000));
+
         lanes.runUntil(5_000_000);
-        pull.assertEnded(End.COMPLETE, 100 + Math.round(1_000 / Goodput.ofPath(0.01, 100_000)));
-        assertThat(pull.endedUs).isGreaterThan(1_200_000);
+
+        assertThat(pulls).allMatch(pull -> pull.end == End.COMPLETE);
+        assertThat(pulls.stream().mapToLong(pull -> pull.endedUs).average().orElseThrow() / 1_000)
+                .isCloseTo(measuredMs, within(0.05 * measuredMs));
     }
 
     @Test
