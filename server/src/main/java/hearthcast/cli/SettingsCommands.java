@@ -36,6 +36,10 @@ final class SettingsCommands {
     abstract static class OfCap extends OperatorCommand {
         private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
 
+        static String capIs(long bytesPerS) {
+            return "The cap is " + Mbps.format(bytesPerS) + " Mbps.";
+        }
+
         final int settle(ControlClient control, String change) throws IOException, InterruptedException {
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
             Listing now = control.listing();
@@ -48,10 +52,7 @@ final class SettingsCommands {
                 }
                 Thread.sleep(LOOK_EVERY);
             }
-            return spread(
-                    control,
-                    now.version(),
-                    change + "The cap is " + Mbps.format(now.settings().cap().bytesPerS()) + " Mbps.");
+            return spread(control, now.version(), change);
         }
     }
 
@@ -64,7 +65,7 @@ final class SettingsCommands {
             ClusterSpec was = control.listing().settings().spec();
             ClusterSpec spec = cluster.spec();
             if (spec.equals(was)) {
-                return settle(control, "Nothing has changed. ");
+                return settle(control, "Nothing has changed.");
             }
             control.apply(spec);
             for (Server ledger :
@@ -77,7 +78,8 @@ final class SettingsCommands {
             cluster.join().with(spec, cluster.join().enrolmentToken()).write(cluster.joinFile());
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
-            return settle(control, "Applied " + cluster.specFile() + ". ");
+            String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
+            return settle(control, "Applied " + cluster.specFile() + "." + cap);
         }
 
         private void list(String heading, List<Server> these, List<Server> except) {
@@ -112,8 +114,9 @@ final class SettingsCommands {
                     return spread(control, version, change);
                 }
             }
-            control.setCap(Mbps.toBytesPerS(Objects.requireNonNull(capMbps)));
-            return settle(control, change.isEmpty() ? "" : change + " ");
+            long bytesPerS = Mbps.toBytesPerS(Objects.requireNonNull(capMbps));
+            control.setCap(bytesPerS);
+            return settle(control, (change + " " + capIs(bytesPerS)).strip());
         }
     }
 
