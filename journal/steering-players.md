@@ -85,7 +85,7 @@ ahead, and advice that lagged by 2 to 4 s. They are two to five runs each, so th
   Hence the cap applies only while the gateway reckons the buffer short.
 - hls.js chooses the top rung within 5 s, but has by then buffered past its target for that rung, and asks for nothing until
   that has played out. The tool reports both times.
-- A pace 15% above the rung's declared peak made Shaka climb during the shortage in two runs of four. Rungs now count at their
+- A pace 15% above the rung's declared peak made Shaka climb against the advice in two runs of four. Rungs now count at their
   mean rates, which is also what players use when a playlist declares them.
 - Sending the headers early would end the silence too, but a fetch that then failed would be a broken 200. A redirect to the same
   URL keeps every answer whole. Pacing slower than the playing time, and sending most bytes first, were reasoned about and not built.
