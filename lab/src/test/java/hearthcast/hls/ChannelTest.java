@@ -226,6 +226,20 @@ class ChannelTest {
     }
 
     @Test
+    void aStandbyThatCouldNotTakeOverSaysSoBeforeItIsNeeded() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        start(new ScriptedEncoder(folder.resolve("idle"), "b"), "top.m3u8", true);
+        encode(1, HIGH, LOW);
+        assertThat(notices).contains("This standby could not take over now: top.m3u8: no such file");
+
+        start(encoder, "top.mpd", true);
+        assertThatThrownBy(() -> pass(2 * STEP_MS))
+                .isInstanceOf(BadInput.class)
+                .hasMessageStartingWith("tv plays at top.m3u8");
+    }
+
+    @Test
     void unpublishingEndsThePublisherAndItsStandby() throws Exception {
         start(encoder, "top.m3u8", false);
         start(encoder, "top.m3u8", true);

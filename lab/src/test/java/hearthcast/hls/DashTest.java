@@ -9,12 +9,15 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.hls.Browser.State;
 import hearthcast.hls.publish.Edition;
+import hearthcast.hls.publish.Input;
+import hearthcast.hls.publish.LiveChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,6 +187,46 @@ class DashTest {
             }
         }
         assertThat(published).isGreaterThan(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-use_timeline 1", "-use_timeline 0"})
+    void dashJsPlaysLiveAcrossAnEncoderRestart(String options) throws Exception {
+        byte[] dashJs = NpmTools.dashJs();
+        Process encoder = encodeLive("testsrc2", options);
+        LiveChannel channel =
+                new LiveChannel(cluster, "tv", Input.of(folder.resolve("tv.mpd")), 60_000, false, _ -> {});
+        try (var publisher = Executors.newSingleThreadExecutor()) {
+            while (channel.poll(System.currentTimeMillis()) != LiveChannel.State.PUBLISHING) {
+                Thread.sleep(20);
+            }
+            var following = publisher.submit(() -> {
+                while (channel.poll(System.currentTimeMillis()) == LiveChannel.State.PUBLISHING) {
+                    Thread.sleep(20);
+                }
+                return null;
+            });
+            try (Browser browser = new Browser(scratch, cluster.url("tv/tv.mpd"), "{}", dashJs)) {
+                browser.await("the first run", state -> state.frames() > 15);
+                encoder.destroyForcibly().waitFor();
+                encoder = encodeLive("smptebars", options);
+                State spliced = browser.await("the second run", state -> state.timeline() == 1);
+                browser.await("more of it", state -> state.frames() > spliced.frames() + 20);
+
+                assertThat(following).isNotDone();
+            } finally {
+                following.cancel(true);
+            }
+        } finally {
+            encoder.destroyForcibly().waitFor();
+        }
+    }
+
+    private Process encodeLive(String picture, String options) throws IOException {
+        return Ffmpeg.start(
+                folder,
+                "-re -f lavfi -i " + picture + "=s=160x90:r=10:d=300 -re -f lavfi -i sine=r=22050:d=300" + Ffmpeg.CODECS
+                        + "-tune zerolatency -f dash -seg_duration 1 -window_size 6 " + options + " tv.mpd");
     }
 
     private Path writePeriods(String text) throws IOException {

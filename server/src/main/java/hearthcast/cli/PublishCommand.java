@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -184,14 +185,14 @@ final class PublishCommand extends OperatorCommand {
                     || title.getKey().equals(found.lastEntry().getKey())) {
                 List<Result> sent = upload.publishAll(group);
                 bar.clear();
-                sent.forEach(
-                        one -> results.add(report(one, group.remove(one.name()).entries())));
+                sent.forEach(one -> results.add(report(
+                        one, Objects.requireNonNull(group.remove(one.name())).entries())));
                 segments = 0;
             }
         }
         results.stream().filter(one -> one.title() != null).forEach(one -> titles.add(one.title()));
         long unchanged = results.stream().filter(Result::unchanged).count();
-        long failed = results.size() - titles.size();
+        int failed = results.size() - titles.size();
         err().println("%,d published, %,d unchanged, %,d failed."
                 .formatted(titles.size() - unchanged, unchanged, failed));
         boolean refused = results.stream().anyMatch(one -> one.failure() instanceof BadInput);

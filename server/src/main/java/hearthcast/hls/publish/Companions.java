@@ -2,8 +2,10 @@ package hearthcast.hls.publish;
 
 import hearthcast.BadInput;
 import hearthcast.hls.publish.Reference.Kind;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,7 +25,7 @@ final class Companions {
         if (folder == null || files.tops().size() > 1) {
             return found;
         }
-        for (Path manifest : Library.manifestsIn(folder)) {
+        for (Path manifest : Files.isReadable(folder) ? Library.manifestsIn(folder) : List.<Path>of()) {
             String path = String.valueOf(manifest.getFileName());
             try {
                 if (Library.isMpdName(path) != hasDash && !known.contains(path)) {

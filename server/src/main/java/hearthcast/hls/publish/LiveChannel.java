@@ -32,6 +32,7 @@ public final class LiveChannel {
     private static final long START_GRACE_MS = 5_000;
 
     private static final long WATCH_EVERY_MS = 100;
+    private static final long PROBE_EVERY_MS = 10_000;
     private static final long LEAST_GRACE_MS = 250;
 
     public enum State {
@@ -72,6 +73,8 @@ public final class LiveChannel {
     private boolean sawItRun;
     private int endedId = -1;
     private long watchMs = Long.MIN_VALUE;
+    private long probeMs = Long.MIN_VALUE;
+    private boolean checked;
 
     /** @param standby whether a live title of this name is stood by for, and not replaced */
     public LiveChannel(
@@ -177,6 +180,7 @@ public final class LiveChannel {
         title = of;
         state = State.STANDING_BY;
         newest = Map.of();
+        checked = false;
         onMoved(nowMs);
     }
 
@@ -200,6 +204,16 @@ public final class LiveChannel {
             sawItRun |= !before.isEmpty();
             onMoved(nowMs);
         }
+        if (!checked) {
+            checked = newestIndex() != null;
+        }
+        if (!adopted && nowMs >= probeMs) {
+            probeMs = nowMs + PROBE_EVERY_MS;
+            String problem = stream.probe();
+            if (problem != null) {
+                notices.accept("This standby could not take over now: " + problem);
+            }
+        }
         int paceMs = watched.tracks().get(Layout.INDEX_TRACK).segmentMs();
         if (nowMs - sinceMs < quietMs(paceMs) || (!adopted && !adopt(watched, nowMs))) {
             return;
@@ -217,23 +231,29 @@ public final class LiveChannel {
         }
     }
 
-    private boolean adopt(Title watched, long nowMs) throws IOException {
+    /** Throws {@link hearthcast.BadInput} if players could not follow this publisher on from it. */
+    private @Nullable TitleIndex newestIndex() throws IOException {
         Long key = newest.get(Layout.INDEX_TRACK);
         byte[] bytes = key == null ? null : destination.read(key);
-        if (bytes == null) {
+        TitleIndex index = bytes == null ? null : TitleIndex.fromBytes(bytes);
+        if (index != null && !index.hasEnded() && !index.playlists().keySet().containsAll(stream.entries())) {
+            throw PackageFiles.bad(
+                    "", name + " plays at " + index.entry() + ", so a standby's playlist needs that name too", null);
+        }
+        return index;
+    }
+
+    private boolean adopt(Title watched, long nowMs) throws IOException {
+        TitleIndex index = newestIndex();
+        if (index == null) {
             return false;
         }
-        TitleIndex index = TitleIndex.fromBytes(bytes);
         stream = new LiveStream(input, endAfterMs, notices);
         if (index.hasEnded()) {
             endedId = watched.id();
             title = sawItRun ? watched : null;
             state = sawItRun ? State.ENDED : State.STARTING;
             return false;
-        }
-        if (!index.playlists().keySet().containsAll(stream.entries())) {
-            throw PackageFiles.bad(
-                    "", name + " plays at " + index.entry() + ", so a standby's playlist needs that name too", null);
         }
         stream.adopt(destination, watched, index, newest, nowMs);
         adopted = true;

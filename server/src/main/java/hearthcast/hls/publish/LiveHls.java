@@ -136,6 +136,7 @@ final class LiveHls implements LiveManifest {
                 .map(file -> follow(file, kept))
                 .distinct()
                 .toList();
+        media.values().removeIf(one -> !one.isRead() && !one.hasSegments() && !listed.contains(one));
         sessionFiles = placed;
         multivariant = kept;
         return kept;

@@ -28,6 +28,9 @@ final class LivePlaylist {
 
     private @Nullable Playlist latest;
     private List<Segment> listed = List.of();
+    private long first;
+    private int segmentMs;
+    private boolean ended;
     private long listedMs;
     private Course course = Course.CONTINUES;
 
@@ -71,15 +74,15 @@ final class LivePlaylist {
     }
 
     boolean isEnded() {
-        return latest != null && latest.isEnded();
+        return ended;
     }
 
     int segmentMs() {
-        return listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
+        return segmentMs;
     }
 
-    String render(boolean ended, int segmentMs) {
-        return window.render(ended, segmentMs);
+    String render(boolean over, int paceMs) {
+        return window.render(over, paceMs);
     }
 
     /** Starts from the text that another publisher gave players. */
@@ -101,7 +104,10 @@ final class LivePlaylist {
             listed = read.segments();
             listedMs = nowMs;
             shown = false;
-            course = judge(read.number("EXT-X-MEDIA-SEQUENCE"));
+            first = read.number("EXT-X-MEDIA-SEQUENCE");
+            segmentMs = listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
+            ended = read.isEnded();
+            course = judge();
         }
         if (course == Course.BEHIND
                 && file.problem() == null
@@ -118,7 +124,7 @@ final class LivePlaylist {
     }
 
     private boolean take(Playlist source, long nowMs) {
-        long first = source.number("EXT-X-MEDIA-SEQUENCE");
+
         boolean restarted = course == Course.RESTARTED;
         // Another publisher's players have seen all but this encoder's newest, as pictures of their own.
         long from = restarted && adopted ? first + listed.size() - 1 : restarted ? first : Math.max(first, next);
@@ -140,13 +146,13 @@ final class LivePlaylist {
         return !ready.isEmpty();
     }
 
-    private Course judge(long first) {
+    private Course judge() {
         long last = first + listed.size() - 1;
         if (listed.isEmpty()) {
             return hasSegments() ? Course.BEHIND : Course.CONTINUES;
         }
         if (adopted) {
-            return findAdopted(first);
+            return findAdopted();
         }
         if (next < 0 || first == next) {
             return Course.CONTINUES;
@@ -159,11 +165,10 @@ final class LivePlaylist {
             return Course.BEHIND;
         }
         if (last < next - 1) {
-            return isSame(first, shared, true) ? Course.BEHIND : Course.RESTARTED;
+            return isSame(shared, true) ? Course.BEHIND : Course.RESTARTED;
         }
         // A packager may patch its newest file. An encoder that restarted has written the one before it again too.
-        boolean same =
-                isSame(first, shared, false) || (last >= next && shared > first && isSame(first, shared - 1, true));
+        boolean same = isSame(shared, false) || (last >= next && shared > first && isSame(shared - 1, true));
         return same ? Course.CONTINUES : Course.RESTARTED;
     }
 
@@ -179,7 +184,7 @@ final class LivePlaylist {
     }
 
     /** @param untouched whether a file that was written again, with the same bytes, counts as another */
-    private boolean isSame(long first, long number, boolean untouched) {
+    private boolean isSame(long number, boolean untouched) {
         Taken known = track.run().get(number);
         Reference then = known == null ? null : known.segment.reference();
         Reference now = listed.get((int) (number - first)).reference();
@@ -202,7 +207,7 @@ final class LivePlaylist {
     }
 
     /** If this encoder wrote the last segment that players got, they can carry on without noticing. */
-    private Course findAdopted(long first) {
+    private Course findAdopted() {
         Placed newest = window.newest();
         for (int i = listed.size() - 1; newest != null && i >= 0; i--) {
             Reference file = listed.get(i).reference();

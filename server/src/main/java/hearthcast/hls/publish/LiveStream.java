@@ -10,6 +10,7 @@ import hearthcast.hls.Piece;
 import hearthcast.hls.TitleIndex;
 import hearthcast.hls.publish.Edition.Part;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -143,6 +144,17 @@ public final class LiveStream {
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
+    }
+
+    /** Reads the top manifests and nothing more, and says why one cannot be read, if so. */
+    @Nullable
+    String probe() {
+        try {
+            tops.forEach(top -> live.source.readManifest(top.file()));
+            return null;
+        } catch (BadInput | UncheckedIOException e) {
+            return e.getMessage();
+        }
     }
 
     /** Whether every top manifest has been seen. */

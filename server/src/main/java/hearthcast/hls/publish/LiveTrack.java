@@ -29,6 +29,9 @@ final class LiveTrack {
     private static final int REMEMBERED = 32;
     private static final int LOOK_AHEAD = 3;
 
+    /** After a look that led to nothing being taken, unless it only found that a local file is not there yet. */
+    private static final long RETRY_MS = 100;
+
     /** A file system's clock is coarser than the manifest's, and HTTP's counts whole seconds. */
     private static final long DATE_ERROR_MS = 1000;
 
@@ -70,6 +73,7 @@ final class LiveTrack {
     private int sequence = -1;
     private @Nullable Grade grade;
     private long settleMs;
+    private long retryMs = Long.MIN_VALUE;
     private long newestListed = -1;
     private long newestListedMs;
 
@@ -123,6 +127,9 @@ final class LiveTrack {
             newestListedMs = nowMs - (newestListed < 0 ? listed.getLast().durationMs() : 0);
             newestListed = first + listed.size() - 1;
         }
+        if (nowMs < retryMs) {
+            return List.of();
+        }
         List<Ready> ready = new ArrayList<>();
         long bytes = 0;
         int there = -1;
@@ -132,7 +139,9 @@ final class LiveTrack {
             if (newest && nowMs - newestListedMs < settleMs) {
                 break;
             }
-            Content content = segment.optional() && !isThere(segment, sinceMs) ? null : read(segment, sinceMs);
+            Content content = segment.optional() && !isThere(segment, sinceMs)
+                    ? null
+                    : read(segment, sinceMs, newest && isYoung(segment, nowMs));
             if (content != null && content.bytes().length == 0 && newest && isYoung(segment, nowMs)) {
                 break;
             }
@@ -147,6 +156,10 @@ final class LiveTrack {
             ready.add(new Ready(first + i, segment, content));
             bytes += content == null ? 0 : content.bytes().length;
         }
+        boolean asked = listed.stream()
+                .limit(1)
+                .anyMatch(one -> one.reference() != null && one.reference().url() != null);
+        retryMs = asked || !ready.isEmpty() ? nowMs + RETRY_MS : retryMs;
         return ready;
     }
 
@@ -155,6 +168,7 @@ final class LiveTrack {
         if (ready.isEmpty()) {
             return List.of();
         }
+        retryMs = Long.MIN_VALUE;
         List<Ready> own = track == Track.NONE ? findTrack(ready) : ready;
         String ladder = grade == null ? name : grade.ladder();
         Placed shared = known(own.getFirst());
@@ -291,11 +305,19 @@ final class LiveTrack {
         return true;
     }
 
-    private @Nullable Content read(Segment segment, long sinceMs) {
+    /** @param due whether its file may well be on its way, which is then not worth a notice */
+    private @Nullable Content read(Segment segment, long sinceMs, boolean due) {
         Reference file = Objects.requireNonNull(segment.reference());
         Content content = trouble.attempt(() -> {
             title.files.checkKind(file);
-            return title.source.read(file, LiveFiles.MAX_FILE_BYTES);
+            try {
+                return title.source.read(file, LiveFiles.MAX_FILE_BYTES);
+            } catch (BadInput e) {
+                if (due && PackageFiles.isMissing(e)) {
+                    return null;
+                }
+                throw e;
+            }
         });
         return content == null || isLeftOver(content.stat(), sinceMs) ? null : content;
     }

@@ -183,7 +183,9 @@ final class PackageFiles {
             return read.get();
         } catch (NoSuchFileException e) {
             String hint = file.path().contains("\uFFFD") ? " (the playlist is not UTF-8)" : "";
-            throw bad(file.where(), "no such file: " + file.path() + hint, e);
+            throw file.where().isEmpty()
+                    ? bad(file.path(), "no such file", e)
+                    : bad(file.where(), "no such file: " + file.path() + hint, e);
         } catch (Refused e) {
             String hint = e.status() == 401 || e.status() == 403 ? "; --header sends credentials" : "";
             throw bad(file.where(), e.getMessage() + hint, e);

@@ -210,6 +210,9 @@ final class Representation {
         if (inherited("SegmentTimeline").isEmpty()) {
             long duration = number(addressing, "duration", 0);
             if (duration <= 0 && urls.size() != 1 && varies(template())) {
+                if (mpd.isDynamic()) {
+                    return List.of(); // Shaka Packager writes the timeline with the first segment.
+                }
                 throw bad("it has neither a duration nor a SegmentTimeline");
             }
             // ffmpeg slides a live list by raising startNumber.
