@@ -108,7 +108,7 @@ final class HomeWire implements Sender {
             arrive(datagram, length, from, to);
         } else if (!isCutFrom(socket) && !paths.loses()) {
             DirectBuffer copy = DelayLine.copy(datagram, length);
-            lane.timers().after(paths.delayUs(region, socket), () -> arrive(copy, length, from, to));
+            lane.timers().after(paths.delayUs(region, socket) - Lane.TURN_US, () -> arrive(copy, length, from, to));
         }
     }
 
@@ -119,7 +119,9 @@ final class HomeWire implements Sender {
         }
     }
 
+    /** A timer waits half a turn for its lane, and so does a packet that reaches one. */
     private void post(long socket, DirectBuffer packet, long delayUs) {
-        lane.timers().after(delayUs, () -> lane.send(socket, packet, packet.capacity()));
+        long turnsUs = paths.isServer(socket) ? Lane.TURN_US / 2 : Lane.TURN_US;
+        lane.timers().after(delayUs - turnsUs, () -> lane.send(socket, packet, packet.capacity()));
     }
 }

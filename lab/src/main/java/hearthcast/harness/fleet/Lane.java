@@ -36,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
@@ -51,6 +52,9 @@ final class Lane implements ViewerDriver.Stage {
     private static final int SECOND_US = 1_000_000;
     /** Boxes, and later viewers, are switched on evenly over this long. */
     private static final int POWER_ON_US = 4 * SECOND_US;
+
+    /** A lane works in turns this far apart, since waking for each packet and timer costs more than handling it. */
+    static final int TURN_US = 2_000;
 
     private static final int LAG_PROBE_US = 20_000;
     private static final int LAG_WORTH_A_LINE_US = 100_000;
@@ -125,6 +129,17 @@ final class Lane implements ViewerDriver.Stage {
         }
         at(SECOND_US / 2, () -> eachSecond(SECOND_US / 2));
         at(0, () -> probeLag(0));
+        rest(Loop.nowUs());
+    }
+
+    /** Sleeps out the turn, once its timers have run and their packets have left. */
+    private void rest(long turnBeganUs) {
+        loop.at(
+                Loop.nowUs(),
+                () -> loop.execute(() -> {
+                    LockSupport.parkNanos((turnBeganUs + TURN_US - Loop.nowUs()) * 1_000);
+                    rest(Loop.nowUs());
+                }));
     }
 
     Session begin(int home, Home.@Nullable Box box, UnaryOperator<Transport> watch) {

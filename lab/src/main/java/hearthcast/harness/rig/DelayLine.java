@@ -27,7 +27,7 @@ public final class DelayLine {
 
     /** The task never runs from within this call. Tasks with equal delays keep their order. */
     public void after(long delayUs, Runnable task) {
-        long step = (Loop.nowUs() + delayUs + STEP_US / 2) / STEP_US;
+        long step = (Loop.nowUs() + Math.max(0, delayUs) + STEP_US / 2) / STEP_US;
         List<Runnable> due = steps.get(step);
         if (due == null) {
             due = new ArrayList<>();
