@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.demo.DemoInfo.Member;
 import hearthcast.hls.Browser;
 import hearthcast.hls.Ffmpeg;
+import hearthcast.hls.Uris;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,7 +121,7 @@ class DemoTest {
                 demo.await("a newer segment", () -> !newestSegment().equals(joined));
                 String newest = newestSegment();
                 assertThat(demo.get(demo.url("tv/" + newest)).body())
-                        .isEqualTo(Files.readAllBytes(scratch.resolve(newest)));
+                        .isEqualTo(Files.readAllBytes(scratch.resolve(Uris.path(newest))));
 
                 demo.succeed("unpublish", "--title", "tv");
                 demo.await("the publisher to end", publisher::isDone);
