@@ -141,7 +141,7 @@ class DashTest {
         assertThat(title.tracks()).extracting(Track::segments).containsExactly(1, 3, 3);
         assertThat(cluster.text("show/media/v-020.m4s")).isEqualTo("media/v-020.m4s");
         assertThat(cluster.text("show/media/ad/one.m4s")).isEqualTo("media/ad/one.m4s");
-        assertThat(new String(cluster.get("show/show.mpd?token=a&b=$").body()))
+        assertThat(cluster.text("show/show.mpd?token=a&b=$"))
                 .containsPattern("media=\"one.m4s\\?[^\"]*token=a&amp;b=%24")
                 .contains("<BaseURL>media/</BaseURL>");
     }

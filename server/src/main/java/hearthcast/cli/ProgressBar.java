@@ -28,6 +28,7 @@ final class ProgressBar implements Upload.Listener {
         shownNs = startNs;
     }
 
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 has none again without a terminal.
     static ProgressBar on(PrintWriter err) {
         var console = System.console();
         return new ProgressBar(err, console != null && console.isTerminal(), System::nanoTime);

@@ -96,7 +96,7 @@ public final class Edition {
         List<Reference> others =
                 presentations.stream().flatMap(one -> one.others().stream()).toList();
         others.stream().filter(other -> other.kind() == Kind.KEY).forEach(this::addKey);
-        presentations.forEach(one -> addRenditions(one, one != presentations.getFirst()));
+        presentations.forEach(one -> addRenditions(one, !media.isEmpty()));
         others.stream().filter(other -> other.kind() != Kind.KEY).forEach(asset -> claim(asset, Layout.ASSET_TRACK));
         files.values().forEach(this::fillGaps);
         Companions.of(source, texts.keySet(), this::holds).forEach((path, companion) -> {
