@@ -51,6 +51,10 @@ both. So the publisher compares the hash of the newest segment that the old and 
 ffmpeg writes `EXT-X-ENDLIST` when it is stopped politely, and players never reload after that. Hence the tag is held back
 for a few seconds.
 
+That missed an encoder that restarts on the same opening pictures, whose playlist looks half written. The file's date tells
+the two apart. It also took a file that grew after it was listed for a restart, so old bytes followed by more now count as the same
+segment. Waiting for every file to settle would delay every stream, so only a packager that has been caught at it is made to wait.
+
 ## Keys
 
 Keys lie on a track that the catalogue does not list and schedulers send only to the origin. Sealing them into the index

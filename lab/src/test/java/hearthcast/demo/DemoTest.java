@@ -123,6 +123,14 @@ class DemoTest {
                 assertThat(demo.get(demo.url("tv/" + newest)).body())
                         .isEqualTo(Files.readAllBytes(scratch.resolve(Uris.path(newest))));
 
+                encoder.destroyForcibly().waitFor();
+                demo.await(
+                        "the channel to freeze",
+                        () -> demo.succeed("explain", "--title", "tv").contains("tv is frozen"));
+                var status = demo.run("status");
+                assertThat(status.out()).contains("tv is frozen");
+                assertThat(status.status()).isOne();
+
                 demo.succeed("unpublish", "--title", "tv");
                 demo.await("the publisher to end", publisher::isDone);
                 assertThat(publisher.get().status()).as(publisher.get().err()).isZero();
