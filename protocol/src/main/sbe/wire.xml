@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram: an envelope, one message, an 8-byte MAC, then optional zero padding. See docs/protocols.md. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="1" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -12,12 +12,32 @@
       <type name="blockLength" primitiveType="uint8"/>
       <type name="numInGroup" primitiveType="uint8"/>
     </composite>
-    <composite name="Pledge" description="The box is bound until remainingUs after it sent this, which was heldUs after it received stampUs.">
+    <composite name="Endpoint" description="An IPv6 or IPv4-mapped address and a port. All zero is none.">
+      <type name="high" primitiveType="int64"/>
+      <type name="low" primitiveType="int64"/>
+      <type name="port" primitiveType="uint16"/>
+    </composite>
+    <enum name="Router" encodingType="uint8" description="What a home has learned about its way to the IPv4 internet.">
+      <validValue name="OPEN" description="A public address that anyone can reach.">0</validValue>
+      <validValue name="RESTRICTED" description="One public port, open at least to every port of a host that the home has sent to.">1</validValue>
+      <validValue name="PORT_RESTRICTED" description="One public port, open only to where the home has sent. Also: not known yet.">2</validValue>
+      <validValue name="SYMMETRIC" description="Another public port for each destination.">3</validValue>
+    </enum>
+    <composite name="Candidates" description="How a home may be reached, apart from the address that its datagrams come from.">
+      <ref name="router" type="Router"/>
+      <ref name="lan" type="Endpoint"/>
+      <ref name="ipv6" type="Endpoint"/>
+    </composite>
+    <composite name="Permit" description="A grant, less its box and holder. The grant's key is derived from all of it.">
       <type name="term" primitiveType="int64"/>
-      <type name="stampUs" primitiveType="int64"/>
-      <type name="heldUs" primitiveType="int32"/>
-      <type name="remainingUs" primitiveType="int32"/>
-      <type name="boxClockUs" primitiveType="int64"/>
+      <type name="number" primitiveType="int32"/>
+      <type name="epoch" primitiveType="uint8"/>
+      <type name="segment" primitiveType="int64"/>
+      <type name="segments" primitiveType="uint8"/>
+      <type name="stripe" primitiveType="int32"/>
+      <type name="startByUs" primitiveType="int64"/>
+      <type name="lifeUs" primitiveType="int32"/>
+      <type name="mint" primitiveType="int64"/>
     </composite>
     <enum name="Verdict" encodingType="uint8">
       <validValue name="CREDITED" description="Credited exactly once, now or earlier.">0</validValue>
@@ -29,47 +49,56 @@
       <type name="departuresPerDay" primitiveType="float"/>
       <type name="habit" primitiveType="float"/>
     </composite>
-    <composite name="Review" description="What became of one lease. It also gives the lease up.">
-      <type name="box" primitiveType="int64"/>
-      <type name="number" primitiveType="int32"/>
-      <type name="mint" primitiveType="int64"/>
-      <ref name="outcome" type="Outcome"/>
-      <type name="bytesPerS" primitiveType="float"/>
-    </composite>
-    <enum name="Standing" encodingType="uint8">
-      <validValue name="GOOD">0</validValue>
-      <validValue name="UNKNOWN" description="This incarnation of the shard was not lent the term.">1</validValue>
-      <validValue name="DRAINING" description="Move to another shard soon.">2</validValue>
-      <validValue name="ROLL_CALL" description="Renew at once, to show that you are still there.">3</validValue>
-    </enum>
-    <enum name="Purpose" encodingType="uint8">
-      <validValue name="PLAY">0</validValue>
-      <validValue name="STARTUP" description="A person is waiting.">1</validValue>
-      <validValue name="FOLLOW" description="A relay's copy. The shard holds the ask until a source is free.">2</validValue>
-      <validValue name="STOCK" description="A background copy.">3</validValue>
-      <validValue name="SEED" description="A relay's copy that its own shard has no source for.">4</validValue>
-    </enum>
     <enum name="Outcome" encodingType="uint8">
-      <validValue name="UNUSED">0</validValue>
+      <validValue name="UNUSED" description="Nothing is said about the box.">0</validValue>
       <validValue name="DELIVERED">1</validValue>
       <validValue name="SLOW">2</validValue>
       <validValue name="SILENT">3</validValue>
       <validValue name="BROKEN">4</validValue>
       <validValue name="TURNED_AWAY">5</validValue>
       <validValue name="CORRUPT">6</validValue>
+      <validValue name="UNREACHABLE" description="The two never connected.">7</validValue>
+    </enum>
+    <composite name="Review" description="What became of one grant. It also ends the grant's booking.">
+      <type name="box" primitiveType="int64"/>
+      <type name="grant" primitiveType="int32"/>
+      <type name="mint" primitiveType="int64"/>
+      <ref name="outcome" type="Outcome"/>
+      <type name="bytesPerS" primitiveType="float"/>
+    </composite>
+    <enum name="Standing" encodingType="uint8">
+      <validValue name="GOOD">0</validValue>
+      <validValue name="UNKNOWN" description="The shard does not have this term at this address.">1</validValue>
+      <validValue name="DRAINING" description="Move to another shard soon.">2</validValue>
+      <validValue name="ROLL_CALL" description="Beat at once, to show that you are still there.">3</validValue>
+    </enum>
+    <enum name="Purpose" encodingType="uint8">
+      <validValue name="PLAY">0</validValue>
+      <validValue name="STARTUP" description="A person is waiting.">1</validValue>
+      <validValue name="RELAY" description="A relay's own supply.">2</validValue>
+      <validValue name="STOCK" description="A background copy, from boxes.">3</validValue>
+      <validValue name="SEED" description="A background copy that may come from the origin.">4</validValue>
+    </enum>
+    <enum name="Progress" encodingType="uint8">
+      <validValue name="READY" description="Nothing is asked for. It also serves to punch.">0</validValue>
+      <validValue name="QUEUED">1</validValue>
+      <validValue name="LEASED">2</validValue>
+      <validValue name="REFUSED">3</validValue>
     </enum>
     <set name="AskFlags" encodingType="uint8">
-      <choice name="first" description="The request's first ask, and so a measure of demand.">0</choice>
+      <choice name="first" description="The first ask for this need, and so a measure of demand.">0</choice>
       <choice name="central" description="The origin will do.">1</choice>
       <choice name="flexible" description="The shard may lower the rung to share out a shortage.">2</choice>
       <choice name="lastResort" description="Any rung is better than none.">3</choice>
-      <choice name="rescue" description="A source has failed or is late, so this is a retry or a hedge.">4</choice>
-      <choice name="hot" description="Another shard has said that this rendition is spread by relays.">5</choice>
+      <choice name="urgent" description="There is no time to ask again later.">4</choice>
+      <choice name="distrust" description="Boxes have failed this segment, so take it from the origin if that can be had.">5</choice>
+      <choice name="crowd" description="The channel's anchor shard is full.">6</choice>
+      <choice name="buffered" description="The viewer reads ahead, so it can wait its turn at a box.">7</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
-      <choice name="shortage" description="Most asks find no box here, so waiting is futile.">0</choice>
-      <choice name="held" description="Boxes here hold the segment, though they may be busy.">1</choice>
-      <choice name="hot" description="Relays spread this rendition; ask your home shard first.">2</choice>
+      <choice name="covered" description="The grants cover all that was needed.">0</choice>
+      <choice name="shortage" description="Most asks find no box here, so asking the other shard is futile.">1</choice>
+      <choice name="crowd" description="This channel has outgrown its anchor shard: ask your own.">2</choice>
       <choice name="overLimit">3</choice>
     </set>
   </types>
@@ -80,38 +109,50 @@
     <field name="sealedBytes" id="3" type="uint16"/>
   </sbe:message>
 
-  <!-- Box and shard -->
-  <sbe:message name="Hello" id="1" description="A box looks for a shard to lend to.">
-    <field name="boxClockUs" id="1" type="int64"/>
+  <!-- Home and shard -->
+  <sbe:message name="Hello" id="40" description="Asks where the home is seen from. Padded to the size of its replies.">
+    <field name="clockUs" id="1" type="int64"/>
+    <field name="server" id="2" type="int64" description="Echoed, so that the home can tell who answers."/>
+    <field name="aside" id="3" type="uint8" description="Also answer from another port."/>
   </sbe:message>
-  <sbe:message name="Welcome" id="2" description="Gives the box a time stamp to pledge from. The cookie is valid for this incarnation and address only.">
-    <field name="boxClockUs" id="1" type="int64"/>
+  <sbe:message name="Welcome" id="41" description="The cookie is valid for this incarnation of the shard and this address only.">
+    <field name="clockUs" id="1" type="int64"/>
+    <field name="server" id="2" type="int64"/>
+    <field name="aside" id="3" type="uint8"/>
+    <field name="seen" id="4" type="Endpoint"/>
+    <field name="stampUs" id="5" type="int64"/>
+    <field name="cookie" id="6" type="int64"/>
+    <field name="wallMs" id="7" type="int64"/>
+  </sbe:message>
+
+  <!-- Box and shard -->
+  <sbe:message name="Join" id="42" description="Opens a term.">
+    <field name="term" id="1" type="int64"/>
     <field name="stampUs" id="2" type="int64"/>
     <field name="cookie" id="3" type="int64"/>
-    <field name="wallMs" id="4" type="int64"/>
+    <field name="clockUs" id="4" type="int64"/>
+    <field name="again" id="5" type="uint8" description="The box was serving before, so others may be on their way too."/>
+    <field name="slots" id="6" type="uint8"/>
+    <field name="uplinkBytesPerS" id="7" type="int64"/>
+    <field name="cacheBytes" id="8" type="int64"/>
+    <field name="busyShare" id="9" type="float" description="Of its time, taken by runs that this shard has not booked."/>
+    <field name="candidates" id="10" type="Candidates"/>
+    <field name="habits" id="11" type="Habits"/>
   </sbe:message>
-  <sbe:message name="Lend" id="3" description="Opens a term.">
-    <field name="pledge" id="1" type="Pledge"/>
-    <field name="cookie" id="2" type="int64"/>
-    <field name="slots" id="3" type="uint8"/>
-    <field name="uplinkBytesPerS" id="4" type="int64"/>
-    <field name="cacheBytes" id="5" type="int64"/>
-    <field name="habits" id="6" type="Habits"/>
-  </sbe:message>
-  <sbe:message name="Renew" id="4" description="Extends a term, and frees the slot of a finished upload.">
-    <field name="pledge" id="1" type="Pledge"/>
-    <field name="spent" id="2" type="int32" description="A lease number, or -1."/>
+  <sbe:message name="Beat" id="43" description="The box is still there.">
+    <field name="term" id="1" type="int64"/>
+    <field name="clockUs" id="2" type="int64"/>
     <field name="wantsAck" id="3" type="uint8"/>
-    <field name="habits" id="4" type="Habits"/>
+    <field name="leaving" id="4" type="uint8"/>
+    <field name="habits" id="5" type="Habits"/>
   </sbe:message>
-  <sbe:message name="Ack" id="5" description="The shard's view of a term.">
+  <sbe:message name="Ack" id="44" description="The shard's view of a term.">
     <field name="term" id="1" type="int64"/>
     <field name="standing" id="2" type="Standing"/>
     <field name="stampUs" id="3" type="int64"/>
     <field name="digest" id="4" type="int64" description="Of the shelves that the shard has on record for the box."/>
-    <field name="patienceUs" id="5" type="int32" sinceVersion="1" description="How long an idle box may go on renewing without asking for an ack."/>
   </sbe:message>
-  <sbe:message name="Stock" id="6" description="Shelves that the box holds.">
+  <sbe:message name="Stock" id="45" description="Shelves that the box holds.">
     <field name="term" id="1" type="int64"/>
     <field name="sequence" id="2" type="int32"/>
     <field name="page" id="3" type="int16" description="Counts from 0 through a full list; -1 for a change."/>
@@ -119,71 +160,106 @@
     <field name="idle" id="5" type="uint8" description="The box has no Fill in hand."/>
     <group name="shelves" id="6">
       <field name="shelf" id="7" type="int32"/>
-      <field name="titles" id="8" type="int32"/>
+      <field name="cells" id="8" type="int32"/>
     </group>
   </sbe:message>
-  <sbe:message name="Fill" id="7" description="Tells a box to complete a shelf.">
+  <sbe:message name="Fill" id="46" description="Tells a box to copy cells of a shelf.">
     <field name="term" id="1" type="int64"/>
     <field name="stampUs" id="2" type="int64"/>
     <field name="shelf" id="3" type="int32"/>
-    <field name="evict" id="4" type="int32" description="The shelf to drop if there is no room, or -1."/>
+    <field name="cells" id="4" type="int32"/>
+    <field name="displace" id="5" type="uint8" description="Other shelves may be dropped to make room."/>
+    <field name="seed" id="6" type="uint8" description="The origin may be asked."/>
   </sbe:message>
-  <sbe:message name="Follow" id="8" description="Tells a box to relay a live rendition, or one segment, for the next few seconds.">
-    <field name="term" id="1" type="int64"/>
-    <field name="stampUs" id="2" type="int64"/>
-    <field name="spread" id="3" type="int64" description="A segment, or a live rendition with the highest sequence number."/>
-    <field name="keepFrom" id="4" type="int32"/>
-    <field name="startAt" id="5" type="int32"/>
-    <field name="last" id="6" type="int32"/>
-  </sbe:message>
-  <sbe:message name="Have" id="9" description="The segments that a relay holds.">
-    <field name="term" id="1" type="int64"/>
-    <field name="sequence" id="2" type="int32"/>
-    <field name="spread" id="3" type="int64" description="A segment, or a live rendition with the highest sequence number."/>
-    <field name="first" id="4" type="int32"/>
-    <field name="held" id="5" type="int64" description="Bit n stands for segment first + n."/>
+  <sbe:message name="Notice" id="47" description="Introduces the holder of a grant, so that the box can punch towards it.">
+    <field name="holder" id="1" type="int64"/>
+    <field name="permit" id="2" type="Permit"/>
+    <field name="address" id="3" type="Endpoint"/>
+    <field name="alternate" id="4" type="Endpoint"/>
   </sbe:message>
 
   <!-- Viewer and shard -->
-  <sbe:message name="Ask" id="10" description="Asks for sources. Padded to the size of the largest answer.">
+  <sbe:message name="Ask" id="48" description="Asks for sources of a run. Padded to the size of the largest answer.">
     <field name="number" id="1" type="int64" description="Rises with every ask of a home."/>
-    <field name="segment" id="2" type="int64"/>
-    <field name="chunks" id="3" type="uint8"/>
-    <field name="purpose" id="4" type="Purpose"/>
-    <field name="flags" id="5" type="AskFlags"/>
-    <field name="budgetUs" id="6" type="int32" description="How long the transfer should take at most."/>
-    <field name="leaseUs" id="7" type="int32"/>
-    <group name="avoid" id="8">
-      <field name="box" id="9" type="int64"/>
+    <field name="segment" id="2" type="int64" description="The first of the run."/>
+    <field name="whole" id="3" type="int32" description="The chunks that the home wants of each segment: all, or a relay's stripe."/>
+    <field name="unbooked" id="4" type="int32" description="Those that have no source for the run."/>
+    <field name="missing" id="5" type="int32" description="Those of the first segment that must come within slackUs."/>
+    <field name="slackUs" id="6" type="int32"/>
+    <field name="purpose" id="7" type="Purpose"/>
+    <field name="flags" id="8" type="AskFlags"/>
+    <field name="spares" id="9" type="uint8" description="How many further boxes to name, in case some cannot be reached."/>
+    <field name="lineBytesPerS" id="10" type="float" description="The speed of the home's own line, if that is its limit."/>
+    <field name="candidates" id="11" type="Candidates"/>
+    <group name="avoid" id="12">
+      <field name="source" id="13" type="int64" description="A box, or the complement of an origin's place in the directory."/>
     </group>
-    <group name="reviews" id="10">
-      <field name="review" id="11" type="Review"/>
+    <group name="reviews" id="14">
+      <field name="review" id="15" type="Review"/>
     </group>
   </sbe:message>
-  <sbe:message name="Answer" id="11" description="Grants leases, or none.">
+  <sbe:message name="Answer" id="49" description="Grants runs on boxes, a lease on an origin, both or neither.">
     <field name="number" id="1" type="int64"/>
-    <field name="track" id="2" type="uint8"/>
-    <field name="flags" id="3" type="AnswerFlags"/>
-    <field name="retryUs" id="4" type="int32"/>
-    <field name="liveEdge" id="5" type="int32" description="The newest published segment, or -1."/>
-    <group name="grants" id="6">
-      <field name="box" id="7" type="int64"/>
-      <field name="address" id="8" type="int64"/>
-      <field name="term" id="9" type="int64"/>
-      <field name="number" id="10" type="int32"/>
-      <field name="expiresUs" id="11" type="int64" description="On the clock of the source."/>
-      <field name="durationUs" id="12" type="int32" description="Counted from when the shard read the ask."/>
-      <field name="chunks" id="13" type="uint8"/>
-      <field name="bytesPerS" id="14" type="float"/>
-      <field name="mint" id="15" type="int64"/>
-      <field name="seal" id="16" type="int64"/>
+    <field name="track" id="2" type="uint8" description="Of the grants."/>
+    <field name="advised" id="3" type="uint8" description="The track that this viewer should take while supply stays as it is."/>
+    <field name="flags" id="4" type="AnswerFlags"/>
+    <field name="retryUs" id="5" type="int32"/>
+    <field name="liveEdge" id="6" type="int32" description="The newest published segment, or -1."/>
+    <field name="edgeAgeUs" id="7" type="int32"/>
+    <field name="down" id="8" type="int64" description="Bit n is set if the region's shard n is known to be down."/>
+    <group name="grants" id="9">
+      <field name="box" id="10" type="int64"/>
+      <field name="permit" id="11" type="Permit"/>
+      <field name="key0" id="12" type="int64" description="With key1, the grant's key, encrypted under the holder's."/>
+      <field name="key1" id="13" type="int64"/>
+      <field name="booked" id="14" type="int32" description="The chunks of each segment that the box has time for; 0 for a spare."/>
+      <field name="bytesPerS" id="15" type="float"/>
+      <field name="open" id="16" type="uint8" description="The box needs no punching."/>
+      <field name="address" id="17" type="Endpoint"/>
+      <field name="alternate" id="18" type="Endpoint"/>
+    </group>
+    <group name="central" id="19">
+      <field name="origin" id="20" type="uint8" description="Its place in the directory."/>
+      <field name="term" id="21" type="int64"/>
+      <field name="number" id="22" type="int32"/>
+      <field name="expiresUs" id="23" type="int64" description="On the origin's clock."/>
+      <field name="durationUs" id="24" type="int32" description="Counted from when the shard read the ask."/>
+      <field name="chunks" id="25" type="uint8"/>
+      <field name="seal" id="26" type="int64"/>
+      <field name="key0" id="27" type="int64" description="With key1, the lease's secret, encrypted under the holder's key."/>
+      <field name="key1" id="28" type="int64"/>
     </group>
   </sbe:message>
-  <sbe:message name="Report" id="12" description="A review that cannot wait for the next ask.">
+  <sbe:message name="Report" id="50" description="A review that cannot wait for the next ask.">
     <field name="review" id="1" type="Review"/>
   </sbe:message>
-  <sbe:message name="Stale" id="13" description="The ask was numbered too low, as after a restart with a wrong clock.">
+  <sbe:message name="Stale" id="51" description="The ask was numbered too low, as after a restart with a wrong clock.">
     <field name="highest" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Viewer and box. The envelope names the recipient, and the grant's key makes the MAC. -->
+  <sbe:message name="Request" id="52" description="Asks for a lease. It replaces any of a lower number; one for no chunks only connects, or withdraws.">
+    <field name="holder" id="1" type="int64"/>
+    <field name="permit" id="2" type="Permit"/>
+    <field name="number" id="3" type="int32"/>
+    <field name="stampUs" id="4" type="int64" description="On the holder's clock. It rises with every repeat."/>
+    <field name="segment" id="5" type="int64"/>
+    <field name="first" id="6" type="uint8"/>
+    <field name="end" id="7" type="uint8"/>
+    <field name="dueUs" id="8" type="int32" description="How soon the chunks are needed. The box serves the earliest first."/>
+  </sbe:message>
+  <sbe:message name="Status" id="53" description="What has become of a request.">
+    <field name="box" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="grant" id="3" type="int32"/>
+    <field name="number" id="4" type="int32"/>
+    <field name="progress" id="5" type="Progress"/>
+    <field name="stampUs" id="6" type="int64" description="The request's."/>
+    <field name="heldUs" id="7" type="int32" description="Since the box read that stamp."/>
+    <field name="waitUs" id="8" type="int32" description="If queued, the expected wait; if leased, how long the lease has left."/>
+    <field name="lease" id="9" type="int32"/>
+    <field name="expiresUs" id="10" type="int64" description="On the box's clock."/>
+    <field name="seal" id="11" type="int64"/>
   </sbe:message>
 
   <!-- Shard and origin -->
@@ -199,6 +275,7 @@
     <field name="bytesPerS" id="4" type="int64"/>
     <field name="backlogUs" id="5" type="int32"/>
     <field name="capBytesPerS" id="6" type="int64"/>
+    <field name="down" id="7" type="int64" sinceVersion="2" description="Bit n is set if shard n of this one's region has fallen silent."/>
   </sbe:message>
   <sbe:message name="Published" id="22" description="The newest segments of live renditions.">
     <group name="edges" id="1">

@@ -80,22 +80,6 @@ final class PackedPages implements Pages, Catalog {
                 .toList();
     }
 
-    @Override
-    public int shelfTitles(int shelf) {
-        return sharing(shelf)
-                .mapToInt(title -> Shelf.bytes(shelf, title) > 0 ? Shelf.titleBit(title.id()) : 0)
-                .sum();
-    }
-
-    @Override
-    public long shelfBytes(int shelf) {
-        return sharing(shelf).mapToLong(title -> Shelf.bytes(shelf, title)).sum();
-    }
-
-    private Stream<Title> sharing(int shelf) {
-        return shelf < 0 ? Stream.empty() : titlesFrom(Shelf.firstTitle(shelf), Shelf.TITLES);
-    }
-
     private Stream<Title> titlesFrom(int firstId, int ids) {
         return IntStream.range(firstId, firstId + ids).mapToObj(this::title).filter(Objects::nonNull);
     }

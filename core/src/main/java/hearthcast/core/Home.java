@@ -1,29 +1,11 @@
 package hearthcast.core;
 
-import hearthcast.core.auth.Credentials;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.box.BoxAgent;
-import hearthcast.core.box.Cache;
-import hearthcast.core.box.Offer;
-import hearthcast.core.catalog.Directory;
-import hearthcast.core.ledger.ReceiptStore;
-import hearthcast.core.predict.UptimeHistory;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.transfer.Transport;
-import hearthcast.core.viewer.Fetcher;
-import hearthcast.core.viewer.Requester;
-import hearthcast.core.viewer.Viewer;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
-
 /** Everything that runs in one household: a viewer, and usually a box. Its host calls it from one thread. */
 public final class Home implements Node, Viewer, Source {
     private static final ThreadLocal<Inbound> INBOUND = ThreadLocal.withInitial(Inbound::new);
 
     private final HomeLink link;
+    private final Reach reach;
     private final Fetcher fetcher;
     private final @Nullable BoxAgent box;
 
@@ -39,22 +21,44 @@ public final class Home implements Node, Viewer, Source {
             Witness witness,
             @Nullable Box box) {
         this.link = new HomeLink(env, me, directory, tuning, witness, new Counters<>(HomeCounter.class));
-        this.fetcher = new Fetcher(link, transport);
-        this.box = box == null ? null : new BoxAgent(link, fetcher, box);
+        // Boxes often start together, as after a power cut, and have a lease's length to wait in any case.
+        this.reach = new Reach(link, box == null ? 0 : env.random().nextLong(tuning.maxLeaseUs()));
+        this.fetcher = new Fetcher(link, reach, transport);
+        this.box = box == null
+                ? null
+                : new BoxAgent(link, reach, fetcher, box.offer(), box.cache(), box.history(), box.receipts());
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         Inbound inbound = INBOUND.get();
-        boolean understood = inbound.open(datagram, length, link.me(), link.mac())
-                && (fetcher.onMessage(inbound) || (box != null && box.onMessage(inbound)));
-        if (!understood) {
+        if (!inbound.frame(datagram, length) || inbound.home() != link.me().id() || !onMessage(inbound, from)) {
             link.counters().increment(HomeCounter.DATAGRAMS_REFUSED);
         }
     }
 
+    /** Other homes seal with a grant's key, which the part that they address looks up. Servers seal with this home's. */
+    private boolean onMessage(Inbound inbound, long from) {
+        if (inbound.type() == RequestDecoder.TEMPLATE_ID) {
+            return box != null && inbound.hasBlock(RequestDecoder.BLOCK_LENGTH) && box.onRequest(inbound, from);
+        } else if (inbound.type() == StatusDecoder.TEMPLATE_ID) {
+            return inbound.hasBlock(StatusDecoder.BLOCK_LENGTH) && fetcher.onStatus(inbound, from);
+        } else if (!inbound.isSealed(link.mac())) {
+            return false;
+        } else if (inbound.type() == WelcomeDecoder.TEMPLATE_ID) {
+            WelcomeDecoder welcome = inbound.read(new WelcomeDecoder());
+            reach.onWelcome(welcome);
+            if (box != null) {
+                box.onWelcome(welcome);
+            }
+            return true;
+        }
+        return fetcher.onMessage(inbound) || (box != null && box.onMessage(inbound));
+    }
+
     @Override
     public void onWake() {
+        reach.onWake();
         fetcher.onWake();
         if (box != null) {
             box.onWake();
@@ -67,8 +71,28 @@ public final class Home implements Node, Viewer, Source {
     }
 
     @Override
+    public void readAhead(int durationUs) {
+        fetcher.readAhead(durationUs);
+    }
+
+    @Override
+    public int advise(long segment) {
+        return fetcher.advise(segment);
+    }
+
+    @Override
+    public int outlook(long segment) {
+        return fetcher.outlook(segment);
+    }
+
+    @Override
+    public long unplayedBytes() {
+        return fetcher.unplayedBytes();
+    }
+
+    @Override
     public @Nullable Secret secret(Ticket presented) {
-        return box != null && presented.isSealed(link.mac()) ? new Secret(Key.ZERO, 0) : null;
+        return box == null ? null : box.secret(presented);
     }
 
     @Override
@@ -76,7 +100,7 @@ public final class Home implements Node, Viewer, Source {
         return box == null ? null : box.open(ticket, first, end, cutOff);
     }
 
-    /** Changes what the box lends. The change takes effect when the current term ends. */
+    /** Changes what the box offers. Fewer slots take effect as leases end. */
     public void advertise(Offer offer) {
         if (box != null) {
             box.advertise(offer);
@@ -93,6 +117,11 @@ public final class Home implements Node, Viewer, Source {
     /** The newest segment of a live rendition that any answer has mentioned, or -1. */
     public int liveEdge(int rendition) {
         return fetcher.liveEdge(rendition);
+    }
+
+    /** What the home has learned about its router. */
+    public Router router() {
+        return reach.router();
     }
 
     public Counters<HomeCounter> counters() {

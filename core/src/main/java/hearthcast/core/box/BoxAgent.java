@@ -1,58 +1,51 @@
 package hearthcast.core.box;
 
-import hearthcast.core.Home;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Track;
-import hearthcast.core.ledger.Outbox;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.viewer.Fetcher;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import hearthcast.wire.AckDecoder;
-import hearthcast.wire.FillDecoder;
-import hearthcast.wire.FollowDecoder;
-import hearthcast.wire.WelcomeDecoder;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
 /** Joins the parts of a box, and hands each message to the part that it is for. */
 public final class BoxAgent implements Source {
-    private static final int MOST_RELAYS = 16;
-    private static final int MOST_RELAYED_SEGMENTS = 64;
-
-    final HomeLink link;
-    final Fetcher fetcher;
-    final Cache cache;
-    final Lending lending;
-    private final Shelves shelves;
+    private final HomeLink link;
     private final Outbox outbox;
+    private final Slots slots;
+    private final Membership membership;
+    private final Shelves shelves;
+    private final Runs runs;
     private final Uploads uploads;
+    private final Relays relays;
     private final Filler filler;
-    private final Map<Long, Relay> relays = new TreeMap<>();
-    private long orderTerm;
-    private long orderStampUs;
+    private Offer offer;
+    private long fillTerm;
+    private long fillStampUs;
 
-    public BoxAgent(HomeLink link, Fetcher fetcher, Home.Box box) {
+    public BoxAgent(
+            HomeLink link,
+            Reach reach,
+            Fetcher fetcher,
+            Offer offer,
+            Cache cache,
+            UptimeHistory history,
+            ReceiptStore receipts) {
         this.link = link;
-        this.fetcher = fetcher;
-        this.cache = box.cache();
-        this.outbox = new Outbox(link.env(), link.me(), link.directory(), box.receipts(), link.witness());
-        this.lending = new Lending(
-                link,
-                box.offer(),
-                box.history(),
-                outbox.terms(),
-                () -> link.directory().topology().peerUpload() && !outbox.isFull());
-        this.shelves = new Shelves(link, lending, cache);
-        this.uploads = new Uploads(link, lending, outbox, this::holds);
-        this.filler = new Filler(link, fetcher, shelves, cache, this::discard);
+        this.offer = offer;
+        outbox = new Outbox(link.env(), link.me(), link.directory(), receipts, link.witness());
+        slots = new Slots(offer.slots(), link.tuning().maxLeaseUs(), link.witness(), link.nowUs());
+        membership =
+                new Membership(link, reach, history, outbox.terms(), this::offerNow, this::busyShare, slots.openUs());
+        shelves = new Shelves(link, membership, cache, () -> this.offer.cacheBytes());
+        runs = new Runs(link, membership, outbox);
+        uploads = new Uploads(link, slots, runs, outbox, this::has, offer.uplinkBytesPerS());
+        relays = new Relays(link, fetcher, cache, uploads::serve);
+        filler = new Filler(link, fetcher, shelves, cache);
+        fetcher.relayThrough(membership::shard);
     }
 
-    public void advertise(Offer offer) {
-        lending.advertise(offer);
+    public void advertise(Offer next) {
+        offer = next;
+        slots.resize(next.slots());
+        link.env().wakeAt(link.nowUs());
+    }
+
+    @Override
+    public @Nullable Secret secret(Ticket presented) {
+        return uploads.secret(presented);
     }
 
     @Override
@@ -63,44 +56,50 @@ public final class BoxAgent implements Source {
     public void onLost(long segment) {
         filler.onLost(segment);
         shelves.onLost(segment);
-        Relay relay = relayOf(segment);
-        if (relay != null) {
-            relay.onLost(segment);
-        }
     }
 
     public void onWake() {
         uploads.onWake();
-        lending.onWake();
+        runs.onWake();
+        relays.onWake();
+        membership.onWake();
         outbox.onWake();
         filler.onWake();
-        if (!relays.isEmpty()) {
-            relays.values().removeIf(Relay::stopIfForgotten);
-        }
     }
 
-    /** Returns whether the message was for the box. */
+    public void onWelcome(WelcomeDecoder welcome) {
+        membership.onWelcome(welcome);
+    }
+
+    /** Takes a framed request whose seal has not been checked, and returns whether it was genuine. */
+    public boolean onRequest(Inbound inbound, long from) {
+        GrantedRun run = runs.onRequest(inbound, inbound.read(new RequestDecoder()), from);
+        if (run == null) {
+            return false;
+        }
+        boolean allowed = offerNow().slots() > 0 && runs.allows(run);
+        if (run.waiting && !(allowed && (run.grant.isRelayed() || has(run)))) {
+            link.counters().increment(HomeCounter.LEASES_NOT_HELD);
+            run.waiting = false;
+        }
+        uploads.onRequest(run);
+        if (allowed && run.grant.isRelayed()) {
+            relays.want(run.segment, run.grant.stripe());
+        }
+        return true;
+    }
+
+    /** Takes a message from a server, and returns whether it was for the box. */
     public boolean onMessage(Inbound inbound) {
         switch (inbound.type()) {
-            case WelcomeDecoder.TEMPLATE_ID -> lending.onWelcome(inbound.read(new WelcomeDecoder()));
+            case NoticeDecoder.TEMPLATE_ID -> runs.onNotice(inbound.read(new NoticeDecoder()));
             case AckDecoder.TEMPLATE_ID -> {
                 AckDecoder ack = inbound.read(new AckDecoder());
-                if (lending.onAck(ack)) {
+                if (membership.onAck(ack)) {
                     shelves.onDigest(ack.digest());
                 }
             }
-            case FillDecoder.TEMPLATE_ID -> {
-                FillDecoder fill = inbound.read(new FillDecoder());
-                if (isCurrent(fill.term(), fill.stampUs())) {
-                    filler.fill(fill.shelf(), fill.evict());
-                }
-            }
-            case FollowDecoder.TEMPLATE_ID -> {
-                FollowDecoder follow = inbound.read(new FollowDecoder());
-                if (isCurrent(follow.term(), follow.stampUs())) {
-                    follow(follow);
-                }
-            }
+            case FillDecoder.TEMPLATE_ID -> onFill(inbound.read(new FillDecoder()));
             default -> {
                 return outbox.onMessage(inbound);
             }
@@ -109,50 +108,32 @@ public final class BoxAgent implements Source {
     }
 
     /** An order counts only in its term, and not after a later one. */
-    private boolean isCurrent(long term, long stampUs) {
-        if (term != lending.term() || (term == orderTerm && stampUs < orderStampUs)) {
-            return false;
-        }
-        orderTerm = term;
-        orderStampUs = stampUs;
-        return true;
-    }
-
-    private void follow(FollowDecoder order) {
-        long spread = order.spread();
-        Track track = link.directory().catalog().track(spread);
-        boolean exists = spread == SegmentKey.whole(spread) || shelves.isOnDemand(spread);
-        if (!relays.containsKey(spread) && track != null && exists && relays.size() < MOST_RELAYS) {
-            // Each further relay gets a smaller part of the spare room, so that together they never exceed it.
-            double roomBytes = (double) lending.offer().cacheBytes()
-                    * (1 - Shelf.CACHE_SHARE)
-                    / ((relays.size() + 1) * (relays.size() + 2));
-            int segments = (int) Math.clamp(roomBytes / Math.max(1, track.segmentBytes()), 8, MOST_RELAYED_SEGMENTS);
-            relays.put(spread, new Relay(this, spread, segments));
-        }
-        Relay relay = relays.get(spread);
-        if (relay != null) {
-            relay.onOrder(order);
-            relay.stopIfForgotten();
+    private void onFill(FillDecoder fill) {
+        if (fill.term() == membership.term() && (fill.term() != fillTerm || fill.stampUs() > fillStampUs)) {
+            fillTerm = fill.term();
+            fillStampUs = fill.stampUs();
+            filler.fill(fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0);
         }
     }
 
-    /** Removes a segment from the cache, unless a shelf, a relay or the fill in hand still counts on it. */
-    void discard(long segment) {
-        if (!holds(segment) && !filler.needs(segment)) {
-            cache.remove(segment);
-        }
+    private Offer offerNow() {
+        boolean mayServe = link.directory().topology().peerUpload() && !outbox.isFull();
+        return mayServe ? offer : new Offer(0, offer.uplinkBytesPerS(), offer.cacheBytes());
     }
 
-    private @Nullable Relay relayOf(long segment) {
-        return relays.getOrDefault(segment, relays.get(SegmentKey.whole(segment)));
+    private boolean has(GrantedRun run) {
+        return run.grant.isRelayed() ? relays.has(run.segment, run.grant.stripe()) : shelves.holds(run.segment);
     }
 
-    private boolean holds(long segment) {
-        if (shelves.holds(segment)) {
-            return true;
+    /** The share of the uplink that the runs at work take. */
+    private double busyShare() {
+        double bytesPerS = 0;
+        for (GrantedRun run : runs.open()) {
+            Track track = link.directory().catalog().track(run.segment);
+            if (track != null && link.nowUs() - run.heardUs < track.segmentMs() * 1_250L) {
+                bytesPerS += Chunks.bytes(track.segmentBytes(), run.chunks) * 1e3 / track.segmentMs();
+            }
         }
-        Relay relay = relayOf(segment);
-        return relay != null && relay.holds(segment);
+        return bytesPerS / (double) Math.max(1, offer.uplinkBytesPerS());
     }
 }

@@ -8,11 +8,11 @@ import java.util.Map;
  * Segments that no saved shelf covers are temporary, and storage may forget them on a restart.
  */
 public interface Cache {
-    /** The shelves saved so far, each with its mask of complete titles. Read once, at the start. */
+    /** The shelves saved so far, each with its mask of complete cells. Read once, at the start. */
     Map<Integer, Integer> shelves();
 
-    /** Records a shelf's mask, and deletes the segments of titles that left it. A mask of 0 drops the shelf. */
-    void saveShelf(int shelf, int titles);
+    /** Records a shelf's mask, and deletes the segments that no saved shelf covers any more. A mask of 0 drops the shelf. */
+    void saveShelf(int shelf, int cells);
 
     void put(long segment, Segment content);
 

@@ -1,54 +1,44 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.viewer.Fetcher;
-import hearthcast.core.viewer.Refusal;
-import hearthcast.core.viewer.Requester;
-import hearthcast.core.wire.HomeLink;
-import java.util.function.LongConsumer;
-import org.agrona.collections.LongArrayList;
-
-/** Completes one shelf at a time, title by title and segment by segment. A title counts only once it is all there. */
+/** Copies the cells that the shard orders, lowest tier first, segment by segment. A cell counts once it is all there. */
 final class Filler implements Requester {
-    private static final int IDLE = -1;
-    private static final int MOST_FAILURES = 3;
+    private static final int MOST_FAILURES = 2;
+    private static final int COPY_TIME_US = 15_000_000;
     private static final long PAUSE_US = 100_000;
 
     private final HomeLink link;
     private final Fetcher fetcher;
     private final Shelves shelves;
     private final Cache cache;
-    private final LongConsumer discard;
     private final LongArrayList segments = new LongArrayList(0, -1);
-    private int shelf = IDLE;
-    private int title;
+    private int shelf = Shelves.NONE;
+    private int cellsLeft;
+    private int cell;
+    private boolean seed;
     private int stored;
     private int failures;
     private boolean spoilt;
     private boolean paused;
 
-    Filler(HomeLink link, Fetcher fetcher, Shelves shelves, Cache cache, LongConsumer discard) {
-        this.discard = discard;
+    Filler(HomeLink link, Fetcher fetcher, Shelves shelves, Cache cache) {
         this.link = link;
         this.fetcher = fetcher;
         this.shelves = shelves;
         this.cache = cache;
     }
 
-    void fill(int ordered, int evict) {
-        if (shelf != IDLE) {
+    void fill(int ordered, int cells, boolean displace, boolean fromOrigin) {
+        if (shelf != Shelves.NONE) {
             return;
         }
-        if (ordered >= 0 && shelves.makeRoom(ordered, evict)) {
+        cellsLeft = cells & Shelf.cells(ordered, link.directory().catalog()) & ~shelves.cells(ordered);
+        if (!Shelf.isStriped(ordered) && shelves.makeRoom(ordered, cellsLeft, displace)) {
             shelf = ordered;
+            seed = fromOrigin;
             shelves.setFilling(true);
-            nextTitle();
+            nextCell();
         } else {
-            shelves.setFilling(false);
+            stop();
         }
     }
 
@@ -58,33 +48,20 @@ final class Filler implements Requester {
         link.counters().increment(HomeCounter.COPIES);
         link.witness().copyStored(segment, content.content().length);
         failures = 0;
-        if (++stored < segments.size()) {
-            fetchNext();
-        } else if (spoilt) {
-            abandon();
-        } else {
-            shelves.add(shelf, title);
-            nextTitle();
-        }
+        stored++;
+        fetchNext();
     }
 
     @Override
     public void onRefused(Refusal reason, int retryAfterMs) {
         link.counters().increment(HomeCounter.COPIES_FAILED);
-        if (++failures < MOST_FAILURES) {
-            fetchNext();
-        } else {
-            abandon();
-        }
+        spoilt |= ++failures >= MOST_FAILURES;
+        fetchNext();
     }
 
-    /** A title that lost a segment on its way in must not be counted as complete. */
+    /** A cell that lost a segment on its way in must not be counted as complete. */
     void onLost(long segment) {
-        spoilt |= needs(segment);
-    }
-
-    boolean needs(long segment) {
-        return shelf != IDLE && segments.containsLong(segment);
+        spoilt |= shelf != Shelves.NONE && segments.containsLong(segment);
     }
 
     void onWake() {
@@ -94,46 +71,47 @@ final class Filler implements Requester {
     }
 
     private void fetchNext() {
-        paused = cache.isBusy();
+        while (stored < segments.size() && shelves.holds(segments.getLong(stored))) {
+            stored++;
+        }
+        paused = !spoilt && stored < segments.size() && cache.isBusy();
         if (paused) {
             link.env().wakeAt(link.nowUs() + PAUSE_US);
-        } else {
-            fetcher.stock(segments.getLong(stored), this);
-        }
-    }
-
-    private void abandon() {
-        stop();
-        for (int i = 0; i < stored; i++) {
-            discard.accept(segments.getLong(i));
-        }
-    }
-
-    /** The most popular title first. */
-    private void nextTitle() {
-        Catalog catalog = link.directory().catalog();
-        Title next = null;
-        for (int missing = catalog.shelfTitles(shelf) & ~shelves.titles(shelf); missing != 0; missing &= missing - 1) {
-            Title candidate = catalog.title(Shelf.firstTitle(shelf) + Integer.numberOfTrailingZeros(missing));
-            if (candidate != null && (next == null || candidate.popularity() >= next.popularity())) {
-                next = candidate;
+        } else if (spoilt) {
+            for (int at = 0; at < stored; at++) {
+                if (!shelves.holds(segments.getLong(at))) {
+                    cache.remove(segments.getLong(at));
+                }
             }
-        }
-        if (next == null || !shelves.makeRoom(shelf, Shelves.NONE)) {
             stop();
-            return;
+        } else if (stored < segments.size()) {
+            fetcher.stock(segments.getLong(stored), seed, COPY_TIME_US, this);
+        } else {
+            shelves.add(shelf, cell);
+            nextCell();
         }
-        title = next.id();
+    }
+
+    private void nextCell() {
+        cell = 0;
+        for (int tier = 0; tier < Shelf.TIERS && cell == 0; tier++) {
+            cell = Integer.lowestOneBit(cellsLeft & Shelf.tierCells(tier));
+        }
+        cellsLeft &= ~cell;
         segments.clear();
-        Shelf.forEachSegment(shelf, next, segments::addLong);
+        Shelf.forEachSegment(shelf, cell, link.directory().catalog(), segments::addLong);
         stored = 0;
-        spoilt = false;
         failures = 0;
-        fetchNext();
+        spoilt = false;
+        if (segments.isEmpty()) {
+            stop();
+        } else {
+            fetchNext();
+        }
     }
 
     private void stop() {
-        shelf = IDLE;
+        shelf = Shelves.NONE;
         shelves.setFilling(false);
     }
 }

@@ -1,101 +1,94 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.StockEncoder;
-import java.util.Arrays;
-import org.agrona.collections.Int2IntHashMap;
-import org.jspecify.annotations.Nullable;
-
 /** The shelves that a box holds: kept within its cache, saved to it, and told to its shard. */
 final class Shelves {
     static final int NONE = -1;
-
     private static final short CHANGE = -1;
 
     private final HomeLink link;
-    private final Lending lending;
+    private final Membership membership;
     private final Cache cache;
-    private final Int2IntHashMap titlesByShelf = new Int2IntHashMap(0);
+    private final LongSupplier cacheBytes;
+    private final Int2IntHashMap cellsByShelf = new Int2IntHashMap(0);
     private @Nullable Catalog catalog;
     private long digest;
     private long usedBytes;
-
     private boolean filling;
+    private long listedTerm;
+    private long listedUs;
 
-    Shelves(HomeLink link, Lending lending, Cache cache) {
+    Shelves(HomeLink link, Membership membership, Cache cache, LongSupplier cacheBytes) {
         this.link = link;
-        this.lending = lending;
+        this.membership = membership;
         this.cache = cache;
-        cache.shelves().forEach((shelf, titles) -> {
-            titlesByShelf.put((int) shelf, (int) titles);
-            digest += Shelf.digest(shelf, titles);
+        this.cacheBytes = cacheBytes;
+        cache.shelves().forEach((shelf, cells) -> {
+            cellsByShelf.put((int) shelf, (int) cells);
+            digest += Shelf.digest(shelf, cells);
         });
     }
 
+    /** Any key maps to a shelf, even one past the end of its title, so this asks the catalogue too. */
     boolean holds(long segment) {
-        return (titlesByShelf.get(Shelf.of(segment)) & Shelf.titleBit(SegmentKey.title(segment))) != 0
-                && isOnDemand(segment);
+        Title title = link.directory().catalog().title(SegmentKey.title(segment));
+        int number = SegmentKey.track(segment);
+        Track track = title == null || title.live() ? null : title.track(number);
+        return title != null
+                && track != null
+                && SegmentKey.sequence(segment) < track.segments()
+                && ((cells(Shelf.of(segment)) & Shelf.cell(title, number)) != 0
+                        || (cells(StripedShelf.of(segment)) & StripedShelf.titleBit(title.id())) != 0);
     }
 
-    /** Whether the catalogue lists the segment. Any key maps to a shelf, even one past the end of its title. */
-    boolean isOnDemand(long segment) {
-        Track track = link.directory().catalog().track(segment);
-        return track != null && SegmentKey.sequence(segment) < track.segments();
-    }
-
-    int titles(int shelf) {
-        return titlesByShelf.get(shelf);
+    int cells(int shelf) {
+        return cellsByShelf.get(shelf);
     }
 
     /** Sends the whole list if the shard's record differs from it. */
     void onDigest(long shardDigest) {
         followCatalog();
-        if (shardDigest == digest) {
+        boolean first = listedTerm != membership.term();
+        if (shardDigest == digest || (!first && link.nowUs() - listedUs < link.tuning().beatUs() / 8)) {
             return;
         }
+        listedTerm = membership.term();
+        listedUs = link.nowUs();
         int[] shelves = sorted();
         for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
             send(
                     at / Sizes.SHELVES_PER_PAGE,
                     Arrays.copyOfRange(shelves, at, Math.min(shelves.length, at + Sizes.SHELVES_PER_PAGE)));
         }
-        lending.checkSoon();
+        membership.checkAtNextBeat();
     }
 
-    /** Makes sure that the whole shelf would fit, dropping others for it if it is held already or {@code evict} names one. */
-    boolean makeRoom(int shelf, int evict) {
+    /** Makes sure that these further cells would fit. Only an order that says so may displace other shelves. */
+    boolean makeRoom(int shelf, int cells, boolean displace) {
         Catalog current = followCatalog();
-        long roomBytes = (long) ((double) lending.offer().cacheBytes() * Shelf.CACHE_SHARE);
-        long extraBytes = current.shelfBytes(shelf) - bytes(current, shelf, titles(shelf));
-        boolean isNew = titles(shelf) == 0;
-        while (usedBytes + extraBytes > roomBytes || (isNew && titlesByShelf.size() >= Shelf.MAX_PER_BOX)) {
-            if ((isNew && evict == NONE) || current.shelfBytes(shelf) > roomBytes) {
-                return false;
-            } else if (evict != NONE && evict != shelf && titles(evict) != 0) {
-                evict(evict);
-            } else if (!evictOtherThan(shelf)) {
+        long roomBytes = (long) ((double) cacheBytes.getAsLong() * Shelf.CACHE_SHARE);
+        long extraBytes = Shelf.bytes(shelf, cells, current);
+        if (extraBytes + Shelf.bytes(shelf, cells(shelf), current) > roomBytes) {
+            return false;
+        }
+        while (usedBytes + extraBytes > roomBytes || cellsByShelf.size() >= Shelf.MAX_PER_BOX) {
+            if (!displace || !evictOtherThan(shelf)) {
                 return false;
             }
         }
         return true;
     }
 
-    void add(int shelf, int title) {
+    void add(int shelf, int cell) {
         followCatalog();
-        set(shelf, titles(shelf) | Shelf.titleBit(title));
+        set(shelf, cells(shelf) | cell);
     }
 
     void onLost(long segment) {
-        if (holds(segment)) {
-            followCatalog();
-            set(Shelf.of(segment), titles(Shelf.of(segment)) & ~Shelf.titleBit(SegmentKey.title(segment)));
+        Title title = followCatalog().title(SegmentKey.title(segment));
+        if (title != null && holds(segment)) {
+            for (int shelf : new int[] {Shelf.of(segment), StripedShelf.of(segment)}) {
+                set(shelf, cells(shelf) & ~Shelf.cellsFrom(shelf, title, SegmentKey.track(segment)));
+            }
         }
     }
 
@@ -107,11 +100,12 @@ final class Shelves {
         }
     }
 
-    /** Chance decides, which thins all shelves alike; the shard tops up any that get too thin. */
+    /** Chance decides, which thins all shelves alike; the shard tops up any that get too thin. The old layout goes first. */
     private boolean evictOtherThan(int shelf) {
         int[] others = Arrays.stream(sorted()).filter(other -> other != shelf).toArray();
+        int striped = (int) Arrays.stream(others).filter(Shelf::isStriped).count();
         if (others.length > 0) {
-            evict(others[link.env().random().nextInt(others.length)]);
+            evict(others[link.env().random().nextInt(striped > 0 ? striped : others.length)]);
         }
         return others.length > 0;
     }
@@ -121,13 +115,15 @@ final class Shelves {
         set(shelf, 0);
     }
 
-    private void set(int shelf, int titles) {
-        int before = titles == 0 ? titlesByShelf.remove(shelf) : titlesByShelf.put(shelf, titles);
-        digest += Shelf.digest(shelf, titles) - Shelf.digest(shelf, before);
-        Catalog current = link.directory().catalog();
-        usedBytes += bytes(current, shelf, titles) - bytes(current, shelf, before);
-        cache.saveShelf(shelf, titles);
-        send(CHANGE, shelf);
+    private void set(int shelf, int cells) {
+        int before = cells == 0 ? cellsByShelf.remove(shelf) : cellsByShelf.put(shelf, cells);
+        if (before != cells) {
+            digest += Shelf.digest(shelf, cells) - Shelf.digest(shelf, before);
+            Catalog current = link.directory().catalog();
+            usedBytes += Shelf.bytes(shelf, cells, current) - Shelf.bytes(shelf, before, current);
+            cache.saveShelf(shelf, cells);
+            send(CHANGE, shelf);
+        }
     }
 
     /** Drops titles that are no longer published, and shelves that a smaller cache has no room for. */
@@ -137,53 +133,35 @@ final class Shelves {
             catalog = current;
             usedBytes = 0;
             for (int shelf : sorted()) {
-                usedBytes += bytes(current, shelf, titles(shelf));
-                int published = titles(shelf) & current.shelfTitles(shelf);
-                if (published != titles(shelf)) {
-                    set(shelf, published);
-                }
+                usedBytes += Shelf.bytes(shelf, cells(shelf), current);
+                set(shelf, cells(shelf) & Shelf.cells(shelf, current));
             }
         }
         boolean evicted = true;
-        while (evicted && usedBytes > lending.offer().cacheBytes()) {
+        while (evicted && usedBytes > cacheBytes.getAsLong()) {
             evicted = evictOtherThan(NONE);
         }
         return current;
     }
 
-    private static long bytes(Catalog catalog, int shelf, int titles) {
-        if (titles == catalog.shelfTitles(shelf)) {
-            return catalog.shelfBytes(shelf);
-        }
-        long bytes = 0;
-        for (int rest = titles; rest != 0; rest &= rest - 1) {
-            Title title = catalog.title(Shelf.firstTitle(shelf) + Integer.numberOfTrailingZeros(rest));
-            bytes += title == null ? 0 : Shelf.bytes(shelf, title);
-        }
-        return bytes;
-    }
-
     private int[] sorted() {
-        return titlesByShelf.keySet().stream()
-                .mapToInt(Integer::intValue)
-                .sorted()
-                .toArray();
+        return cellsByShelf.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
     }
 
     private void send(int page, int... shelves) {
-        if (lending.term() == 0) {
+        if (membership.shard() == 0) {
             return;
         }
         StockEncoder stock = link.begin(new StockEncoder())
-                .term(lending.term())
-                .sequence(lending.nextSequence())
+                .term(membership.term())
+                .sequence(membership.nextSequence())
                 .page((short) page)
                 .usedBytes(usedBytes)
                 .idle((short) (filling ? 0 : 1));
         StockEncoder.ShelvesEncoder group = stock.shelvesCount(shelves.length);
         for (int shelf : shelves) {
-            group.next().shelf(shelf).titles(titles(shelf));
+            group.next().shelf(shelf).cells(cells(shelf));
         }
-        link.send(lending.shard(), stock);
+        link.send(membership.shard(), stock);
     }
 }

@@ -88,16 +88,28 @@ public final class Origin implements Node, Source {
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (!link.open(datagram, length, from)
-                || link.inbound().home() != HomeId.SERVER
-                || link.inbound().type() != WantDecoder.TEMPLATE_ID) {
+        boolean open = link.open(datagram, length, from);
+        Inbound inbound = link.inbound();
+        if (open && inbound.home() == HomeId.SERVER && inbound.type() == WantDecoder.TEMPLATE_ID) {
+            onWant(inbound.read(new WantDecoder()));
+        } else if (open
+                && inbound.type() == HelloDecoder.TEMPLATE_ID
+                && inbound.hasBlock(HelloDecoder.BLOCK_LENGTH)
+                && length >= Sizes.HELLO_BYTES) {
+            // A home whose region has one shard needs a second opinion on its address.
+            link.welcome(inbound.read(new HelloDecoder()), 0, 0);
+        } else {
             counters.increment(OriginCounter.DATAGRAMS_REFUSED);
-            return;
         }
-        WantDecoder want = link.inbound().read(new WantDecoder());
+    }
+
+    private void onWant(WantDecoder want) {
         long now = env.nowUs();
-        if (directory.topology().regions().stream()
-                .noneMatch(region -> region.shards().contains(want.shard()))) {
+        Region region = directory.topology().regions().stream()
+                .filter(candidate -> candidate.shards().contains(want.shard()))
+                .findFirst()
+                .orElse(null);
+        if (region == null) {
             counters.increment(OriginCounter.DATAGRAMS_REFUSED);
             return;
         }
@@ -110,6 +122,7 @@ public final class Origin implements Node, Source {
                         .originClockUs(now)
                         .bytesPerS(bytesPerS)
                         .capBytesPerS(limiter.bytesPerS())
+.down(shares.silent(region.shards()))
                         .backlogUs((int) Math.max(0, busyUntilUs - now)));
     }
 
@@ -135,7 +148,7 @@ public final class Origin implements Node, Source {
     @Override
     public @Nullable Secret secret(Ticket presented) {
         return mac.useHomeKey(link.keyring(), presented.epoch(), HomeId.ORIGIN) && presented.isSealed(mac)
-                ? new Secret(Key.ZERO, 0)
+                ? new Secret(mac.secret(presented.seal()), 0)
                 : null;
     }
 

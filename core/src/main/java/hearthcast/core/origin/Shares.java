@@ -30,6 +30,15 @@ final class Shares {
         totalBytesPerS = wants.values().stream().mapToLong(Want::bytesPerS).sum();
     }
 
+    /** A bit for each of the first 64 of these shards that has not been heard lately. */
+    long silent(List<Long> shards) {
+        long silent = 0;
+        for (int place = 0; place < Math.min(Long.SIZE, shards.size()); place++) {
+            silent |= wants.containsKey(shards.get(place)) ? 0 : 1L << place;
+        }
+        return silent;
+    }
+
     Set<Long> shards() {
         return wants.keySet();
     }

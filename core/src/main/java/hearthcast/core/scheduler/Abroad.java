@@ -1,49 +1,63 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.catalog.Region;
-import hearthcast.core.catalog.Topology;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 /** This shard's part of each other region's inbound link: an equal part for every shard outside that region. */
 final class Abroad {
     private static final double LINK_SHARE = 0.95;
 
-    private final Context context;
-    private final List<Allowance> byRegion = new ArrayList<>();
-    private @Nullable Topology topology;
+    /** The rate booked on one link, by the second in which it ends. */
+    static final class Link {
+        private static final int SECONDS = 128;
 
-    Abroad(Context context) {
-        this.context = context;
+        /** The end of the link is kept for lowest rungs. */
+        private static final double UPPER_RUNGS = 0.95;
+
+        final Pressure pressure = new Pressure();
+        private final double[] ending = new double[SECONDS];
+        private double bytesPerS;
+        private double bookedBytesPerS;
+        private long second;
+
+        /** A link that is too small for one run carries one all the same, slowly. */
+        boolean allows(double rate, boolean isLowest) {
+            return bytesPerS > 0 && (bookedBytesPerS < 1 || bookedBytesPerS + rate <= bytesPerS * (isLowest ? 1 : UPPER_RUNGS));
+        }
+
+        void book(double rate, long untilUs) {
+            bookedBytesPerS += rate;
+            ending[(int) (Math.clamp(Math.round((double) untilUs / 1e6), second + 1, second + SECONDS - 1) % SECONDS)] += rate;
+        }
+
+        private void onTick(long nowUs) {
+            for (second = Math.max(second, nowUs / 1_000_000 - SECONDS); second < nowUs / 1_000_000; ) {
+                int at = (int) (++second % SECONDS);
+                bookedBytesPerS -= ending[at];
+                ending[at] = 0;
+            }
+            pressure.onTick(bookedBytesPerS / Math.max(1, bytesPerS), nowUs);
+        }
     }
+
+    private final List<Link> byRegion = new ArrayList<>();
 
     /** Null for a region that does not exist. */
     @Nullable
-    Allowance to(int region) {
+    Link to(int region) {
         return region < byRegion.size() ? byRegion.get(region) : null;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A new topology is a new object; comparing contents each tick is wasteful.
-    void onTick() {
-        if (topology == context.directory.topology()) {
-            return;
+    void onTick(List<Region> regions, long nowUs) {
+        int shards = 0;
+        for (Region region : regions) {
+            shards += region.shards().size();
         }
-        topology = context.directory.topology();
-        List<Region> regions = topology.regions();
-        int shards = regions.stream().mapToInt(region -> region.shards().size()).sum();
         for (int at = 0; at < regions.size(); at++) {
             if (at == byRegion.size()) {
-                byRegion.add(new Allowance());
+                byRegion.add(new Link());
             }
             Region region = regions.get(at);
-            double bytesPerS = Math.min(1e14, (double) region.inboundBytesPerS());
-            byRegion.get(at)
-                    .setRate(
-                            bytesPerS
-                                    * LINK_SHARE
-                                    / Math.max(1, shards - region.shards().size()),
-                            context.nowUs);
+            byRegion.get(at).bytesPerS =
+                    (double) region.inboundBytesPerS() * LINK_SHARE / Math.max(1, shards - region.shards().size());
+            byRegion.get(at).onTick(nowUs);
         }
     }
 }

@@ -3,7 +3,7 @@ package hearthcast.core.scheduler;
 /**
  * Refuses an ask that has been seen before. It keeps each home's highest number and a window of those just below. A
  * sweep forgets the homes that were silent since the last one, which takes two to four minutes. An ask replayed later
- * than that costs one lease, which only the home itself could use.
+ * than that costs one booking, which only the home itself could use.
  */
 final class AskGuard {
     enum Verdict {
@@ -56,11 +56,6 @@ final class AskGuard {
 
     long highest(long home) {
         return (states.get(home) & ~SILENT) >>> WINDOW;
-    }
-
-    /** See {@link LookAhead}. */
-    long peek(long home) {
-        return states.peek(home);
     }
 
     void onTick(long nowUs) {

@@ -3,7 +3,7 @@ package hearthcast.core.scheduler;
 /**
  * What one shard thinks of a box.
  *
- * @param lending whether its term has room for a lease
+ * @param lending whether it has joined and is beating
  * @param doubted whether it has failed a viewer, or missed a roll call, and not been heard from since
  * @param trust from 0 to 1; below a tenth the box gets no work
  * @param stays the predicted chance that it stays online for another minute
@@ -17,6 +17,8 @@ public record BoxReport(
         int shelves,
         long measuredBytesPerS,
         double trust,
-        double stays) {
-    static final BoxReport UNKNOWN = new BoxReport(false, false, false, 0, 0, 0, 0, 0, 0);
+        double stays,
+ Router router,
+ boolean ipv6) {
+    static final BoxReport UNKNOWN = new BoxReport(false, false, false, 0, 0, 0, 0, 0, 0, Router.PORT_RESTRICTED, false);
 }

@@ -1,76 +1,81 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Tuning;
-import hearthcast.wire.ShareDecoder;
-import hearthcast.wire.WantEncoder;
-import java.util.ArrayList;
-import java.util.List;
-import org.agrona.collections.Long2LongCounterMap;
-
 /** The shares of the cap that origins have lent this shard, and who may draw on them. */
 final class Central {
     private static final long WANT_EVERY_US = 100_000;
     private static final long SHARE_VALID_US = 700_000;
 
-    /** No new lease goes to an origin whose queue is already this long. */
+    /** An origin whose queue is this long is given half as much. */
     private static final int MOST_BACKLOG_US = 600_000;
 
     /** While the cap is contended, one home gets at most so many leases in a window. */
     private static final int MOST_LEASES_PER_HOME = 16;
 
     private static final long HOME_WINDOW_US = 8_000_000;
-    private static final int MOST_HOMES = 1 << 20;
 
-    private static final double STOCK_SHARE = 0.5;
+    /** The part of the share that seeding gets while caches are cold. */
+    private static final double SEEDING_SHARE = 0.9;
 
-    /** Caches count as cold when requests for what no box holds exceed the share by this factor. */
-    private static final double COLD = 1.2;
-
-    /** Copies leave the share alone for this long after it could not serve a viewer. */
+    /** Otherwise copies leave the share alone for this long after it could not serve a viewer. */
     private static final long QUIET_US = 4_000_000;
 
-    /** One origin's share. */
-    static final class Share {
+    /** First copies for relays serve crowds, and may take the share this far into debt. */
+    private static final double RELAY_DEBT_S = 3;
+
+    /** The shard's part of a lease on an origin. */
+    record Lease(int origin, long term, int number, long segment, int chunks, long expiresUs, int durationUs) {}
+
+    private static final class Share {
         final long address;
         long term;
         long bytesPerS;
         long stampUs = Long.MIN_VALUE / 2;
         int backlogUs;
         long capBytesPerS;
-        private long originClockUs;
-        private long heardUs;
+
+        /** The origin's clock read at least this when the shard's read {@code heardUs}. */
+        long originClockUs;
+
+        long heardUs;
 
         Share(long address) {
             this.address = address;
         }
-
-        /** The origin's clock will read at least this when the shard's reads {@code atUs}. */
-        long originTimeUs(long atUs) {
-            return originClockUs + Tuning.discountDrift(atUs - heardUs);
-        }
     }
 
-    final Allowance allowance = new Allowance();
-    private final Allowance stocking = new Allowance();
-    private final Context context;
-    private final List<Share> shares = new ArrayList<>();
-    private final Long2LongCounterMap leasesByHome = new Long2LongCounterMap(0);
+    private final ServerLink link;
+    private final RandomGenerator random;
+    private final int leaseUs;
+    private final RungBucket bucket = new RungBucket();
+    private final RungBucket seeding = new RungBucket();
+    private final RateCounter leasesByHome = new RateCounter(HOME_WINDOW_US);
     private final WantEncoder want = new WantEncoder();
+    private List<Share> shares = List.of();
     private long deniedUs = Long.MIN_VALUE / 2;
-    private double usualBytesPerS;
     private double coldBytes;
     private double coldBytesPerS;
     private double wantedBytes;
     private double wantedBytesPerS;
     private long wantUs;
-    private long clearHomesUs;
+    private long down;
 
-    /** Shards number their central leases apart, since all draw on the same term. */
+    /** Shards number their leases apart, since all draw on the same term. */
     private int nextNumber;
 
-    Central(Context context) {
-        this.context = context;
-        this.nextNumber = context.random.nextInt();
+    Central(ServerLink link, RandomGenerator random, int leaseUs) {
+        this.link = link;
+        this.random = random;
+        this.leaseUs = leaseUs;
+        this.nextNumber = random.nextInt();
+    }
+
+    long bytesPerS() {
+        return (long) bucket.bytesPerS();
+    }
+
+    /** A bit for each shard of this region that the origin has not heard from. */
+    long down() {
+        return down;
     }
 
     /** Counts towards the share that the shard asks for. */
@@ -78,123 +83,116 @@ final class Central {
         wantedBytes += bytes;
     }
 
-    /** A viewer wants a segment that no box here holds. */
+    /** A viewer wants a segment that no box here has held. */
     void onCold(double bytes) {
         coldBytes += bytes;
     }
 
-    boolean allows(long home, double bytes, double dearness) {
-        if (!allowance.allows(bytes, dearness, context.nowUs)) {
-            deniedUs = context.nowUs;
-            return false;
+    /** Whether viewers want more of what no box holds than the share could carry. Seeding is then the only cure. */
+    boolean isCold() {
+        return coldBytesPerS > bucket.bytesPerS() && bucket.bytesPerS() > 0;
+    }
+
+    /** Whether the share could afford this now. It changes nothing. */
+    boolean affords(double bytes, double cost, long nowUs) {
+        return bucket.allows(bytes, cost, nowUs);
+    }
+
+    /** A lease for a viewer, or null if the share cannot afford it or the bytes would come too late. */
+    @Nullable
+    Lease forViewer(Question ask, long segment, int chunks, double bytes, double cost) {
+        Share first = shares.isEmpty() ? null : shares.getFirst();
+        double takesUs = first == null ? 0 : first.backlogUs + bytes * 1e6 / (double) Math.max(1, first.capBytesPerS);
+        if (!bucket.allows(bytes, cost, ask.nowUs) || (cost > 0 && takesUs + cost * ask.slackUs / 4 > ask.slackUs)) {
+            deniedUs = ask.nowUs;
+            return null;
         }
-        return !allowance.isContended() || leasesByHome.get(home) < MOST_LEASES_PER_HOME;
+        return bucket.isContended() && leasesByHome.count(ask.home, ask.nowUs) > MOST_LEASES_PER_HOME
+                ? null
+                : take(ask, segment, chunks, bytes);
     }
 
-    /**
-     * Whether a first copy for a shelf may be fetched. Copies use only what viewers leave, unless caches are so cold
-     * that the share could not carry the viewers anyway. Copies are then the only cure, and get a fixed part of it.
-     */
-    boolean takeForStock(double bytes) {
-        if (allowance.isFull(context.nowUs) && context.nowUs - deniedUs > QUIET_US && backlogUs() == 0) {
-            return true;
+    @Nullable
+    Lease forRelay(Question ask, long segment, int chunks, double bytes) {
+        return bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs) ? take(ask, segment, chunks, bytes) : null;
+    }
+
+    /** A first copy for a shelf gets what viewers leave, or a reserved part of the share while caches are cold. */
+    @Nullable
+    Lease forShelf(Question ask, long segment, double bytes) {
+        seeding.setRate(isCold() ? bucket.bytesPerS() * SEEDING_SHARE : 0, ask.nowUs);
+        if (seeding.allowsDebt(0, ask.nowUs) && bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs)) {
+            seeding.take(bytes);
+            return take(ask, segment, -1, bytes);
         }
-        stocking.setRate(
-                coldBytesPerS > COLD * usualBytesPerS ? allowance.bytesPerS() * STOCK_SHARE : 0, context.nowUs);
-        boolean allowed = stocking.allows(bytes, 0, context.nowUs) && allowance.allowsOverdraft(context.nowUs);
-        stocking.take(allowed ? bytes : 0);
-        return allowed;
+        boolean idle = bucket.isFull(ask.nowUs) && ask.nowUs - deniedUs > QUIET_US && shares.getFirst().backlogUs < WANT_EVERY_US;
+        return idle ? take(ask, segment, -1, bytes) : null;
     }
 
-    /** Picks an origin in proportion to its share. Call only after {@link #allows}. */
-    Share take(long home, double bytes) {
-        allowance.take(bytes);
-        if (leasesByHome.size() < MOST_HOMES) {
-            leasesByHome.incrementAndGet(home);
-        }
-        double draw = context.random.nextDouble() * allowance.bytesPerS();
-        for (int i = shares.size() - 1; i > 0; i--) {
-            draw -= (double) shares.get(i).bytesPerS;
-            if (draw < 0) {
-                return shares.get(i);
-            }
-        }
-        return shares.getFirst();
-    }
-
-    int nextNumber() {
-        return nextNumber++;
-    }
-
-    /** How long the origin's queue and cap would make these bytes take. */
-    double delayUs(double bytes) {
-        return shares.isEmpty() ? 0 : backlogUs() + bytes * 1e6 / (double) Math.max(1, shares.getFirst().capBytesPerS);
-    }
-
-    private int backlogUs() {
-        return shares.isEmpty() ? 0 : shares.getFirst().backlogUs;
-    }
-
-    void onShare(ShareDecoder lent) {
+    void onShare(ShareDecoder lent, long nowUs) {
         for (Share share : shares) {
-            if (share.address == context.link.sender()
-                    && lent.stampUs() > share.stampUs
-                    && lent.stampUs() <= context.nowUs) {
+            if (share.address == link.sender() && lent.stampUs() > share.stampUs && lent.stampUs() <= nowUs) {
                 share.term = lent.term();
                 share.bytesPerS = lent.backlogUs() > MOST_BACKLOG_US ? lent.bytesPerS() / 2 : lent.bytesPerS();
                 share.stampUs = lent.stampUs();
                 share.backlogUs = lent.backlogUs();
                 share.capBytesPerS = lent.capBytesPerS();
                 share.originClockUs = lent.originClockUs();
-                share.heardUs = context.nowUs;
+                share.heardUs = nowUs;
+                down = lent.down() == ShareDecoder.downNullValue() ? 0 : lent.down();
             }
         }
-        total();
+        total(nowUs);
     }
 
-    void onTick() {
-        long elapsedUs = context.nowUs - wantUs;
+    /** @param own this shard's address in the directory */
+    void onTick(List<Long> origins, long own, long nowUs) {
+        long elapsedUs = nowUs - wantUs;
         if (elapsedUs < WANT_EVERY_US) {
             return;
         }
-        wantUs = context.nowUs;
+        wantUs = nowUs;
         double recent = wantedBytes * 1e6 / (double) elapsedUs;
-        wantedBytesPerS += (recent - wantedBytesPerS) * (recent > wantedBytesPerS ? 0.3 : 0.15);
+        wantedBytesPerS += (recent - wantedBytesPerS) * (recent > wantedBytesPerS ? 0.3 : 0.05);
         wantedBytes = 0;
-        coldBytesPerS += (coldBytes * 1e6 / (double) elapsedUs - coldBytesPerS) * 0.03;
-        usualBytesPerS +=
-                (allowance.bytesPerS() - usualBytesPerS) * (allowance.bytesPerS() > usualBytesPerS ? 0.3 : 0.01);
+        coldBytesPerS += (coldBytes * 1e6 / (double) elapsedUs - coldBytesPerS) * 0.02;
         coldBytes = 0;
-        List<Long> origins = context.directory.topology().origins();
-        shares.removeIf(share -> !origins.contains(share.address));
+        List<Share> known = shares;
+        shares = origins.stream()
+                .map(origin -> known.stream().filter(share -> share.address == origin).findFirst().orElseGet(() -> new Share(origin)))
+                .toList();
         for (long origin : origins) {
-            if (shares.stream().noneMatch(share -> share.address == origin)) {
-                shares.add(new Share(origin));
-            }
-            context.link.sendToServer(
-                    origin,
-                    context.link
-                            .begin(want)
-                            .shard(context.address())
-                            .stampUs(context.nowUs)
-                            .bytesPerS((long) wantedBytesPerS / origins.size()));
+            link.sendToServer(
+                    origin, link.begin(want).shard(own).stampUs(nowUs).bytesPerS((long) wantedBytesPerS / origins.size()));
         }
-        total();
-        if (context.nowUs >= clearHomesUs) {
-            clearHomesUs = context.nowUs + HOME_WINDOW_US;
-            leasesByHome.clear();
-        }
+        total(nowUs);
     }
 
-    private void total() {
+    /** Picks an origin in proportion to its share, and if it can, one that has not failed the asker. */
+    private Lease take(Question ask, long segment, int chunks, double bytes) {
+        bucket.take(bytes);
+        int chosen = 0;
+        double weights = 0;
+        for (int at = 0; at < shares.size(); at++) {
+            double weight = (double) shares.get(at).bytesPerS * (ask.avoids(~at) ? 1e-6 : 1);
+            weights += weight;
+            chosen = weight > 0 && random.nextDouble() * weights <= weight ? at : chosen;
+        }
+        Share share = shares.get(chosen);
+        long expiresUs = share.originClockUs + Tuning.discountDrift(ask.nowUs + leaseUs - share.heardUs);
+        int span = Chunks.COUNT - Integer.numberOfLeadingZeros(chunks) - Chunks.first(chunks);
+        return new Lease(chosen, share.term, nextNumber++, segment, span, expiresUs, leaseUs);
+    }
+
+    private void total(long nowUs) {
         long bytesPerS = 0;
         for (Share share : shares) {
-            if (context.nowUs - share.stampUs > SHARE_VALID_US) {
+            if (nowUs - share.stampUs > SHARE_VALID_US) {
                 share.bytesPerS = 0;
             }
             bytesPerS += share.bytesPerS;
         }
-        allowance.setRate((double) bytesPerS, context.nowUs);
-        context.counters.set(ShardCounter.NOW_CENTRAL_BYTES_PER_S, bytesPerS);
+        down = bytesPerS == 0 ? 0 : down;
+        bucket.setRate((double) bytesPerS, nowUs);
     }
 }

@@ -7,8 +7,7 @@ import java.util.function.LongUnaryOperator;
 /**
  * A number other than 0 for each of some homes: a hash table with linear probing.
  *
- * <p>Two things set it apart from a library's. It is in parts that grow one at a time, so that no rehash stalls the
- * shard. And {@link #peek} reaches a home's memory without a branch, which {@link LookAhead} needs.
+ * <p>Unlike a library's, it is in parts that grow one at a time, so that no rehash stalls the shard.
  */
 final class HomeTable {
     static final int PARTS = 256;
@@ -21,25 +20,16 @@ final class HomeTable {
 
     private final int[] sizes = new int[PARTS];
 
-    /** Copies of the parts' lengths, so that finding a cell does not wait for its part's header. */
-    private final int[] lengths = new int[PARTS];
-
     private final long salt;
 
     HomeTable(long salt) {
         this.salt = salt;
-        Arrays.fill(lengths, 2 * LEAST_CELLS);
     }
 
     /** 0 if the home has none. */
     long get(long home) {
         long[] cells = parts[partOf(home)];
         return cells[find(cells, home) + 1];
-    }
-
-    long peek(long home) {
-        int part = partOf(home);
-        return parts[part][start(home, lengths[part])];
     }
 
     /** 0 removes the home. */
@@ -122,7 +112,6 @@ final class HomeTable {
             }
         }
         parts[part] = cells;
-        lengths[part] = cells.length;
     }
 
     private int start(long home, int length) {

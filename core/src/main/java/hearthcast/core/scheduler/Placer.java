@@ -1,281 +1,269 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerEncoder;
-import hearthcast.wire.Purpose;
-import org.jspecify.annotations.Nullable;
-
-/** Decides one ask: boxes if any can deliver in time, else the origin, else the same a rung lower, else nothing. */
+/** Decides one ask: boxes if any have time for it, else the origin, else the same a rung lower, else a box that has no time. */
 final class Placer {
-    static final int SAMPLES = 3;
-    private static final int STARTUP_SAMPLES = 10;
-
-    /** Beyond so many asks in a second a home no longer sways the shard's idea of demand; then it is refused. */
-    private static final int MODEST_ASKS_PER_S = 4;
-
     private static final int MOST_ASKS_PER_S = 500;
 
-    private static final int STOCK_RETRY_US = 1_000_000;
+    /** In a window, a home's first few runs are booked. Further ones get only what is left, and at last no box. */
+    private static final long RUN_WINDOW_US = 16_000_000;
 
-    /** Dearer than any viewer's choice, so that copies get only what viewers leave of a link. */
-    private static final double STOCK_DEARNESS = 1.3;
+    private static final int BOOKED_RUNS = 16;
+    private static final int MOST_RUNS = 128;
 
-    /** A person is waiting for a first segment, so it should take this share of the usual budget. */
-    private static final double STARTUP_SHARE = 0.17;
+    /** A run is this short if its rung should soon be reconsidered. */
+    private static final int LOWERED_SEGMENTS = 3;
 
-    /** The origin is taken to send a segment in this share of its playing time. */
-    private static final double CENTRAL_SPEED = 0.12;
+    private static final double LONGEST_RUN_S = 64;
 
-    /** How far a viewer's turn moves the thresholds of an {@link Allowance}. */
+    /** How far beyond the live edge a run may be arranged. */
+    private static final int LIVE_AHEAD = 4;
+
+    private static final int RETRY_US = 150_000;
+    private static final int COPY_RETRY_US = 600_000;
+    private static final int LEAST_EDGE_RETRY_US = 50_000;
+
+    /** On the cap, reading ahead is dearer than any rung, and a player that cannot step down pays a part of its rung's cost. */
+    private static final double AHEAD_COST = 1.15;
+
+    private static final double PINNED_COST = 0.3;
+
+    /** How far a viewer's turn moves the thresholds of a {@link RungBucket}. */
     private static final double TURN_SPREAD = 0.2;
 
-    private final Context context;
-    private final Slots slots;
-    private final ShelfIndex index;
-    private final Spreads spreads;
+    private static final double SHORTAGE_MISS_SHARE = 0.55;
+
+    private final Supply supply;
+    private final Swarms swarms;
+    private final LiveEdges edges;
     private final Central central;
-    private final Abroad abroad;
-    private final Load load;
+    private final Pressure pressure;
     private final Answers answers;
-    private final Shortlist shortlist;
-    private final PerSecond asksByHome = new PerSecond();
-    private final Split split = new Split();
-    private boolean held;
-    private boolean modest;
+    private final Counters<ShardCounter> counters;
+    private final int runSegments;
+    private final RateCounter asksByHome = new RateCounter(1_000_000);
+    private final RateCounter runsByHome = new RateCounter(RUN_WINDOW_US);
+    private double missShare;
+
+    // The decision in hand.
+    private int track;
+    private int advised;
+    private boolean covered;
+    private boolean crowd;
+    private boolean overLimit;
+    private Central.@Nullable Lease lease;
 
     Placer(
-            Context context,
-            Roster roster,
-            Slots slots,
-            ShelfIndex index,
-            Spreads spreads,
+            Supply supply,
+            Swarms swarms,
+            LiveEdges edges,
             Central central,
-            Abroad abroad,
-            Load load,
-            Answers answers) {
-        this.context = context;
-        this.slots = slots;
-        this.index = index;
-        this.spreads = spreads;
+            Pressure pressure,
+            Answers answers,
+            Counters<ShardCounter> counters,
+            int runSegments) {
+        this.supply = supply;
+        this.swarms = swarms;
+        this.edges = edges;
         this.central = central;
-        this.abroad = abroad;
-        this.load = load;
+        this.pressure = pressure;
         this.answers = answers;
-        this.shortlist = new Shortlist(context, roster);
+        this.counters = counters;
+        this.runSegments = runSegments;
     }
 
-    /** See {@link LookAhead}. */
-    long peek(long home, long segment) {
-        return asksByHome.peek(home) + slots.peek(home) + spreads.peek(segment);
+    /** Whether most viewers' asks, for any title, find no box. */
+    boolean isShortage() {
+        return missShare > SHORTAGE_MISS_SHARE;
     }
 
-    void place(Wish wish) {
-        Title title = context.catalog().title(SegmentKey.title(wish.segment));
-        int asked = SegmentKey.track(wish.segment);
-        Track track = title == null ? null : title.track(asked);
-        held = false;
-        int asksPerS = asksByHome.count(wish.home, context.nowUs);
-        modest = asksPerS <= MODEST_ASKS_PER_S;
-        load.onAsk();
-        if (title == null || track == null || (asked != Track.KEYS && !exists(wish.segment, title, track))) {
-            unmet(wish, false);
-            return;
-        }
-        if (slots.allowance(wish.home) <= 0 || asksPerS > MOST_ASKS_PER_S) {
-            context.count(ShardCounter.ASKS_OVER_LIMIT);
-            unmet(wish, true);
-            return;
-        }
-
-        boolean isAbroad = HomeId.region(wish.home) != context.region;
-        Allowance link = isAbroad ? abroad.to(HomeId.region(wish.home)) : null;
-        boolean welcome = !isAbroad || (link != null && !load.isFull());
-
-        boolean met = welcome && place(wish, title, track, link);
-        if (wish.first && wish.isForViewer() && !isAbroad && modest) {
-            context.count(ShardCounter.ASKS_FIRST);
-            if (title.live()) {
-                spreads.onLiveDemand(wish.segment, title, met);
-            } else if (!spreads.onDemand(wish.segment, wish.hot)) {
-                load.onFirst(met, track.segmentBytes());
-            }
-            if (!held && !met) {
-                central.onCold(track.segmentBytes());
-            }
-        } else if (met && title.live() && wish.isForViewer() && !wish.rescue && modest) {
-            spreads.onLiveDemand(wish.segment, title, false);
-        }
-        if (!met) {
-            if (wish.lastResort && !isAbroad) {
-                context.count(ShardCounter.ASKS_UNMET_LAST_RESORT);
-                load.onLastResortDenied(modest && spreads.of(wish.segment) == null);
-            }
-            unmet(wish, false);
-        }
+    void onTick(long elapsedUs) {
+        missShare *= Math.max(0, 1 - (double) elapsedUs / 10e6);
     }
 
-    private boolean exists(long segment, Title title, Track track) {
-        return title.live() ? spreads.isPublished(segment) : SegmentKey.sequence(segment) < track.segments();
+    /**
+     * @param title null if it is not in the catalogue
+     * @param link the asker's inbound link, if it is in another region
+     */
+    void place(Question ask, @Nullable Title title, Abroad.@Nullable Link link) {
+        Track asked = title == null ? null : title.track(ask.track());
+        LiveEdges.Edge edge = title != null && title.live() ? edges.of(ask.segment) : null;
+        track = ask.track();
+        advised = track;
+        covered = false;
+        crowd = false;
+        lease = null;
+        overLimit = asksByHome.count(ask.home, ask.nowUs) > MOST_ASKS_PER_S;
+        if (title == null || asked == null || overLimit || (ask.unbooked | ask.missing) == 0) {
+            counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
+        } else if (track == Track.KEYS) {
+            lease = ask.central && link == null ? central.forViewer(ask, ask.segment, -1, asked.segmentBytes(), 0) : null;
+        } else if (title.live() ? edge != null && ask.sequence() <= edge.sequence + LIVE_AHEAD : ask.sequence() < asked.segments()) {
+            boolean published = edge == null || ask.sequence() <= edge.sequence;
+            crowd = title.live() && ask.isForViewer() && !ask.crowd && swarms.isCrowded(ask.segment);
+            if (ask.isForViewer() && !crowd) {
+                forViewer(ask, title, link, published && ask.central && link == null && ask.missing != 0);
+            } else if (!crowd) {
+                forCopy(ask, title, asked, link, published && ask.central && link == null && ask.missing != 0);
+            }
+        }
+        reply(ask, asked, edge);
     }
 
-    private boolean place(Wish wish, Title title, Track asked, @Nullable Allowance link) {
-        int start = SegmentKey.track(wish.segment);
-        if (start == Track.KEYS) {
-            return link == null && fromCentral(wish, start, asked, wish.chunks, 0);
+    private void forViewer(Question ask, Title title, Abroad.@Nullable Link link, boolean mayUseOrigin) {
+        int top = title.top(track);
+        advised = pressure.track(ask.home, title, top, ask.nowUs);
+        advised = link == null ? advised : link.pressure.track(ask.home, title, advised, ask.nowUs);
+        boolean tooHigh = advised != track && title.isWithin(advised, track);
+        if (mayUseOrigin) {
+            central.want(bytes(title, track, ask.missing));
         }
-        if (wish.central && !wish.lastResort && wish.purpose != Purpose.STOCK && modest) {
-            central.want(bytes(asked, wish.chunks));
-        }
-        // Links steer rungs by themselves; only the boxes' shortage has to be shared out here.
-        int onBoxes = wish.flexible && !title.live() ? load.lowered(wish.home, title, start) : start;
-        int rungsLeft = title.rungsBelow(onBoxes);
-        for (int rungs = title.rungsBelow(start), number = start;
-                rungs >= 0;
-                rungs--, number = title.descend(number, 1)) {
-            Track track = title.tracks().get(number);
-            int chunks = number == start ? wish.chunks : Chunks.COUNT;
-            double dearness = link == null && !wish.central ? 0 : dearness(wish, title, bytes(track, chunks));
-            boolean boxes = wish.lastResort ? rungs <= rungsLeft : rungs == rungsLeft;
-            boolean origin = wish.central && link == null && (wish.lastResort || number == start);
-            if ((boxes && fromBoxes(wish, title, number, chunks, link, dearness))
-                    || (origin && fromCentral(wish, number, track, chunks, dearness))) {
-                return true;
+        track = tooHigh && (ask.flexible || ask.lastResort) ? advised : track;
+        boolean missed = false;
+        for (int start = track; ; track = title.descend(track, 1)) {
+            boolean isLowest = title.rungsBelow(track) == 0;
+            covered = (!tooHigh || track != ask.track() || ask.urgent) && fromBoxes(ask, title, link, false);
+            if (track == start) {
+                missed = !covered;
+                if (!supply.isHeld() && ask.first && link == null) {
+                    central.onCold(bytes(title, track, -1));
+                }
             }
-            if (!wish.lastResort && rungs <= rungsLeft) {
+            if (mayUseOrigin && (!covered || ask.distrust)) {
+                lease = fromOrigin(ask, title, top);
+            }
+            if (covered || lease != null || !ask.lastResort || isLowest) {
                 break;
             }
         }
-        return false;
+        boolean starved = !covered && lease == null && (mayUseOrigin || (link != null && ask.lastResort));
+        starved &= ask.urgent || (ask.lastResort && title.rungsBelow(track) == 0);
+        if (starved) {
+            counters.increment(ShardCounter.ASKS_UNMET_LAST_RESORT);
+            covered = fromBoxes(ask, title, link, true);
+        }
+        if (link == null) {
+            missShare += ((missed ? 1 : 0) - missShare) * 0.03;
+            counters.add(ShardCounter.ASKS_FIRST, ask.first ? 1 : 0);
+        } else {
+            link.pressure.onAsk(starved && !covered);
+        }
+        pressure.onAsk(starved && supply.isHeld() && (covered || link == null));
+        if (covered && track != ask.track()) {
+            advised = track;
+        } else if (starved || (!covered && (lease != null || isShortage()))) {
+            advised = lease != null && track != ask.track() ? track : affordable(ask, title, top);
+        }
+        if (covered) {
+            grant(ask, title, link, advised == top && !starved);
+        }
     }
 
-    private boolean fromBoxes(
-            Wish wish, Title title, int number, int chunks, @Nullable Allowance link, double dearness) {
-        Track track = title.tracks().get(number);
-        double bytes = bytes(track, chunks);
-        if (link != null && !link.allows(bytes, dearness, context.nowUs)) {
-            return false;
+    private void forCopy(Question ask, Title title, Track asked, Abroad.@Nullable Link link, boolean mayUseOrigin) {
+        covered = fromBoxes(ask, title, link, false);
+        double bytes = Chunks.bytes(asked.segmentBytes(), ask.missing);
+        if (covered) {
+            grant(ask, title, link, true);
+        } else if (mayUseOrigin && ask.purpose == Purpose.RELAY) {
+            central.want(bytes);
+            lease = central.forRelay(ask, ask.segment, ask.missing, bytes);
+        } else if (mayUseOrigin && ask.purpose == Purpose.SEED) {
+            central.want(bytes);
+            lease = central.forShelf(ask, ask.segment, asked.segmentBytes());
         }
-        long segment = SegmentKey.onTrack(wish.segment, number);
-        Spread spread = spreads.of(segment);
-        if (spread != null) {
-            spreads.feedFirst(spread, track, segment);
+    }
+
+    private boolean fromBoxes(Question ask, Title title, Abroad.@Nullable Link link, boolean overbook) {
+        double bytes = bytes(title, track, -1);
+        boolean originHasRoom = !central.isCold() && central.affords(bytes, 1, ask.nowUs);
+        return supply.find(ask, title, track, link != null, overbook, originHasRoom)
+                && (link == null || link.allows(rate(ask, title), title.rungsBelow(track) == 0 && ask.isForViewer()));
+    }
+
+    private Central.@Nullable Lease fromOrigin(Question ask, Title title, int top) {
+        int chunks = ask.missingOn(track);
+        double bytes = bytes(title, track, chunks);
+        boolean mayWait = !ask.urgent && !ask.flexible;
+        double cost = mayWait ? AHEAD_COST : cost(ask, title, top, bytes) * (ask.lastResort || ask.flexible ? 1 : PINNED_COST);
+        return central.forViewer(ask, SegmentKey.onTrack(ask.segment, track), chunks, bytes, cost);
+    }
+
+    /** The best rung that the cap could give this viewer now. */
+    private int affordable(Question ask, Title title, int top) {
+        int rung = top;
+        while (title.rungsBelow(rung) > 0
+                && !central.affords(bytes(title, rung, -1), cost(ask, title, top, bytes(title, rung, -1)), ask.nowUs)) {
+            rung = title.descend(rung, 1);
         }
-        boolean hurry = wish.purpose == Purpose.STARTUP
-                && link == null
-                && !load.isFull()
-                && (spread == null || spread.queues.size() < 2 && title.live());
-        int aimUs = hurry ? (int) (wish.budgetUs * STARTUP_SHARE) : wish.budgetUs;
-        int draw = context.draw(wish.home, wish.number);
-        shortlist.clear(hurry ? STARTUP_SAMPLES : SAMPLES + wish.avoided, (float) (bytes * 1e6 / wish.budgetUs), draw);
-        if (spread != null) {
-            shortlist.sample(spread, SegmentKey.sequence(segment));
+        return rung;
+    }
+
+    /** Where this many bytes lie, on a log scale, between a segment of the ladder's lowest rung and one of its top. */
+    private static double cost(Question ask, Title title, int top, double bytes) {
+        double least = bytes(title, title.lowest(top), -1);
+        double most = bytes(title, top, -1);
+        return bytes <= least || most <= least
+                ? 0
+                : Math.log(bytes / least) / Math.log(most / least) * (1 + TURN_SPREAD * (Pressure.turn(ask.home, ask.nowUs) - 0.5));
+    }
+
+    private void grant(Question ask, Title title, Abroad.@Nullable Link link, boolean inFull) {
+        int runs = ask.isForViewer() && !supply.isStriped() ? runsByHome.count(ask.home, ask.nowUs) : 0;
+        if (runs > MOST_RUNS) {
+            covered = false;
+            overLimit = true;
+            return;
         }
-        if (!title.live()) {
-            shortlist.sample(index.holders(Shelf.of(segment)), segment, draw);
-        }
-        held |= shortlist.isHeld();
-        if (!load.admits(wish)) {
-            return false;
-        }
-        int most = Math.min(Sizes.MAX_GRANTS, slots.allowance(wish.home));
-        if (context.tuning.sources() > 1 && wish.first && wish.isForViewer() && !hurry) {
-            most = Math.min(most, context.tuning.sources());
-            aimUs = 1;
-        }
-        boolean whole = split.plan(shortlist, wish, most, chunks, track.segmentBytes(), aimUs);
-        // A part is worth having only if the rest can still be found at this rung.
-        boolean partial = !whole
-                && split.covered() > 0
-                && number == SegmentKey.track(wish.segment)
-                && link == null
-                && !wish.central
-                && !load.isShortage();
-        if (!whole && !partial) {
-            return false;
-        }
-        if (wish.rescue && wish.isForViewer() && !load.takeHedge()) {
-            context.count(ShardCounter.ASKS_OVER_HEDGE_BUDGET);
-            return false;
-        }
-        load.earnHedges(wish.rescue ? 0 : split.size());
-        if (partial) {
-            context.count(ShardCounter.ANSWERS_PARTIAL);
-        }
-        if (spread == null) {
-            load.onGranted(bytes(track, split.covered()));
-        }
+        Track rung = title.tracks().get(track);
+        int sequence = ask.sequence();
+        int most = Math.clamp((long) (LONGEST_RUN_S / Plan.periodS(rung)), 1, runSegments);
+        // Live viewers all move in step, so their runs differ in length and do not all end together.
+        int segments = title.live()
+                ? most - Math.floorMod(Scatter.mix(ask.home + ask.number), most / 4 + 1)
+                : Math.min(most, Math.min(Shelf.runEnd(sequence), rung.segments()) - sequence);
+        segments = supply.isStriped() ? 1 : inFull ? segments : Math.min(segments, LOWERED_SEGMENTS);
+        double runS = ask.isForShelf()
+                ? (double) segments * rung.segmentBytes() / supply.plan.box(0).bytesPerS
+                : segments * Plan.periodS(rung);
+        long runUs = (long) (runS * 1e6);
+        answers.grant(ask, supply.plan, title, track, segments, runs > BOOKED_RUNS ? 0 : runUs);
+        swarms.commit(supply.plan, SegmentKey.onTrack(ask.segment, track), title.live(), ask.nowUs + runUs, ask.nowUs);
+        counters.add(ShardCounter.LEASES_RELAY, supply.plan.stripe(0) == 0 ? 0 : supply.plan.size());
         if (link != null) {
-            link.take(bytes);
-            context.count(ShardCounter.LEASES_ABROAD);
+            link.book(rate(ask, title), ask.nowUs + runUs);
+            counters.increment(ShardCounter.LEASES_ABROAD);
         }
-        begin(wish, number, split.size());
-        split.grant(answers);
-        answers.reply();
-        return true;
     }
 
-    private boolean fromCentral(Wish wish, int number, Track track, int chunks, double dearness) {
-        double bytes = bytes(track, chunks);
-        double takesUs =
-                central.delayUs(bytes) + track.segmentMs() * 1e3 * CENTRAL_SPEED * chunks / Chunks.COUNT * dearness;
-        boolean inTime = takesUs < wish.leaseUs || dearness == 0;
-        if (!inTime
-                || !(wish.purpose == Purpose.STOCK
-                        ? !held && central.takeForStock(bytes)
-                        : central.allows(wish.home, bytes, dearness))) {
-            return false;
+    private void reply(Question ask, @Nullable Track asked, LiveEdges.@Nullable Edge edge) {
+        boolean served = covered || lease != null;
+        counters.add(ShardCounter.ASKS_UNMET, served || crowd || (ask.unbooked | ask.missing) == 0 ? 0 : 1);
+        counters.add(ShardCounter.ANSWERS_LOWERED, served && track != ask.track() ? 1 : 0);
+        long retryUs = ask.isForShelf() ? COPY_RETRY_US : RETRY_US;
+        long ageUs = edge == null ? 0 : ask.nowUs - edge.publishedUs;
+        if (edge != null && asked != null && ask.sequence() > edge.sequence) {
+            // Until the segment is due, and then ever less often while the encoder is late.
+            long earlyUs = Math.min(ask.sequence() - edge.sequence, LIVE_AHEAD) * 1_000L * asked.segmentMs() - ageUs;
+            retryUs = Math.clamp(Math.max(earlyUs - LEAST_EDGE_RETRY_US / 2, -earlyUs / 4), LEAST_EDGE_RETRY_US, 1_000_000);
         }
-        begin(wish, number, 1);
-        answers.grantCentral(chunks, bytes);
-        if (wish.lastResort && dearness > 0) {
-            load.onCentralToSpare();
-        }
-        answers.reply();
-        return true;
+        answers.begin(ask, served ? track : ask.track())
+                .advised((short) advised)
+                .retryUs((int) retryUs)
+                .liveEdge(edge != null && edge.isFresh(ask.nowUs) ? edge.sequence : -1)
+                .edgeAgeUs((int) Math.min(ageUs, Integer.MAX_VALUE))
+                .down(central.down())
+                .flags()
+                .covered(covered)
+                .shortage(isShortage())
+                .crowd(crowd)
+                .overLimit(overLimit);
+        answers.reply(ask, supply.plan, lease);
     }
 
-    /** Where this many bytes lie, on a log scale, between the cheapest way to serve the ask and its rung in full. */
-    private double dearness(Wish wish, Title title, double bytes) {
-        if (wish.purpose == Purpose.STOCK) {
-            return STOCK_DEARNESS;
-        }
-        Track lowest = title.tracks().get(title.descend(SegmentKey.track(wish.segment), Integer.MAX_VALUE));
-        int topBytes = 0;
-        for (Track track : title.tracks()) {
-            topBytes = Math.max(topBytes, track.segmentBytes());
-        }
-        if (bytes <= lowest.segmentBytes() || topBytes <= lowest.segmentBytes() || wish.purpose == Purpose.SEED) {
-            return 0;
-        }
-        double least = Math.max(1, lowest.segmentBytes());
-        return Math.log(bytes / least) / Math.log(topBytes / least) * (1 + TURN_SPREAD * (load.turn(wish.home) - 0.5));
+    private double rate(Question ask, Title title) {
+        return bytes(title, track, ask.unbookedOn(track)) / Plan.periodS(title.tracks().get(track));
     }
 
-    private void unmet(Wish wish, boolean overLimit) {
-        context.count(ShardCounter.ASKS_UNMET);
-        begin(wish, SegmentKey.track(wish.segment), 0).flags().overLimit(overLimit);
-        answers.reply();
-    }
-
-    private AnswerEncoder begin(Wish wish, int track, int grants) {
-        if (track != SegmentKey.track(wish.segment)) {
-            context.count(ShardCounter.ANSWERS_LOWERED);
-        }
-        Spread spread = spreads.of(wish.segment);
-        AnswerEncoder answer = answers.begin(wish, track, grants)
-                .retryUs(wish.purpose == Purpose.STOCK ? STOCK_RETRY_US : load.retryUs())
-                .liveEdge(spread == null ? -1 : spread.freshEdge(context.nowUs));
-        answer.flags().shortage(load.isShortage()).held(held).hot(spread != null && !spread.live);
-        return answer;
-    }
-
-    private static double bytes(Track track, int chunks) {
-        return (double) track.segmentBytes() * chunks / Chunks.COUNT;
+    private static double bytes(Title title, int number, int chunks) {
+        return Chunks.bytes(title.tracks().get(number).segmentBytes(), chunks);
     }
 }

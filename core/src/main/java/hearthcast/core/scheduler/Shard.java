@@ -1,218 +1,213 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Batch;
-import hearthcast.core.Counters;
-import hearthcast.core.Env;
-import hearthcast.core.Node;
-import hearthcast.core.Tuning;
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.auth.Keyring;
-import hearthcast.core.catalog.Directory;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.ServerLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AskDecoder;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.wire.HelloDecoder;
-import hearthcast.wire.LendDecoder;
-import hearthcast.wire.PublishedDecoder;
-import hearthcast.wire.Purpose;
-import hearthcast.wire.RenewDecoder;
-import hearthcast.wire.ReportDecoder;
-import hearthcast.wire.ShareDecoder;
-import hearthcast.wire.StaleEncoder;
-import hearthcast.wire.StockDecoder;
-import java.util.BitSet;
-import java.util.function.Supplier;
-import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
-
 /**
- * One scheduler thread's state. It keeps nothing on disk and takes over from nobody: whatever boxes lend to it, it
- * leases. This class checks each datagram and hands it to the part that it is for.
+ * One scheduler thread's state. It keeps nothing on disk and takes over from nobody: it introduces viewers to whichever
+ * boxes have joined it. This class checks each datagram and hands it to the part that it is for.
  */
 public final class Shard implements Node {
     private static final long TICK_US = 25_000;
 
-    private final Env env;
-    private final Context context;
-    private final Roster roster;
-    private final Terms terms;
-    private final Reputation reputation;
-    private final ShelfIndex index;
-    private final Load load;
-    private final Central central;
-    private final Abroad abroad;
-    private final Spreads spreads;
-    private final Stocker stocker;
-    private final Placer placer;
-    private final LookAhead lookAhead;
-    private final AskGuard guard;
-    private final BitSet played = new BitSet();
-    private final Wish wish = new Wish();
+    /** Homes that speak another version of the protocol are counted over this time, up to so many. */
+    private static final long STRANGERS_US = 60_000_000;
 
+    private static final int MOST_STRANGERS = 1 << 20;
+
+    private final Env env;
+    private final int region;
+    private final Directory directory;
+    private final Tuning tuning;
+    private final ServerLink link;
+    private final Counters<ShardCounter> counters = new Counters<>(ShardCounter.class);
+    private final Roster roster;
+    private final Registry registry;
+    private final RollCall rollCall;
+    private final Reputation reputation;
+    private final Census census;
+    private final ShelfIndex index;
+    private final Central central;
+    private final Swarms swarms;
+    private final Replicator replicator;
+    private final Placer placer;
+    private final AskGuard guard;
+    private final Pressure pressure = new Pressure();
+    private final Abroad abroad = new Abroad();
+    private final LiveEdges edges = new LiveEdges();
+    private final Question question = new Question();
     private final AskDecoder ask = new AskDecoder();
-    private final RenewDecoder renew = new RenewDecoder();
+    private final BeatDecoder beat = new BeatDecoder();
     private final ReportDecoder report = new ReportDecoder();
     private final HelloDecoder hello = new HelloDecoder();
-    private final LendDecoder lend = new LendDecoder();
+    private final JoinDecoder join = new JoinDecoder();
     private final StockDecoder stock = new StockDecoder();
-    private final HaveDecoder have = new HaveDecoder();
     private final ShareDecoder share = new ShareDecoder();
     private final PublishedDecoder published = new PublishedDecoder();
     private final StaleEncoder stale = new StaleEncoder();
+    private final FillEncoder fill = new FillEncoder();
+    private final LongHashSet otherVersions = new LongHashSet();
+    private final long startedUs;
+    private BitSet playedTitles = new BitSet();
+    private int place;
+    private long nowUs;
     private long tickedUs;
+    private long countStrangersUs;
 
-    /** {@code index} is the shard's place in its region's ring. */
-    public Shard(Env env, int region, int index, Directory directory, Supplier<Keyring> keys, Tuning tuning) {
+    /** {@code place} is the shard's among those of its region. */
+    public Shard(Env env, int region, int place, Directory directory, Supplier<Keyring> keys, Tuning tuning) {
         this.env = env;
-        this.context = new Context(env, region, index, directory, tuning, new ServerLink(env, keys));
-        this.roster = new Roster(context);
-        this.guard = new AskGuard(context.salt);
-        Slots slots = new Slots(context, roster);
-        this.load = new Load(context, roster, slots);
-        this.terms = new Terms(env, context, roster, slots, load);
-        this.reputation = new Reputation(context, roster, slots, terms);
-        this.index = new ShelfIndex(context, roster);
-
-        this.central = new Central(context);
-        this.abroad = new Abroad(context);
-        Answers answers = new Answers(context, slots, central);
-        this.spreads = new Spreads(
-                context,
-                roster,
-                this.index,
-                new RelayPlanner(context, roster, load),
-                new Feeder(context, roster, slots, this.index, central, answers));
-        this.stocker = new Stocker(context, roster, this.index, load);
-        this.placer = new Placer(context, roster, slots, this.index, spreads, central, abroad, load, answers);
-        this.lookAhead = new LookAhead(context, roster, this.index, guard, placer);
-        this.tickedUs = context.nowUs;
+        this.region = region;
+        this.place = place;
+        this.directory = directory;
+        this.tuning = tuning;
+        nowUs = env.nowUs();
+        tickedUs = nowUs;
+        startedUs = nowUs;
+        SplittableRandom random = new SplittableRandom(env.random().nextLong());
+        long salt = random.nextLong();
+        link = new ServerLink(env, keys);
+        roster = new Roster(salt, tuning.beatUs());
+        guard = new AskGuard(salt);
+        registry = new Registry(link, roster, tuning, counters, new Key(env.random().nextLong(), env.random().nextLong()));
+        rollCall = new RollCall(roster, registry, counters);
+        reputation = new Reputation(link, roster, rollCall, counters);
+        census = new Census(roster, counters);
+        index = new ShelfIndex(roster);
+        central = new Central(link, random, tuning.maxLeaseUs());
+        swarms = new Swarms(roster, random);
+        replicator = new Replicator(
+                roster, index, census, random, this::order, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
+        Supply supply = new Supply(roster, index, swarms, census, keys, salt);
+        Answers answers = new Answers(link, roster, counters);
+        placer = new Placer(supply, swarms, edges, central, pressure, answers, counters, tuning.runSegments());
     }
 
     public Counters<ShardCounter> counters() {
-        return context.counters;
+        return counters;
     }
 
-    /** Follows a change of the ring. Boxes whose home has changed move by themselves, a few at a time. */
-    public void moveTo(int newIndex) {
-        context.index = newIndex;
+    /** Follows a change of the region's shards. Boxes whose first choice has changed move by themselves. */
+    public void moveTo(int newPlace) {
+        place = newPlace;
     }
 
-    /** While draining, the shard takes no new boxes and tells its own to move on within half a minute. */
+    /** While draining, the shard takes no new boxes and tells its own to move on within a minute. */
     public void drain(boolean draining) {
-        terms.drain(draining);
+        registry.drain(draining);
     }
 
-    @Override
-    public void expect(Batch batch) {
-        lookAhead.read(batch);
+    /** The titles that viewers have asked for since the last call. */
+    public BitSet pollPlayedTitles() {
+        BitSet played = playedTitles;
+        playedTitles = new BitSet();
+        return played;
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        context.nowUs = env.nowUs();
-        if (!context.link.open(datagram, length, from)) {
-            context.count(ShardCounter.DATAGRAMS_REFUSED);
+        nowUs = env.nowUs();
+        if (!link.open(datagram, length, from)) {
+            counters.increment(ShardCounter.DATAGRAMS_REFUSED);
             return;
         }
-        Inbound inbound = context.link.inbound();
+        Inbound inbound = link.inbound();
         try {
             if (!(inbound.home() == HomeId.SERVER ? fromServer(inbound) : fromHome(inbound, length))) {
-                context.count(ShardCounter.DATAGRAMS_MALFORMED);
+                counters.increment(ShardCounter.DATAGRAMS_MALFORMED);
             }
         } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
             // How the generated decoders report a short message or an unknown enum value.
-            context.count(ShardCounter.DATAGRAMS_MALFORMED);
+            counters.increment(ShardCounter.DATAGRAMS_MALFORMED);
         }
     }
 
     @Override
     public void onWake() {
-        context.nowUs = env.nowUs();
-        terms.onTick();
-        reputation.onTick();
-        load.onTick();
-        central.onTick();
-        abroad.onTick();
-        spreads.onTick();
-        stocker.onTick(context.nowUs - tickedUs);
-        guard.onTick(context.nowUs);
-        tickedUs = context.nowUs;
-        env.wakeAt(context.nowUs + TICK_US);
+        nowUs = env.nowUs();
+        long elapsedUs = nowUs - tickedUs;
+        tickedUs = nowUs;
+        Topology topology = directory.topology();
+        List<Long> shards = ownRegion().shards();
+        registry.onTick(nowUs);
+        census.onTick(nowUs);
+        rollCall.onTick(elapsedUs, census.boxes(), nowUs);
+        pressure.onTick(census.load(), nowUs);
+        central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
+        abroad.onTick(topology.regions(), nowUs);
+        swarms.onTick(nowUs);
+        placer.onTick(elapsedUs);
+        replicate(elapsedUs);
+        guard.onTick(nowUs);
+        report();
+        env.wakeAt(nowUs + TICK_US);
     }
 
     public TitleReport explainTitle(int title) {
         int shelves = 0;
         int heldShelves = 0;
         int leastCopies = Integer.MAX_VALUE;
-        int first = Shelf.firstOf(title);
-        for (int shelf = first; shelf < first + Shelf.STRIPES; shelf++) {
-            if ((context.catalog().shelfTitles(shelf) & Shelf.titleBit(title)) != 0
-                    && Shelf.livesOn(shelf, context.index, context.shardsIn(context.region))) {
+        for (int shelf = Shelf.firstOf(title); shelf < Shelf.firstOf(title) + Shelf.STRIPES; shelf++) {
+            if ((Shelf.cells(shelf, directory.catalog()) & Shelf.titleCells(title)) != 0 && ownRegion().keeps(shelf, place)) {
                 shelves++;
-                int copies = stocker.copies(shelf, title);
-                heldShelves += copies >= Math.clamp(load.boxes(), 1, 2) ? 1 : 0;
+                int copies = replicator.copies(shelf, title, directory.catalog(), nowUs);
+                heldShelves += copies >= Math.clamp(census.boxes(), 1, 2) ? 1 : 0;
                 leastCopies = Math.min(leastCopies, copies);
             }
         }
         return new TitleReport(
-                context.catalog().title(title) != null,
+                directory.catalog().title(title) != null,
                 shelves,
                 heldShelves,
                 leastCopies,
-                spreads.relays(title),
-                load.boxes(),
-                load.isShortage(),
-                (long) central.allowance.bytesPerS());
+                swarms.relays(title),
+                census.boxes(),
+                placer.isShortage(),
+                central.bytesPerS());
     }
 
     public BoxReport explainBox(long id) {
-        Lender box = roster.byId(id);
+        Member box = roster.byId(id);
         return box == null
                 ? BoxReport.UNKNOWN
                 : new BoxReport(
                         true,
-                        roster.isLending(box),
+                        roster.isPresent(box, nowUs),
                         box.doubted,
-                        box.slotCount(),
-                        box.leased,
+                        box.slots,
+                        Math.round(box.slots * Math.min(1, box.load())),
                         box.shelves,
                         (long) box.bytesPerS,
                         box.trust,
-                        box.stays);
+                        box.stays,
+                        box.candidates.router,
+                        Candidates.hasIpv6(box.candidates.kind()));
     }
 
     private boolean fromHome(Inbound inbound, int length) {
+        if (inbound.version() != AskDecoder.SCHEMA_VERSION) {
+            if (otherVersions.size() < MOST_STRANGERS) {
+                otherVersions.add(inbound.home());
+            }
+            return true;
+        }
         switch (inbound.type()) {
             case AskDecoder.TEMPLATE_ID -> {
                 if (length < Sizes.ASK_BYTES) {
                     return false;
                 }
-                onAsk(inbound.read(ask));
+                onAsk(inbound.home(), inbound.read(ask));
             }
-            case RenewDecoder.TEMPLATE_ID -> onFreed(terms.onRenew(inbound.read(renew)));
-            case ReportDecoder.TEMPLATE_ID ->
-                onFreed(reputation.onReview(inbound.read(report).review()));
+            case BeatDecoder.TEMPLATE_ID -> registry.onBeat(inbound.read(beat), nowUs);
+            case ReportDecoder.TEMPLATE_ID -> reputation.onReview(inbound.read(report).review(), nowUs);
             case HelloDecoder.TEMPLATE_ID -> {
                 if (length < Sizes.HELLO_BYTES) {
                     return false;
                 }
-                terms.onHello(inbound.read(hello));
+                registry.onHello(inbound.read(hello), HomeId.region(inbound.home()) == region, nowUs);
             }
-            case LendDecoder.TEMPLATE_ID -> terms.onLend(inbound.read(lend));
+            case JoinDecoder.TEMPLATE_ID -> registry.onJoin(inbound.read(join), nowUs);
             case StockDecoder.TEMPLATE_ID -> {
-                Lender box = terms.lender(inbound.read(stock).term());
-                if (box != null) {
-                    index.onStock(box, stock);
-                }
-            }
-            case HaveDecoder.TEMPLATE_ID -> {
-                Lender box = terms.lender(inbound.read(have).term());
-                if (box != null) {
-                    spreads.onHave(box, have);
+                Member box = registry.member(inbound.read(stock).term());
+                if (box != null && !index.onStock(box, stock, directory.catalog(), nowUs)) {
+                    counters.increment(ShardCounter.DATAGRAMS_REPLAYED);
                 }
             }
             default -> {
@@ -224,8 +219,8 @@ public final class Shard implements Node {
 
     private boolean fromServer(Inbound inbound) {
         switch (inbound.type()) {
-            case ShareDecoder.TEMPLATE_ID -> central.onShare(inbound.read(share));
-            case PublishedDecoder.TEMPLATE_ID -> spreads.onPublished(inbound.read(published));
+            case ShareDecoder.TEMPLATE_ID -> central.onShare(inbound.read(share), nowUs);
+            case PublishedDecoder.TEMPLATE_ID -> edges.onPublished(inbound.read(published), nowUs);
             default -> {
                 return false;
             }
@@ -233,43 +228,65 @@ public final class Shard implements Node {
         return true;
     }
 
-    private void onAsk(AskDecoder message) {
-        long home = context.link.inbound().home();
+    private void onAsk(long home, AskDecoder message) {
         AskGuard.Verdict verdict = guard.admit(home, message.number());
         if (verdict != AskGuard.Verdict.NEW) {
-            context.count(ShardCounter.DATAGRAMS_REPLAYED);
+            counters.increment(ShardCounter.DATAGRAMS_REPLAYED);
             if (verdict == AskGuard.Verdict.TOO_OLD) {
-                context.link.reply(context.link.begin(stale).highest(guard.highest(home)));
+                link.reply(link.begin(stale).highest(guard.highest(home)));
             }
             return;
         }
-        context.count(ShardCounter.ASKS);
-        boolean parks = message.purpose() == Purpose.FOLLOW;
-        Wish read = (parks ? new Wish() : wish).read(message, context.link, context.nowUs, context.tuning.maxLeaseUs());
-        if (message.purpose() == Purpose.PLAY || message.purpose() == Purpose.STARTUP) {
-            played.set(SegmentKey.title(message.segment()));
-        }
+        counters.increment(ShardCounter.ASKS);
+        question.read(message, link, nowUs);
         AskDecoder.ReviewsDecoder reviews = message.reviews();
         for (int left = Sizes.MAX_REVIEWS; left > 0 && reviews.hasNext(); left--) {
-            onFreed(reputation.onReview(reviews.next().review()));
+            reputation.onReview(reviews.next().review(), nowUs);
         }
-        if (parks) {
-            spreads.park(read);
-        } else {
-            placer.place(read);
+        Abroad.Link inboundLink = HomeId.region(home) == region ? null : abroad.to(HomeId.region(home));
+        boolean welcome = HomeId.region(home) == region || inboundLink != null;
+        Title title = welcome ? directory.catalog().title(SegmentKey.title(question.segment)) : null;
+        if (title != null && question.isForViewer()) {
+            playedTitles.set(title.id());
+            index.holders(Shelf.of(question.segment)).asks += question.first && question.unbooked == -1 ? 1 : 0;
+        }
+        placer.place(question, title, inboundLink);
+    }
+
+    private void replicate(long elapsedUs) {
+        ShelfPlan plan = replicator.plan();
+        if (!plan.catalog.equals(directory.catalog()) || plan.shard != place || !plan.region.equals(ownRegion())) {
+            int regions = directory.topology().regions().size();
+            replicator.follow(
+                    new ShelfPlan(directory.catalog(), ownRegion(), place),
+                    shelf -> Scatter.arc(shelf, regions) == region && ownRegion().choice(shelf, 0) == place);
+        }
+        // After a restart, boxes come back over one round of beats.
+        boolean arriving = nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;
+        replicator.onTick(elapsedUs, !arriving && !census.isGrowing(), central.isCold(), nowUs);
+    }
+
+    private void order(Member box, int shelf, int cells, boolean displace, boolean seed) {
+        counters.increment(ShardCounter.FILLS);
+        link.begin(fill).term(box.term).stampUs(nowUs).shelf(shelf).cells(cells);
+        link.send(box.candidates.address, box.id, box.epoch, fill.displace((short) (displace ? 1 : 0)).seed((short) (seed ? 1 : 0)));
+    }
+
+    private void report() {
+        counters.set(ShardCounter.NOW_RELAYS, swarms.relays());
+        counters.set(ShardCounter.NOW_CENTRAL_BYTES_PER_S, central.bytesPerS());
+        counters.set(ShardCounter.NOW_SHORTAGE, placer.isShortage() ? 1 : 0);
+        counters.set(ShardCounter.NOW_WITHHELD_PERMILLE, (long) ((1 - pressure.share()) * 1_000));
+        if (nowUs >= countStrangersUs || otherVersions.size() > counters.get(ShardCounter.NOW_HOMES_OTHER_VERSION)) {
+            counters.set(ShardCounter.NOW_HOMES_OTHER_VERSION, otherVersions.size());
+        }
+        if (nowUs >= countStrangersUs) {
+            countStrangersUs = nowUs + STRANGERS_US;
+            otherVersions.clear();
         }
     }
 
-    /** The ids of the titles that viewers have asked for since the last call. */
-    public BitSet pollPlayedTitles() {
-        BitSet polled = (BitSet) played.clone();
-        played.clear();
-        return polled;
-    }
-
-    private void onFreed(@Nullable Lender box) {
-        if (box != null && box.relays > 0) {
-            spreads.onSlotFreed(box);
-        }
+    private Region ownRegion() {
+        return directory.topology().regions().get(region);
     }
 }

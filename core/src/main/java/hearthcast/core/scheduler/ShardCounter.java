@@ -10,12 +10,9 @@ public enum ShardCounter {
     ASKS_UNMET,
     ASKS_UNMET_LAST_RESORT,
     ASKS_OVER_LIMIT,
-    ASKS_OVER_HEDGE_BUDGET,
-    ANSWERS_PARTIAL,
     ANSWERS_LOWERED,
     LEASES,
     LEASES_ABROAD,
-    LEASES_EXPIRED,
     LEASES_CENTRAL,
     LEASES_RELAY,
     TERMS,
@@ -29,11 +26,41 @@ public enum ShardCounter {
     ROLL_CALLS,
     BOXES_CALLED,
     FILLS,
+    INTRODUCTIONS_OPEN,
+    INTRODUCTIONS_RESTRICTED,
+    INTRODUCTIONS_PORT_RESTRICTED,
+    INTRODUCTIONS_SYMMETRIC,
+    UNREACHABLE_OPEN,
+    UNREACHABLE_RESTRICTED,
+    UNREACHABLE_PORT_RESTRICTED,
+    UNREACHABLE_SYMMETRIC,
+    NOW_BOXES_OPEN,
+    NOW_BOXES_RESTRICTED,
+    NOW_BOXES_PORT_RESTRICTED,
+    NOW_BOXES_SYMMETRIC,
+    NOW_BOXES_REACHABLE,
+    NOW_HOMES_OTHER_VERSION,
     NOW_BOXES,
     NOW_SLOTS,
     NOW_LEASED_SLOTS,
     NOW_RELAYS,
     NOW_CENTRAL_BYTES_PER_S,
     NOW_SHORTAGE,
-    NOW_WITHHELD_PERMILLE
+    NOW_WITHHELD_PERMILLE;
+
+    private static final ShardCounter[] ALL = values();
+
+    /** Grants on boxes behind this kind of router. */
+    public static ShardCounter introductions(Router router) {
+        return ALL[INTRODUCTIONS_OPEN.ordinal() + router.value()];
+    }
+
+    /** Those of them whose holders could not connect. */
+    public static ShardCounter unreachable(Router router) {
+        return ALL[UNREACHABLE_OPEN.ordinal() + router.value()];
+    }
+
+    public static ShardCounter boxes(Router router) {
+        return ALL[NOW_BOXES_OPEN.ordinal() + router.value()];
+    }
 }

@@ -1,70 +1,80 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import org.agrona.collections.IntArrayList;
-
 /**
- * The shelves that live on one shard, and how its boxes' uplink should be spread over them: half by size, which gives
- * every title a floor of copies, and half by yesterday's demand.
+ * The shelves that one shard keeps, and how many copies each should have of its boxes' space: half alike, which gives every
+ * title a floor, and half by yesterday's demand.
  */
 final class ShelfPlan {
     private static final double BY_DEMAND = 0.5;
 
+    /** A box takes at most this share of its cache from one shelf, unless one title's part is more. */
+    private static final int PORTIONS = 8;
+
     final Catalog catalog;
+    final Region region;
     final int shard;
-    final int shards;
+
+    /** Rising. */
     final int[] shelves;
-    /** Sums to 1. */
+
+    final int[] cells;
+    final long[] bytes;
+
+    /** Copies for each byte of space. */
     final double[] weights;
-    /** The uplink of each shelf's holders. */
-    final double[] supply;
 
-    private final long largestBytes;
-
-    ShelfPlan(Catalog catalog, int shard, int shards) {
+    ShelfPlan(Catalog catalog, Region region, int shard) {
         this.catalog = catalog;
+        this.region = region;
         this.shard = shard;
-        this.shards = shards;
-        Map<Integer, Double> demandByBundle = new TreeMap<>();
+        Map<Integer, double[]> demandAndBytes = new TreeMap<>();
         for (Title title : catalog.titles()) {
-            demandByBundle.merge(title.id() / Shelf.TITLES, title.live() ? 0 : title.popularity(), Double::sum);
+            double[] sums = demandAndBytes.computeIfAbsent(Shelf.firstOf(title.id()), _ -> new double[2]);
+            sums[0] += title.live() ? 0 : title.popularity();
+            title.tracks().forEach(track -> sums[1] += (double) track.segmentBytes() * track.segments());
         }
-        IntArrayList own = new IntArrayList();
-        for (int bundle : demandByBundle.keySet()) {
-            for (int shelf = bundle * Shelf.STRIPES; shelf < (bundle + 1) * Shelf.STRIPES; shelf++) {
-                if (catalog.shelfTitles(shelf) != 0 && Shelf.livesOn(shelf, shard, shards)) {
-                    own.addInt(shelf);
-                }
-            }
-        }
-        shelves = own.toIntArray();
-        supply = new double[shelves.length];
-        largestBytes =
-                Arrays.stream(shelves).mapToLong(catalog::shelfBytes).max().orElse(0);
-        double[] demands = Arrays.stream(shelves)
-                .mapToDouble(shelf -> demandByBundle.getOrDefault(shelf / Shelf.STRIPES, 0.0))
+        shelves = demandAndBytes.keySet().stream()
+                .flatMapToInt(first -> IntStream.range(first, first + Shelf.STRIPES))
+                .filter(shelf -> region.keeps(shelf, shard) && Shelf.cells(shelf, catalog) != 0)
                 .toArray();
-        double demand = Arrays.stream(demands).sum();
+        cells = Arrays.stream(shelves).map(shelf -> Shelf.cells(shelf, catalog)).toArray();
+        bytes = Arrays.stream(shelves).mapToLong(shelf -> Shelf.bytes(shelf, -1, catalog)).toArray();
+        double[] demands = new double[shelves.length];
+        Arrays.setAll(demands, at -> {
+            double[] sums = Objects.requireNonNull(demandAndBytes.get(shelves[at] - shelves[at] % Shelf.STRIPES));
+            return sums[0] * (double) bytes[at] / Math.max(1, sums[1]);
+        });
+        double meanDemand = Arrays.stream(demands).average().orElse(0);
         weights = new double[shelves.length];
-        Arrays.setAll(
-                weights,
-                at -> (1 - BY_DEMAND) / shelves.length
-                        + BY_DEMAND * (demand > 0 ? demands[at] / demand : 1.0 / shelves.length));
+        Arrays.setAll(weights, at -> 1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? demands[at] / meanDemand : 1));
+        double weighted = IntStream.range(0, shelves.length).mapToDouble(at -> weights[at] * (double) bytes[at]).sum();
+        Arrays.setAll(weights, at -> weights[at] / weighted);
     }
 
-    /** How well a shelf is supplied for its weight. The neediest shelf has the least. */
-    double plenty(int at) {
-        return supply[at] / weights[at];
+    /** As many of these cells as one box should take: whole titles, from the one at {@code first} on, or else low tiers. */
+    int portion(int at, int wanted, long cacheBytes, int first) {
+        if (bytes[at] <= cacheBytes / PORTIONS) {
+            return wanted;
+        }
+        int portion = 0;
+        for (int step = 0; step < Shelf.TITLES; step++) {
+            int more = portion | (wanted & Shelf.titleCells(first + step));
+            if (portion != 0 && bytes(at, more) > cacheBytes / PORTIONS) {
+                break;
+            }
+            portion = more;
+        }
+        for (int tier = Shelf.TIERS - 1; tier >= 0 && !fits(at, portion, cacheBytes, 0); tier--) {
+            portion &= ~Shelf.tierCells(tier);
+        }
+        return portion;
     }
 
-    /** Whether a box could take any shelf more. */
-    boolean hasRoom(long cacheBytes, long usedBytes, int held) {
-        return held < Shelf.MAX_PER_BOX
-                && (double) (usedBytes + largestBytes) <= (double) cacheBytes * Shelf.CACHE_SHARE;
+    boolean fits(int at, int portion, long cacheBytes, long usedBytes) {
+        return (double) (usedBytes + bytes(at, portion)) <= (double) cacheBytes * Shelf.CACHE_SHARE;
+    }
+
+    long bytes(int at, int portion) {
+        return portion == cells[at] ? bytes[at] : Shelf.bytes(shelves[at], portion, catalog);
     }
 }

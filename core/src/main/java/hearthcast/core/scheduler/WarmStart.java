@@ -1,14 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.box.Offer;
-import hearthcast.core.catalog.Catalog;
-import java.util.BitSet;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import org.agrona.collections.IntArrayList;
-
 /**
  * Fills a region's caches at once, by the plan that shards follow over time: while a box has room, it takes a shelf that
  * is short of supply. For preloading boxes before they ship, and for starting a test with warm caches.
@@ -16,45 +7,55 @@ import org.agrona.collections.IntArrayList;
 public final class WarmStart {
     private static final int SAMPLES = 4;
 
-    private final Catalog catalog;
+    /** A cache counts as full when so many shelves in a row have not fitted. */
+    private static final int MISFITS = 12;
+
+    private final Region region;
     private final List<ShelfPlan> plans;
+
+    /** For each shard: the uplink behind each title's part of each of its shelves. */
+    private final double[][] supply;
+
     private final SplittableRandom random;
 
-    public WarmStart(Catalog catalog, int shards, long seed) {
-        this.catalog = catalog;
-        this.plans = IntStream.range(0, shards)
-                .mapToObj(shard -> new ShelfPlan(catalog, shard, shards))
+    public WarmStart(Catalog catalog, Region region, long seed) {
+        this.region = region;
+        this.plans = IntStream.range(0, region.shards().size())
+                .mapToObj(shard -> new ShelfPlan(catalog, region, shard))
                 .toList();
+        this.supply = plans.stream().map(plan -> new double[plan.shelves.length * Shelf.TITLES]).toArray(double[][]::new);
         this.random = new SplittableRandom(seed);
     }
 
-    /** The next box's shelves. The same calls in the same order give the same result. */
-    public int[] deal(long boxId, Offer offer) {
-        ShelfPlan plan = plans.get(HomeId.homeShard(boxId, plans.size()));
-        IntArrayList dealt = new IntArrayList();
-        BitSet taken = new BitSet();
+    /** The next box's shelves, each with its cells. The same calls in the same order give the same result. */
+    public Map<Integer, Integer> deal(long boxId, Offer offer) {
+        ShelfPlan plan = plans.get(region.choice(boxId, 0));
+        double[] parts = supply[plan.shard];
+        Map<Integer, Integer> dealt = new TreeMap<>();
         long usedBytes = 0;
-        while (dealt.size() < plan.shelves.length && plan.hasRoom(offer.cacheBytes(), usedBytes, dealt.size())) {
-            int neediest = untaken(plan, taken);
-            for (int sample = 1; sample < SAMPLES; sample++) {
-                int other = untaken(plan, taken);
-                neediest = plan.plenty(other) < plan.plenty(neediest) ? other : neediest;
+        for (int misfits = 0; misfits < MISFITS && parts.length > 0 && dealt.size() < Shelf.MAX_PER_BOX; misfits++) {
+            int neediest = random.nextInt(parts.length);
+            for (int sample = 1; sample < (misfits < MISFITS / 2 ? SAMPLES : 1); sample++) {
+                int other = random.nextInt(parts.length);
+                neediest = plenty(plan, parts, other) < plenty(plan, parts, neediest) ? other : neediest;
             }
-            taken.set(neediest);
-            plan.supply[neediest] += (double) offer.uplinkBytesPerS();
-            usedBytes += catalog.shelfBytes(plan.shelves[neediest]);
-            dealt.addInt(plan.shelves[neediest]);
+            int at = neediest / Shelf.TITLES;
+            int held = dealt.getOrDefault(plan.shelves[at], 0);
+            int portion = plan.portion(at, plan.cells[at] & ~held, offer.cacheBytes(), neediest % Shelf.TITLES);
+            if (portion != 0 && plan.fits(at, portion, offer.cacheBytes(), usedBytes)) {
+                misfits = -1;
+                usedBytes += plan.bytes(at, portion);
+                dealt.put(plan.shelves[at], held | portion);
+                for (int title = 0; title < Shelf.TITLES; title++) {
+                    boolean counts = (portion & Shelf.titleCells(title)) != 0 || (plan.cells[at] & Shelf.titleCells(title)) == 0;
+                    parts[at * Shelf.TITLES + title] += counts ? (double) offer.uplinkBytesPerS() : 0;
+                }
+            }
         }
-        return dealt.toIntArray();
+        return dealt;
     }
 
-    /** The mask of a complete shelf. */
-    public int titles(int shelf) {
-        return catalog.shelfTitles(shelf);
-    }
-
-    private int untaken(ShelfPlan plan, BitSet taken) {
-        int at = taken.nextClearBit(random.nextInt(plan.shelves.length));
-        return at < plan.shelves.length ? at : taken.nextClearBit(0);
+    private static double plenty(ShelfPlan plan, double[] parts, int part) {
+        return parts[part] / plan.weights[part / Shelf.TITLES];
     }
 }

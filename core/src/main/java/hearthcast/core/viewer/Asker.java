@@ -1,151 +1,126 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Tuning;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.AskEncoder;
-import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
-import hearthcast.wire.ReportEncoder;
-import hearthcast.wire.ReviewEncoder;
-import hearthcast.wire.StaleDecoder;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
 /**
  * A home's conversation with shards: asks out, answers in, reviews back, and what it learns about shards on the way.
  *
- * <p>An ask stays open after it is overdue, because a late answer still carries leases that must be used or given up.
+ * <p>An ask stays open after it is overdue, because a late answer still carries grants that must be used or given up.
  * It closes with its first answer, so a repeated answer does nothing.
  */
 final class Asker {
     private static final int MAX_OPEN_ASKS = 256;
     private static final int MAX_REMEMBERED = 64;
-    private static final long HOT_US = 20_000_000;
     private static final int NUMBERS_PER_MS = 32;
+    private static final long OPEN_US = 3_000_000;
 
-    /** What one ask says. */
-    record Query(
-            long segment,
-            int chunks,
-            Purpose purpose,
-            boolean first,
-            boolean flexible,
-            boolean rescue,
-            int budgetUs,
-            int leaseUs,
-            List<Long> avoid) {}
+    /** How long a shard whose answer was overdue, or that another says is down, is asked last. */
+    private static final long SUSPECT_US = 8_000_000;
 
-    private record Open(
-            long number, long sentUs, boolean wasReceiving, Step step, Query query, Consumer<Reply> listener) {}
+    /** Whom to ask, and how much to settle for. */
+    record Step(long shard, boolean abroad, boolean first, boolean central, boolean lastResort, boolean crowd) {}
 
-    private record Review(Grant grant, Outcome outcome, float bytesPerS) {}
+    /** The newest segment of a live rendition, and when it was published. */
+    record Edge(int sequence, long publishedUs) {}
 
-    private record Heard(int liveEdge, long hotUntilUs) {}
+    private record Open(long number, long sentUs, Step step, Query query, Consumer<Answer> listener) {}
+
+    private record Review(Answer.Introduction of, Outcome outcome, float bytesPerS) {}
 
     private final HomeLink link;
-    private final Congestion congestion;
+    private final Reach reach;
+    private final Downlink downlink;
     private final ArrayDeque<Open> open = new ArrayDeque<>(2);
-    private final ArrayDeque<Review> reviews = new ArrayDeque<>(2);
+    private final List<Review> reviews = new ArrayList<>(0);
     private final SequencedMap<Long, Long> suspectUntilUs = new LinkedHashMap<>();
-    private final SequencedMap<Integer, Heard> renditions = new LinkedHashMap<>();
-    private final RoundTrip atHome = new RoundTrip(10_000);
+    private final SequencedMap<Integer, Edge> edges = new LinkedHashMap<>();
+    private final RoundTrip atHome = new RoundTrip(9_000);
     private final RoundTrip abroad = new RoundTrip(60_000);
     private long nextNumber;
 
-    Asker(HomeLink link, Congestion congestion) {
+    Asker(HomeLink link, Reach reach, Downlink downlink) {
         this.link = link;
-        this.congestion = congestion;
+        this.reach = reach;
+        this.downlink = downlink;
         this.nextNumber = link.env().wallMs() * NUMBERS_PER_MS;
     }
 
     /** Sends the ask and returns its number. */
-    long ask(Step step, Query query, Consumer<Reply> listener) {
+    long ask(Step step, Query query, Consumer<Answer> listener) {
         long now = link.nowUs();
-        long forgetUs = Sizes.PARK_US + (long) link.tuning().maxLeaseUs();
-        while (!open.isEmpty() && (open.size() >= MAX_OPEN_ASKS || now - open.getFirst().sentUs > forgetUs)) {
+        while (!open.isEmpty() && (open.size() >= MAX_OPEN_ASKS || now - open.getFirst().sentUs > OPEN_US)) {
             open.removeFirst();
         }
         long number = nextNumber++;
-        open.addLast(new Open(number, now, congestion.isReceiving(), step, query, listener));
-
+        open.addLast(new Open(number, now, step, query, listener));
         AskEncoder ask = link.begin(new AskEncoder())
                 .number(number)
-                .segment(query.segment)
-                .chunks((short) query.chunks)
-                .purpose(query.purpose)
-                .budgetUs(query.budgetUs)
-                .leaseUs(query.leaseUs);
+                .segment(query.segment())
+                .whole(query.whole())
+                .unbooked(query.unbooked())
+                .missing(query.missing())
+                .slackUs(query.slackUs())
+                .purpose(query.purpose())
+                .spares((short) query.spares())
+                .lineBytesPerS((float) downlink.limitBytesPerS());
         ask.flags()
                 .clear()
-                .first(query.first)
-                .central(step.central())
-                .flexible(query.flexible)
-                .lastResort(step.lastResort())
-                .rescue(query.rescue)
-                .hot(isHot(query.segment));
-        AskEncoder.AvoidEncoder avoid = ask.avoidCount(query.avoid.size());
-        query.avoid.forEach(box -> avoid.next().box(box));
-        List<Review> due = takeReviews(step.shard());
+                .first(step.first)
+                .central(step.central)
+                .flexible(query.flexible())
+                .lastResort(step.lastResort && query.mayLower())
+                .urgent(query.urgent())
+                .distrust(query.distrust())
+                .crowd(step.crowd)
+                .buffered(query.buffered());
+        reach.write(ask.candidates());
+        AskEncoder.AvoidEncoder avoid = ask.avoidCount(query.avoid().size());
+        query.avoid().forEach(source -> avoid.next().source(source));
+        List<Review> due = reviews.stream()
+                .filter(review -> review.of.shard() == step.shard)
+                .limit(Sizes.MAX_REVIEWS)
+                .toList();
+        reviews.removeAll(due);
         AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
         due.forEach(review -> write(review, group.next().review()));
-        link.sendPadded(step.shard(), ask, Sizes.ASK_BYTES);
-
-        link.counters().increment(step.abroad() ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
-        link.witness().askSent(query.purpose != Purpose.PLAY && query.purpose != Purpose.STARTUP);
+        link.sendPadded(step.shard, ask, Sizes.ASK_BYTES);
+        link.counters().increment(step.abroad ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
+        link.witness().askSent(!query.isForPlayer());
         return number;
     }
 
     long overdueUs(Step step) {
-        return (step.abroad() ? abroad : atHome).overdueUs();
+        return (step.abroad ? abroad : atHome).overdueUs();
     }
 
     void onOverdue(Step step) {
         link.counters().increment(HomeCounter.ASKS_OVERDUE);
-        remember(suspectUntilUs, step.shard(), link.nowUs() + Route.SUSPECT_US);
+        remember(suspectUntilUs, step.shard, link.nowUs() + SUSPECT_US);
     }
 
     boolean isSuspect(long shard) {
         return !suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs();
     }
 
-    boolean isHot(long segment) {
-        Heard heard = renditions.get(SegmentKey.rendition(segment));
-        return heard != null && heard.hotUntilUs > link.nowUs();
+    @Nullable
+    Edge edge(int rendition) {
+        return edges.get(rendition);
     }
 
-    int liveEdge(int rendition) {
-        Heard heard = renditions.get(rendition);
-        return heard == null ? -1 : heard.liveEdge;
+    /** Notes what became of a grant. It goes with the next ask to the same shard, or at {@link #flush}. */
+    void review(Answer.Introduction of, Outcome outcome, float bytesPerS) {
+        reviews.add(new Review(of, outcome, bytesPerS));
     }
 
-    /** Gives a lease up. Bad news and unused slots go at once; praise waits for the next ask to the same shard. */
-    void review(Grant grant, Outcome outcome, float bytesPerS) {
-        link.witness().leaseGivenUp(grant.ticket());
-        if (grant.ticket().isCentral()) {
-            return;
-        }
-        Review review = new Review(grant, outcome, bytesPerS);
-        if (outcome == Outcome.DELIVERED) {
-            if (reviews.size() == Sizes.MAX_REVIEWS) {
-                reviews.removeFirst();
+    /** Sends the reviews that cannot wait. Praise is not worth a datagram, and only the latest is kept. */
+    void flush() {
+        for (int at = reviews.size() - 1; at >= 0; at--) {
+            Review review = reviews.get(at);
+            if (review.outcome != Outcome.DELIVERED) {
+                ReportEncoder report = link.begin(new ReportEncoder());
+                write(reviews.remove(at), report.review());
+                link.send(review.of.shard(), report);
+            } else if (reviews.size() - at > Sizes.MAX_GRANTS) {
+                reviews.remove(at);
             }
-            reviews.addLast(review);
-        } else {
-            ReportEncoder report = link.begin(new ReportEncoder());
-            write(review, report.review());
-            link.send(grant.shard(), report);
         }
     }
 
@@ -153,8 +128,7 @@ final class Asker {
         switch (inbound.type()) {
             case AnswerDecoder.TEMPLATE_ID -> onAnswer(inbound.read(new AnswerDecoder()));
             case StaleDecoder.TEMPLATE_ID ->
-                nextNumber =
-                        Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
+                nextNumber = Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
             default -> {
                 return false;
             }
@@ -163,89 +137,85 @@ final class Asker {
     }
 
     private void onAnswer(AnswerDecoder answer) {
-        Open ask = close(answer.number());
+        Open ask = open.stream().filter(one -> one.number == answer.number()).findFirst().orElse(null);
         if (ask == null) {
             return;
         }
-        long now = link.nowUs();
-        long shard = ask.step.shard();
-        suspectUntilUs.remove(shard);
-        if (ask.query.purpose != Purpose.FOLLOW) {
-            (ask.step.abroad() ? abroad : atHome).sample(now - ask.sentUs);
-            if (ask.step.abroad()) {
-                congestion.onHeard(now - ask.sentUs, now);
-            } else {
-                congestion.onAnswer(now - ask.sentUs, ask.wasReceiving, now);
-            }
+        open.remove(ask);
+        learn(ask, answer);
+        long me = link.me().id();
+        List<Answer.Introduction> grants = new ArrayList<>(1);
+        for (AnswerDecoder.GrantsDecoder field : answer.grants()) {
+            Grant grant = Fields.grant(field.box(), me, field.permit());
+            Key key = link.mac().wrap(new Key(field.key0(), field.key1()), grant.term(), grant.number(), grant.mint());
+            grants.add(new Answer.Introduction(
+                    grant,
+                    key,
+                    ask.step.shard,
+                    field.booked(),
+                    field.bytesPerS(),
+                    field.open() != 0,
+                    Fields.address(field.address()),
+                    Fields.address(field.alternate())));
         }
-        boolean hot = answer.flags().hot();
-        if (hot || answer.liveEdge() >= 0) {
-            int rendition = SegmentKey.rendition(ask.query.segment);
-            remember(
-                    renditions,
-                    rendition,
-                    new Heard(Math.max(answer.liveEdge(), liveEdge(rendition)), hot ? now + HOT_US : 0));
+        Answer.CentralLease central = null;
+        for (AnswerDecoder.CentralDecoder field : answer.central()) {
+            central = centralLease(field, SegmentKey.onTrack(ask.query.segment(), answer.track()), ask.sentUs);
         }
-        long segment = SegmentKey.onTrack(ask.query.segment, answer.track());
-        List<Grant> grants = new ArrayList<>(1);
-        for (AnswerDecoder.GrantsDecoder lease : answer.grants()) {
-            Ticket ticket = new Ticket(
-                    lease.box(),
-                    lease.term(),
-                    lease.number(),
-                    link.me().id(),
-                    segment,
-                    lease.expiresUs(),
-                    lease.chunks(),
-                    link.me().epoch(),
-                    lease.mint(),
-                    lease.seal());
-            long expiresUs = ask.sentUs + Tuning.discountDrift(lease.durationUs());
-            if (expiresUs > now) {
-                link.witness().leaseArrived(ticket, expiresUs);
-                grants.add(new Grant(ticket, lease.address(), shard, expiresUs, lease.bytesPerS()));
-            }
-        }
-        ask.listener.accept(new Reply(
+        AnswerFlagsDecoder flags = answer.flags();
+        ask.listener.accept(new Answer(
+                ask.query,
                 ask.number,
+                answer.track(),
+                answer.advised(),
                 grants,
-                answer.flags().shortage(),
-                answer.flags().held(),
-                answer.flags().overLimit(),
-                answer.retryUs(),
-                answer.liveEdge()));
+                central,
+                flags.covered(),
+                flags.shortage(),
+                flags.crowd(),
+                flags.overLimit(),
+                answer.retryUs()));
     }
 
-    private @Nullable Open close(long number) {
-        for (Iterator<Open> asks = open.descendingIterator(); asks.hasNext(); ) {
-            Open ask = asks.next();
-            if (ask.number == number) {
-                asks.remove();
-                return ask;
-            }
+    private Answer.@Nullable CentralLease centralLease(AnswerDecoder.CentralDecoder field, long segment, long sentUs) {
+        List<Long> origins = link.directory().topology().origins();
+        long expiresUs = sentUs + Tuning.discountDrift(field.durationUs());
+        if (field.origin() >= origins.size() || expiresUs <= link.nowUs()) {
+            return null;
         }
-        return null;
+        Ticket ticket = new Ticket(
+                HomeId.ORIGIN,
+                field.term(),
+                field.number(),
+                link.me().id(),
+                segment,
+                field.expiresUs(),
+                field.chunks(),
+                link.me().epoch(),
+                0,
+                field.seal(),
+                link.mac().wrap(new Key(field.key0(), field.key1()), field.term(), field.number(), field.seal()));
+        return new Answer.CentralLease(ticket, field.origin(), origins.get(field.origin()), expiresUs);
     }
 
-    private List<Review> takeReviews(long shard) {
-        List<Review> taken = new ArrayList<>(0);
-        for (Iterator<Review> waiting = reviews.iterator(); waiting.hasNext(); ) {
-            Review review = waiting.next();
-            if (review.grant.shard() == shard) {
-                taken.add(review);
-                waiting.remove();
-            }
+    private void learn(Open ask, AnswerDecoder answer) {
+        long now = link.nowUs();
+        (ask.step.abroad ? abroad : atHome).sample(now - ask.sentUs);
+        List<Long> shards = link.ownRegion().shards();
+        for (long down = ask.step.abroad ? 0 : answer.down(); down != 0; down &= down - 1) {
+            remember(suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 8 * SUSPECT_US);
         }
-        return taken;
+        suspectUntilUs.remove(ask.step.shard);
+        int rendition = SegmentKey.rendition(ask.query.segment());
+        Edge known = edges.get(rendition);
+        if (answer.liveEdge() >= (known == null ? 0 : known.sequence)) {
+            remember(edges, rendition, new Edge(answer.liveEdge(), now - answer.edgeAgeUs()));
+        }
     }
 
     private static void write(Review review, ReviewEncoder into) {
-        Ticket ticket = review.grant.ticket();
-        into.box(ticket.box())
-                .number(ticket.number())
-                .mint(ticket.mint())
-                .outcome(review.outcome)
-                .bytesPerS(review.bytesPerS);
+        Grant grant = review.of.grant();
+        into.box(grant.box()).grant(grant.number()).mint(grant.mint()).outcome(review.outcome).bytesPerS(review.bytesPerS);
     }
 
     private static <K, V> void remember(SequencedMap<K, V> map, K key, V value) {

@@ -1,350 +1,260 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Scatter;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Transport;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
-/**
- * One segment on its way. After every event it works out which chunks will be missing at the deadline, and asks for a
- * source for just those. The first ask, a hedge and a retry are therefore the same step.
- *
- * <p>Its own timer ends it before the deadline, whatever has become of shards and sources.
- */
+/** One segment on one rung: which chunks are in, which are on their way, and by when they are wanted. */
 final class Fetch {
+    private static final long READING_US = 150_000;
 
-    /** Shares of the time allowed. The first absorbs a late timer; a transfer projected to end in the second is hedged. */
-    private static final double TIMER_MARGIN = 0.08;
+    /** The origin serves transfers in turn, so one may rightly hear nothing for a while. */
+    private static final long CENTRAL_SILENCE_US = 1_000_000;
 
-    private static final double HEDGE_MARGIN = 0.1;
+    final int sequence;
+    final Timing timing;
 
-    /** Where timers have been late, the margin grows to so many times their lateness, up to this share. */
-    private static final double LATENESS_MARGIN = 2.5;
+    /** Null while the segment is only being read ahead. */
+    @Nullable
+    Requester requester;
 
-    private static final double MOST_TIMER_MARGIN = 0.35;
+    /** The highest track that it is wanted on. */
+    int wished;
 
-    /** With less than this share of the time left, a fetch stops waiting for a box to come free. */
-    private static final double PRESSED = 0.5;
+    /** Whether its rung is fixed: the player has been told it, or will take no other. */
+    boolean pinned;
 
-    /** The share of the time left that a transfer is planned to take; the rest is for rescuing it. */
-    private static final double FIRST_BUDGET = 0.76;
-
-    private static final double RESCUE_BUDGET = 0.62;
-
-    /** The handshake, the request, and at least one more for the bytes. */
-    private static final int TRANSFER_ROUND_TRIPS = 3;
-
-    private final HomeLink link;
-    private final Asker asker;
-    private final Downlink downlink;
-    private final Alarm alarm;
-    private final Congestion congestion;
-    private final Transport transport;
+    private final Surroundings home;
     private final Title title;
-    private final Purpose purpose;
-    private final boolean mayDowngrade;
-    private final Requester requester;
-    private final Search search;
-    private final AskPace pace;
-    private final long wished;
-    private final long allowedUs;
-    private final long deadlineUs;
-
-    private long endUs;
-    private long segment;
-    private Legs legs;
-    private @Nullable Step awaited;
-    private long awaitedNumber;
-    private int retryUs = 50_000;
-    private boolean answered;
+    private final int whole;
+    private final Runnable onChange;
+    private final List<RangeTransfer> open = new ArrayList<>(2);
+    private final List<Long> failed = new ArrayList<>(0);
+    private int track;
+    private Assembly assembly;
+    private int verified;
+    private int receivedBytes;
+    private int centralBytes;
+    private int originRefusals;
     private boolean granted;
+    private boolean saturated;
 
-    /** Whether to give up unless the first answer comes promptly. */
-    private boolean expendable;
-
-    private boolean overLimit;
-    private boolean done;
-
-    Fetch(
-            Fetcher home,
-            Title title,
-            long segment,
-            int timeUs,
-            Purpose purpose,
-            boolean mayDowngrade,
-            Requester requester) {
-        this.link = home.link;
-        this.asker = home.asker;
-        this.downlink = home.downlink;
-        this.alarm = home.alarm;
-        this.congestion = home.congestion;
-        this.transport = home.transport;
+    Fetch(Surroundings home, Title title, int sequence, int track, int whole, Runnable onChange) {
+        this.home = home;
         this.title = title;
-        this.purpose = purpose;
-        this.mayDowngrade = mayDowngrade;
-        this.requester = requester;
-        this.search = new Search(link, asker, purpose, title.live());
-        this.pace = new AskPace(congestion, link.env().random());
-        this.allowedUs = timeUs;
-        this.deadlineUs = link.nowUs() + timeUs;
-        this.endUs = link.nowUs() + (long) (timeUs * (1 - TIMER_MARGIN));
-        this.wished = segment;
-        this.segment = mayDowngrade ? fitting(restrained(), timeUs) : segment;
-        this.legs = newLegs();
-        this.expendable = isForPlayer() && congestion.drawExpendable(link.env().random());
+        this.sequence = sequence;
+        this.track = track;
+        this.wished = track;
+        this.whole = whole;
+        this.onChange = onChange;
+        this.timing = new Timing();
+        this.assembly = home.transport().assemble(segment());
     }
 
-    boolean isDone() {
-        return done;
+    long segment() {
+        return SegmentKey.of(title.id(), track, sequence);
     }
 
-    void advance() {
-        if (done) {
-            return;
-        }
-        long now = link.nowUs();
-        double marginUs =
-                Math.min((double) alarm.lateUs(now) * LATENESS_MARGIN, (double) allowedUs * MOST_TIMER_MARGIN);
-        endUs = Math.min(endUs, deadlineUs - (long) marginUs);
-        legs.observe(now);
-        if ((answered || congestion.queueUs(now) > 0) && isForPlayer() && (legs.isComplete() || now >= endUs)) {
-            congestion.onEnd(
-                    legs.isComplete(), endUs - now < allowedUs * HEDGE_MARGIN, pace.overdue(), legs.failures(), now);
-        }
-        if (legs.isComplete()) {
-            finish();
-            requester.onPlayed(segment, legs.segment(), legs.centralBytes());
-        } else if (now >= endUs) {
-            finish();
-            requester.onRefused(reason(), link.env().random().nextInt(500, 2_000));
-        } else if (expendable && (answered || (pace.hasAsked() && now >= pace.dueUs()))) {
-            finish();
-            link.counters().increment(HomeCounter.REQUESTS_SHED);
-            requester.onRefused(Refusal.NO_CAPACITY, link.env().random().nextInt(2_000, 4_000));
-        } else {
-            // The first ask always goes, since only its answer can show that a queue has gone.
-            int missing = !pace.hasAsked() || hasTimeFor(1 + TRANSFER_ROUND_TRIPS, now) ? missing(now) : 0;
-            if (missing != 0 && now >= askDueUs(now)) {
-                ask(missing, now);
-            }
-            long pollUs = Math.min(endUs, legs.nextReadingUs(now));
-            alarm.wakeAt(missing == 0 ? pollUs : Math.min(pollUs, askDueUs(now)));
-            if (isForPlayer()) {
-                link.env().wakeUrgentlyAt(endUs);
-            }
+    int track() {
+        return track;
+    }
+
+    Assembly assembly() {
+        return assembly;
+    }
+
+    List<RangeTransfer> transfers() {
+        return open;
+    }
+
+    double chunkBytes() {
+        return Chunks.bytes(Objects.requireNonNull(title.track(track)).segmentBytes(), 1);
+    }
+
+    long dueUs() {
+        return timing.dueUs();
+    }
+
+    boolean isUrgent() {
+        return timing.isUrgent();
+    }
+
+    boolean isComplete() {
+        return unverified() == 0;
+    }
+
+    /** Whether the home's own line is what holds the transfers back, so that another source would not help. */
+    boolean isSaturated() {
+        return saturated;
+    }
+
+    boolean wasGranted() {
+        return granted;
+    }
+
+    /** The sources that were dropped. */
+    List<Long> failed() {
+        return failed;
+    }
+
+    int originRefusals() {
+        return originRefusals;
+    }
+
+    int unverified() {
+        return whole & ~verified;
+    }
+
+    int receivedBytes() {
+        return receivedBytes;
+    }
+
+    int centralBytes() {
+        return centralBytes;
+    }
+
+    Segment content() {
+        return whole == -1 ? assembly.segment() : assembly.part(Chunks.first(whole), Chunks.rangeEnd(whole));
+    }
+
+    /** Starts again on another rung. */
+    void switchTo(int other) {
+        if (other != track) {
+            closeAll();
+            track = other;
+            verified = 0;
+            receivedBytes = 0;
+            centralBytes = 0;
+            assembly = home.transport().assemble(segment());
         }
     }
 
-    private long askDueUs(long now) {
-        return pace.dueUs() + (awaited == null ? 0 : congestion.graceUs(now));
-    }
-
-    /** Work that queues would hold up beyond the deadline only lengthens them. */
-    private boolean hasTimeFor(int roundTrips, long now) {
-        return endUs - now > roundTrips * congestion.queueUs(now);
-    }
-
-    private int missing(long now) {
-        long marginUs = legs.isSaturated() ? 0 : Math.min((long) (allowedUs * HEDGE_MARGIN), (endUs - now) / 3);
-        return legs.missing(endUs - marginUs, now);
-    }
-
-    private void ask(int missing, long now) {
-        if (awaited != null && purpose != Purpose.FOLLOW) {
-            pace.onOverdue();
-            asker.onOverdue(awaited);
-        }
-        long leftUs = endUs - now;
-        boolean pressed = leftUs < allowedUs * PRESSED;
-        boolean mayLower = mayDowngrade && track().lower() != Track.NONE && legs.missing(endUs, now) != 0;
-        Step step = purpose == Purpose.FOLLOW
-                ? new Step(((Relayed) requester).shard(), false, true, false)
-                : search.next(segment, pressed, mayLower);
-        awaited = step;
-        if (step == null && isProbe() && answered) {
-            finish();
-            requester.onRefused(Refusal.NOT_PUBLISHED, track().segmentMs());
-            return;
-        } else if (step == null) {
-            pace.rest(retryUs, now);
-            return;
-        }
-        int leaseUs = (int) Math.min(leftUs, link.tuning().maxLeaseUs());
-        int budgetUs = (int) (leaseUs * (granted ? RESCUE_BUDGET : FIRST_BUDGET) - (double) downlink.setUpUs());
-        if (legs.isSaturated()
-                && mayLower
-                && !downlink.carries(
-                        (double) track().segmentBytes() * Integer.bitCount(legs.unverified()) / Chunks.COUNT, leftUs)) {
-            switchTo(fitting(segment, leftUs));
-            missing = -1;
-        }
-        int first = Integer.numberOfTrailingZeros(missing);
-        boolean rescue = legs.failures() > 0 || (legs.unassigned() >>> first & 1) == 0;
-        Asker.Query query = new Asker.Query(
-                segment,
-                runLength(missing, first),
-                purpose == Purpose.STARTUP && congestion.isEvident(now) ? Purpose.PLAY : purpose,
-                !pace.hasAsked(),
-                mayDowngrade && !granted,
-                rescue,
-                Math.max(1, budgetUs),
-                leaseUs,
-                legs.avoid());
-        awaitedNumber = asker.ask(step, query, this::onReply);
-        pace.onAsk(asker.overdueUs(step) + (purpose == Purpose.FOLLOW ? Sizes.PARK_US : 0), now);
-    }
-
-    private void onReply(Reply reply) {
-        long now = link.nowUs();
-        if (!answered && !done) {
-            answered = true;
-            requester.onDecision();
-        }
-        expendable &= congestion.queueUs(now) > 0;
-        if (!done) {
-            yieldToCongestion();
-        }
-        boolean used = false;
-        for (Grant grant : reply.grants()) {
-            if (!done && !expendable && use(grant, now)) {
-                used = true;
-            } else {
-                asker.review(grant, Outcome.UNUSED, 0);
+    /** Reads every transfer's progress and drops the sources that have gone silent or whose lease is over. */
+    void observe(long nowUs) {
+        double bytesPerS = 0;
+        double expected = 0;
+        int measured = 0;
+        for (int at = open.size() - 1; at >= 0; at--) {
+            RangeTransfer transfer = open.get(at);
+            transfer.observe(nowUs);
+            verified |= Chunks.mask(transfer.first, transfer.reached());
+            if (nowUs >= transfer.expiresUs()) {
+                close(transfer, transfer.hasStarted() ? Outcome.DELIVERED : Outcome.SILENT);
+            } else if (home.hedges() && transfer.silentUs(nowUs) >= silenceUs(transfer, nowUs)) {
+                home.count(HomeCounter.SOURCES_SILENT);
+                home.downlink().onSilence();
+                close(transfer, Outcome.SILENT);
+            } else if (transfer.bytesPerS() > 0) {
+                bytesPerS += transfer.bytesPerS();
+                expected += transfer.peer == null ? 0 : transfer.peer.expectedBytesPerS();
+                measured++;
             }
         }
-        overLimit = reply.overLimit();
-        retryUs = Math.max(1_000, reply.retryUs());
-        search.onReply(reply);
-        boolean settles = used || (awaited != null && reply.number() == awaitedNumber);
-        pace.onAnswer(settles, now);
-        awaited = settles ? null : awaited;
-        if (done) {
-            return;
+        saturated = measured > 0 ? home.downlink().onSpeed(bytesPerS, expected, measured) : saturated && !open.isEmpty();
+    }
+
+    /** When the next reading is due: after a usual pause, or just as a source's silence has lasted too long. */
+    long nextReadingUs(long nowUs) {
+        long pauseUs = Long.MAX_VALUE / 2;
+        for (RangeTransfer transfer : open) {
+            long patienceUs = home.hedges() ? silenceUs(transfer, nowUs) - transfer.silentUs(nowUs) : READING_US;
+            pauseUs = Math.min(pauseUs, Math.clamp(patienceUs, 1, isUrgent() ? READING_US : 3 * READING_US));
         }
-        if (used) {
-            granted = true;
-            search.restart();
-        } else if (purpose == Purpose.FOLLOW && reply.number() == awaitedNumber) {
-            // The shard has no source of its own to offer, so this relay looks further afield.
-            finish();
-            requester.onRefused(Refusal.NO_CAPACITY, 0);
-        } else if (isProbe() && reply.liveEdge() >= 0) {
-            finish();
-            requester.onRefused(Refusal.NOT_PUBLISHED, track().segmentMs());
+        return nowUs + pauseUs;
+    }
+
+    /** The chunks that the transfer is not projected to deliver in good time. */
+    int late(RangeTransfer transfer, long nowUs) {
+        return !home.hedges() || saturated
+                ? 0
+                : Chunks.mask(transfer.projected(timing.aimUs(transfer.createdUs, nowUs), nowUs), transfer.end());
+    }
+
+    /** The chunks that are neither in nor projected to be in good time. */
+    int missing(long nowUs) {
+        int missing = unverified();
+        for (RangeTransfer transfer : open) {
+            missing &= ~(Chunks.mask(transfer.first, transfer.end()) & ~late(transfer, nowUs));
         }
-        advance();
+        return missing;
     }
 
-    private boolean use(Grant grant, long now) {
-        legs.observe(now);
-        int missing = missing(now);
-        if (missing == 0 || !hasTimeFor(TRANSFER_ROUND_TRIPS, now)) {
-            return false;
+    /** Whether some chunk is not projected to be in even at the very end. */
+    boolean willMiss(long nowUs) {
+        int missing = unverified();
+        for (RangeTransfer transfer : open) {
+            missing &= ~Chunks.mask(transfer.first, transfer.projected(timing.endUs(), nowUs));
         }
-        long offered = grant.ticket().segment();
-        if (offered != segment) {
-            if (!mayDowngrade || !isBelow(SegmentKey.track(offered))) {
-                return false;
-            }
-            switchTo(offered);
-            missing = -1;
-        }
-        // Taking the tail of the gap lets a late source keep the chunks that it is about to deliver.
-        int first = Integer.numberOfTrailingZeros(missing);
-        int end = first + runLength(missing, first);
-        legs.open(grant, Math.max(first, end - grant.ticket().chunks()), end, now);
-        return true;
+        return missing != 0;
     }
 
-    /** A request for the highest sequence number only asks where the live edge is. */
-    private boolean isProbe() {
-        return title.live() && segment == SegmentKey.whole(segment);
-    }
-
-    private boolean isForPlayer() {
-        return purpose == Purpose.PLAY || purpose == Purpose.STARTUP;
-    }
-
-    /** The wished segment on the rung that congestion allows now. Of live rungs, only the lowest has relays ready. */
-    private long restrained() {
-        int rungs = congestion.rungs(Scatter.unit(link.me().id() + deadlineUs));
-        return SegmentKey.onTrack(
-                wished, title.descend(SegmentKey.track(wished), title.live() && rungs > 0 ? Integer.MAX_VALUE : rungs));
-    }
-
-    /** Starts again on a lower rung, if congestion has grown and that rung is less than what is left to fetch. */
-    private void yieldToCongestion() {
-        if (mayDowngrade && congestion.isRestrained()) {
-            long lower = restrained();
-            double leftBytes = (double) track().segmentBytes() * Integer.bitCount(legs.unassigned()) / Chunks.COUNT;
-            if (isBelow(SegmentKey.track(lower))
-                    && title.tracks().get(SegmentKey.track(lower)).segmentBytes() < leftBytes) {
-                switchTo(lower);
+    /** Starts a transfer of one range, and relieves any late one of the chunks that this one takes from its tail. */
+    RangeTransfer open(@Nullable Peer peer, long source, int chunks) {
+        RangeTransfer next = new RangeTransfer(home, this, peer, source, chunks);
+        for (int at = open.size() - 1; at >= 0; at--) {
+            RangeTransfer late = open.get(at);
+            if (next.first < late.end() && next.end() >= late.end()) {
+                home.count(HomeCounter.HEDGES);
+                if (next.first <= late.reached()) {
+                    close(late, Outcome.UNUSED);
+                } else {
+                    late.shorten(next.first);
+                }
             }
         }
-    }
-
-    /** The best rung, from this one down, that the home's own link can carry in time. */
-    private long fitting(long from, long timeUs) {
-        int track = SegmentKey.track(from);
-        for (int rungs = title.rungsBelow(track);
-                rungs > 0 && !downlink.carries(title.tracks().get(track).segmentBytes(), timeUs);
-                rungs--) {
-            track = title.descend(track, 1);
+        granted = true;
+        open.add(next);
+        if (peer != null) {
+            peer.request(next);
         }
-        return SegmentKey.onTrack(from, track);
+        return next;
     }
 
-    private void switchTo(long lower) {
-        legs.closeAll();
-        segment = lower;
-        legs = newLegs();
-    }
-
-    private boolean isBelow(int candidate) {
-        int track = SegmentKey.track(segment);
-        int rungs = title.rungsBelow(track) - title.rungsBelow(candidate);
-        return rungs > 0 && title.descend(track, rungs) == candidate;
-    }
-
-    private void finish() {
-        done = true;
-        legs.closeAll();
-    }
-
-    private Refusal reason() {
-        if (!answered) {
-            return Refusal.NO_SCHEDULER;
+    /** Ends every transfer, blaming nobody. */
+    void closeAll() {
+        while (!open.isEmpty()) {
+            close(open.getLast(), Outcome.UNUSED);
         }
-        if (overLimit) {
-            return Refusal.OVER_LIMIT;
+    }
+
+    void onEnd(RangeTransfer transfer, Transfer.End how) {
+        switch (how) {
+            case COMPLETE -> {
+                home.downlink().onDelivery();
+                close(transfer, Outcome.DELIVERED);
+            }
+            case TURNED_AWAY -> fail(transfer, HomeCounter.SOURCES_TURNED_AWAY, Outcome.TURNED_AWAY);
+            case BROKEN -> fail(transfer, HomeCounter.SOURCES_BROKEN, Outcome.BROKEN);
+            case CORRUPT -> fail(transfer, HomeCounter.SOURCES_CORRUPT, Outcome.CORRUPT);
         }
-        int edge = asker.liveEdge(SegmentKey.rendition(segment));
-        if (!granted && edge >= 0 && SegmentKey.sequence(segment) > edge) {
-            return Refusal.NOT_PUBLISHED;
+        onChange.run();
+    }
+
+    void close(RangeTransfer transfer, Outcome outcome) {
+        open.remove(transfer);
+        verified |= Chunks.mask(transfer.first, transfer.reached());
+        boolean blamed = outcome != Outcome.DELIVERED && outcome != Outcome.UNUSED;
+        double speed = blamed ? 0 : transfer.meanBytesPerS(home.nowUs());
+        boolean ownLine = speed > 0 && home.downlink().onSpeed(speed, 0, 1);
+        int bytes = transfer.close();
+        receivedBytes += bytes;
+        Peer peer = transfer.peer;
+        if (blamed) {
+            failed.add(transfer.source);
         }
-        return granted ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY;
+        if (peer == null) {
+            centralBytes += bytes;
+            originRefusals += blamed && outcome != Outcome.SILENT ? 1 : 0;
+        } else if (blamed) {
+            peer.retire(outcome);
+        } else if (speed > 0 && !saturated && !ownLine) {
+            peer.onMeasured(speed);
+        }
     }
 
-    private Track track() {
-        return Objects.requireNonNull(title.track(SegmentKey.track(segment)));
+    private void fail(RangeTransfer transfer, HomeCounter counter, Outcome outcome) {
+        home.count(counter);
+        close(transfer, outcome);
     }
 
-    private Legs newLegs() {
-        return new Legs(
-                link, asker, downlink, congestion, transport.assemble(segment), track().segmentBytes(), this::advance);
-    }
-
-    private static int runLength(int mask, int first) {
-        return Math.min(Chunks.COUNT - first, Integer.numberOfTrailingZeros(~(mask >>> first)));
+    private long silenceUs(RangeTransfer transfer, long nowUs) {
+        long usualUs = transfer.peer == null || !isUrgent() ? CENTRAL_SILENCE_US : 0;
+        return Math.max(usualUs, home.downlink().silenceUs()) + 2 * home.alarm().lateUs(nowUs);
     }
 }

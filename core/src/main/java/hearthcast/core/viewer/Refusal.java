@@ -12,6 +12,8 @@ public enum Refusal {
     NO_CAPACITY,
     /** Sources were granted but did not deliver in time. */
     TOO_SLOW,
+    /** No box was found, and the origins lack the segment or cannot read it. */
+    UNAVAILABLE,
     /** This home has more requests open, or has asked more often, than one home may. */
     OVER_LIMIT
 }

@@ -4,9 +4,6 @@ import hearthcast.core.transfer.Segment;
 
 /** Hears how one request went. Exactly one of played and refused is called, before the deadline. */
 public interface Requester {
-    /** The first answer from any scheduler arrived. */
-    default void onDecision() {}
-
     /**
      * The segment is whole and verified.
      *

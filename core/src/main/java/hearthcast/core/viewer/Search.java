@@ -1,113 +1,218 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.wire.HomeLink;
-import hearthcast.wire.Purpose;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 /**
- * The order in which one fetch settles for less: boxes of its own region, a neighbour's boxes, the origin, and then
- * the same at any rung. A round walks that list once. While there is time and slots are turning over, a round stops
- * early and the fetch tries the region's boxes again instead.
+ * Whom one stream asks, and when. It settles for less in a fixed order: boxes of its own region, a neighbour's boxes, the
+ * origin or a lower rung, and a neighbour's lower rung. One ask is open at a time.
+ *
+ * <p>Work must not grow with failure. So a need that can wait asks about once for each segment played, whatever the
+ * answers, an urgent one pauses ever longer, and a stream that has had to settle starts where it last succeeded.
  */
 final class Search {
+    private static final long FIRST_PAUSE_US = 20_000;
+    private static final int MOST_DOUBLINGS = 5;
+
+    /** So many asks for one segment follow each other without a pause: one round, with a hedge. */
+    private static final int PROMPT_ASKS = 4;
+
+    /** The share of a segment's duration between asks that can wait. */
+    private static final double CALM_GAP = 0.7;
+
     private enum Stage {
-        HOME,
+        FIRST,
+        SECOND,
         ABROAD,
         CENTRAL,
-        ABROAD_ANY_RUNG,
-        ANY_RUNG,
-        DONE
+        ABROAD_LOWER
     }
 
+    private final Surroundings home;
     private final HomeLink link;
-    private final Asker asker;
-    private final Purpose purpose;
-    private final boolean live;
-    private List<Long> route = List.of();
-    private Stage stage = Stage.HOME;
-    private int asked;
-    private int round;
-    private int shortages;
-    private boolean held;
+    private final LongSupplier relayShard;
+    private final Consumer<Answer> listener;
+    private Stage stage = Stage.FIRST;
+    private Asker.@Nullable Step awaited;
+    private long awaitedNumber;
+    private long overdueUs;
+    private long urgentAfterUs;
+    private long calmAfterUs;
+    private long abroadAfterUs;
+    private long undecidedSinceUs = -1;
+    private long answeredBy;
+    private long periodUs;
+    private int sequence = -1;
+    private int asks;
+    private int unanswered;
+    private boolean lean;
+    private boolean crowd;
 
-    Search(HomeLink link, Asker asker, Purpose purpose, boolean live) {
-        this.link = link;
-        this.asker = asker;
-        this.purpose = purpose;
-        this.live = live;
+    Search(Surroundings home, LongSupplier relayShard, Consumer<Answer> listener) {
+        this.home = home;
+        this.link = home.link();
+        this.relayShard = relayShard;
+        this.listener = listener;
     }
 
-    /** Starts again from the best choice. */
-    void restart() {
-        stage = Stage.HOME;
-        asked = 0;
-        shortages = 0;
-        held = false;
+    /** Whether the region's boxes could not carry the stream when it last asked. */
+    boolean isLean() {
+        return lean;
     }
 
-    void onReply(Reply reply) {
-        if (stage == Stage.HOME) {
-            shortages += reply.shortage() ? 1 : 0;
-            held |= reply.held();
+    /** Whether the latest asks have had no answer at all. */
+    boolean isUnanswered() {
+        return unanswered > 0;
+    }
+
+    /** When the stream may ask about this segment. */
+    long dueUs(int about, boolean urgent) {
+        long afterUs = !urgent ? calmAfterUs : about == sequence ? urgentAfterUs : 0;
+        return awaited == null ? afterUs : Math.max(overdueUs, unanswered > 1 ? afterUs : 0);
+    }
+
+    /** @param pressed whether there is time for one more answer only */
+    void ask(Query query, boolean live, long segmentUs, boolean pressed) {
+        long now = link.nowUs();
+        periodUs = segmentUs;
+        if (awaited != null) {
+            home.asker().onOverdue(awaited);
+            stage = stage == Stage.ABROAD ? Stage.CENTRAL : stage == Stage.ABROAD_LOWER ? start() : stage;
+        }
+        boolean first = SegmentKey.sequence(query.segment()) != sequence;
+        if (first) {
+            sequence = SegmentKey.sequence(query.segment());
+            asks = 0;
+            stage = start();
+        }
+        if ((pressed || query.distrust()) && stage.compareTo(Stage.CENTRAL) < 0) {
+            stage = Stage.CENTRAL;
+        }
+        awaited = step(query, live, first);
+        awaitedNumber = home.asker().ask(awaited, query, this::onAnswer);
+        overdueUs = now + home.asker().overdueUs(awaited) + 2 * home.alarm().lateUs(now);
+        undecidedSinceUs = undecidedSinceUs < 0 && query.isForPlayer() ? now : undecidedSinceUs;
+        unanswered++;
+        int doublings = Math.min(++asks - PROMPT_ASKS, MOST_DOUBLINGS);
+        urgentAfterUs = doublings < 0 ? 0 : now + Backoff.jittered(FIRST_PAUSE_US, doublings, link.env().random());
+        calmAfterUs = unanswered > 2 ? calmPause(now) : 0;
+    }
+
+    /** The need has gone, or its time is up. */
+    void abandon() {
+        if (undecidedSinceUs >= 0) {
+            undecidedSinceUs = -1;
+            link.witness().undecided();
+        }
+        awaited = null;
+    }
+
+    private void onAnswer(Answer answer) {
+        long now = link.nowUs();
+        if (undecidedSinceUs >= 0) {
+            link.witness().decided(now - undecidedSinceUs);
+            undecidedSinceUs = -1;
+        }
+        unanswered = 0;
+        boolean served = answer.covered() || answer.central() != null;
+        if (awaited != null && (served || answer.number() == awaitedNumber)) {
+            answeredBy = awaited.shard();
+            awaited = null;
+            if (answer.crowd() && !crowd) {
+                crowd = true;
+                asks--;
+            } else if (served) {
+                lean = !answer.covered() || (lean && stage == Stage.ABROAD_LOWER);
+                stage = start();
+                calmAfterUs = lean || answer.shortage() || asks > 1 ? calmPause(now) : 0;
+            } else {
+                settle(answer, now);
+            }
+        }
+        listener.accept(answer);
+    }
+
+    private void settle(Answer answer, long nowUs) {
+        Query query = answer.query();
+        if (stage == Stage.ABROAD) {
+            abroadAfterUs = nowUs + Backoff.jittered(periodUs, 1, link.env().random());
+        }
+        Stage next = switch (stage) {
+            case FIRST -> answer.shortage() ? Stage.ABROAD : Stage.SECOND;
+            case SECOND -> Stage.ABROAD;
+            case ABROAD -> Stage.CENTRAL;
+            case CENTRAL -> query.mayLower() && hasNeighbour() ? Stage.ABROAD_LOWER : null;
+            case ABROAD_LOWER -> null;
+        };
+        boolean mayUseCentral = query.missing() != 0 && query.purpose() != Purpose.STOCK;
+        boolean onlyCentralLeft = next == Stage.CENTRAL || (next == Stage.ABROAD && !mayGoAbroad());
+        boolean over = next == null || query.purpose() == Purpose.RELAY || (onlyCentralLeft && !mayUseCentral);
+        lean |= answer.shortage() && mayUseCentral;
+        stage = over || next == null ? start() : next;
+        if (over) {
+            urgentAfterUs = Math.max(urgentAfterUs, nowUs + answer.retryUs());
+        }
+        if (over || (answer.shortage() && !hasNeighbour())) {
+            calmAfterUs = calmPause(nowUs);
         }
     }
 
-    /**
-     * The next ask, or null when the round is over and the fetch should pause.
-     *
-     * @param pressed whether time is too short to wait for a box
-     * @param mayLower whether the fetch would now take a lower rung
-     */
-    @Nullable
-    Step next(long segment, boolean pressed, boolean mayLower) {
-        if (stage == Stage.HOME) {
-            if (asked == 0) {
-                route = Route.atHome(link, segment, asker.isHot(segment), live, asker::isSuspect);
-            }
-            if (asked < route.size() && !isShortage()) {
-                return new Step(route.get(asked++), false, false, false);
-            }
+    private Stage start() {
+        return lean ? Stage.ABROAD : Stage.FIRST;
+    }
+
+    private long calmPause(long nowUs) {
+        return nowUs + (long) (CALM_GAP * (double) Backoff.jittered(periodUs, 0, link.env().random()));
+    }
+
+    private Asker.Step step(Query query, boolean live, boolean first) {
+        boolean isRelay = query.purpose() == Purpose.RELAY;
+        if (stage == Stage.ABROAD && (isRelay || !mayGoAbroad())) {
+            stage = Stage.CENTRAL;
         }
-        boolean futile = isShortage() || !held;
-        boolean escalate = purpose == Purpose.STOCK ? !held : futile || pressed || round > 0;
-        boolean lower = mayLower && (futile || pressed);
-        while (escalate && stage != Stage.DONE) {
-            stage = Stage.values()[stage.ordinal() + 1];
-            Step step = switch (stage) {
-                case ABROAD -> abroad(segment, false);
-                case CENTRAL -> new Step(central(), false, true, false);
-                case ABROAD_ANY_RUNG -> lower ? abroad(segment, true) : null;
-                case ANY_RUNG -> lower ? new Step(central(), false, true, true) : null;
-                case HOME, DONE -> null;
-            };
-            if (step != null) {
-                return step;
-            }
+        long key = crowd ? link.me().id() : live ? ~SegmentKey.title(query.segment()) : Shelf.of(query.segment());
+        // A channel has one anchor. A shelf has two shards, and each viewer prefers one.
+        int swap = live ? 0 : (int) Scatter.mix(link.me().id() + key) & 1;
+        if (stage == Stage.ABROAD || stage == Stage.ABROAD_LOWER) {
+            Region region = neighbour();
+            long shard = region.shards().get(region.choice(key, live ? 0 : link.env().random().nextInt(2)));
+            return new Asker.Step(shard, true, first, false, stage == Stage.ABROAD_LOWER, crowd);
         }
-        round++;
-        restart();
-        return null;
+        long own = isRelay ? relayShard.getAsLong() : 0;
+        boolean another = stage == Stage.SECOND || (stage == Stage.CENTRAL && asks > 2 && !live);
+        long shard = own != 0 && !home.asker().isSuspect(own) ? own : atHome(key, swap, another ? answeredBy : 0);
+        boolean central = isRelay || (stage == Stage.CENTRAL && query.purpose() != Purpose.STOCK);
+        return new Asker.Step(shard, false, first, central, stage == Stage.CENTRAL, crowd);
     }
 
-    /** One shard may be short only because it has just restarted; two in agreement speak for the region. */
-    private boolean isShortage() {
-        return shortages >= Math.min(2, route.size());
-    }
-
-    private @Nullable Step abroad(long segment, boolean lastResort) {
-        long shard = Route.abroad(link, segment, live);
-        return shard < 0 ? null : new Step(shard, true, false, lastResort);
-    }
-
-    /** Every shard has its own share of the cap, so rounds take turns among those that answer. */
-    private long central() {
-        for (int step = 0; step < route.size(); step++) {
-            long shard = route.get((round + step) % route.size());
-            if (!asker.isSuspect(shard)) {
+    /** The first shard in the key's order that is not under suspicion. If all are, each in turn. */
+    private long atHome(long key, int swap, long except) {
+        int size = link.ownRegion().shards().size();
+        for (int rank = 0; rank < size; rank++) {
+            long shard = link.shard(key, rank < 2 ? rank ^ swap : rank);
+            if (!home.asker().isSuspect(shard) && (shard != except || size == 1)) {
                 return shard;
             }
         }
-        return route.get(round % route.size());
+        return except != 0 && unanswered == 0 ? except : link.shard(key, unanswered);
+    }
+
+    private boolean hasNeighbour() {
+        return link.directory().topology().regions().size() > 1 && link.ownRegion().inboundBytesPerS() > 0;
+    }
+
+    private boolean mayGoAbroad() {
+        return hasNeighbour() && link.nowUs() >= abroadAfterUs;
+    }
+
+    /** Another region, weighted by shards as the link's budget is. */
+    private Region neighbour() {
+        List<Region> regions = link.directory().topology().regions();
+        int others = regions.stream().mapToInt(region -> region.shards().size()).sum() - link.ownRegion().shards().size();
+        int draw = link.env().random().nextInt(Math.max(1, others));
+        for (int at = 0; at < regions.size(); at++) {
+            draw -= at == link.region() ? 0 : regions.get(at).shards().size();
+            if (draw < 0) {
+                return regions.get(at);
+            }
+        }
+        return link.ownRegion();
     }
 }

@@ -17,6 +17,12 @@ public final class Mac {
     private static final long MINT = -4;
     private static final long PROOF = -5;
     private static final long COOKIE = -6;
+    private static final long GRANT_LOW = -7;
+    private static final long GRANT_HIGH = -8;
+    private static final long SECRET_LOW = -9;
+    private static final long SECRET_HIGH = -10;
+    private static final long WRAP_LOW = -11;
+    private static final long WRAP_HIGH = -12;
     private static final long RUN = -32;
     private static final long RUN_PROOF = -33;
 
@@ -112,6 +118,26 @@ public final class Mac {
                 .end(0);
     }
 
+    /** Under the box's key: the key that a grant's holder and its box share. */
+    public Key grantKey(Grant grant) {
+        return new Key(grantHalf(GRANT_LOW, grant), grantHalf(GRANT_HIGH, grant));
+    }
+
+    /** Under a grant's key, or the origin's: what the transfer of the lease with this seal is encrypted under. */
+    public Key secret(long seal) {
+        return new Key(begin().word(SECRET_LOW).word(seal).end(0), begin().word(SECRET_HIGH).word(seal).end(0));
+    }
+
+    /**
+     * Under the holder's key: encrypts or decrypts a key for its way there. The other arguments name the grant or lease that
+     * the key is for, so no pad is used for two keys.
+     */
+    public Key wrap(Key key, long term, int number, long mintOrSeal) {
+        long low = begin().word(WRAP_LOW).word(term).word(number).word(mintOrSeal).end(0);
+        long high = begin().word(WRAP_HIGH).word(term).word(number).word(mintOrSeal).end(0);
+        return new Key(key.k0() ^ low, key.k1() ^ high);
+    }
+
     /** Under a scheduler's own key: shows that a home received this time stamp at this address. */
     public long cookie(long home, long address, long stampUs) {
         return begin().word(COOKIE).word(home).word(address).word(stampUs).end(0);
@@ -143,6 +169,18 @@ public final class Mac {
 
     private long mintMac(long box, long term, long number, long holder) {
         return begin().word(MINT).word(box).word(term).word(number).word(holder).end(0);
+    }
+
+    private long grantHalf(long tag, Grant grant) {
+        return begin().word(tag)
+                .word(grant.term())
+                .word((long) grant.number() << Integer.SIZE | (long) grant.segments() << Byte.SIZE | grant.epoch())
+                .word(grant.holder())
+                .word(grant.segment())
+                .word((long) grant.stripe() << Integer.SIZE | Integer.toUnsignedLong(grant.lifeUs()))
+                .word(grant.startByUs())
+                .word(grant.mint())
+                .end(0);
     }
 
     private Mac begin() {

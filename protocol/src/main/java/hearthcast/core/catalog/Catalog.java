@@ -17,12 +17,6 @@ public interface Catalog {
     /** In order of id. */
     List<Title> titles();
 
-    /** The mask of the titles that have segments on this shelf. */
-    int shelfTitles(int shelf);
-
-    /** The size of the complete shelf. */
-    long shelfBytes(int shelf);
-
     /** The track that a segment belongs to, if its title is published. */
     default @Nullable Track track(long segment) {
         Title title = title(SegmentKey.title(segment));

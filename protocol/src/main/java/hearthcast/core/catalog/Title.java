@@ -33,6 +33,25 @@ public record Title(int id, String name, List<Track> tracks, boolean live, doubl
         return rungs;
     }
 
+    /** Whether {@code track} is {@code top} or a rung below it. */
+    public boolean isWithin(int track, int top) {
+        int rungs = rungsBelow(top) - rungsBelow(track);
+        return rungs >= 0 && descend(top, rungs) == track;
+    }
+
+    /** The highest rung of the track's ladder. */
+    public int top(int track) {
+        int top = track;
+        for (int other = 0; other < tracks.size(); other++) {
+            top = isWithin(top, other) ? other : top;
+        }
+        return top;
+    }
+
+    public int lowest(int track) {
+        return descend(track, Integer.MAX_VALUE);
+    }
+
     private boolean hasLower(int track) {
         return track < tracks.size() && tracks.get(track).lower() != Track.NONE;
     }

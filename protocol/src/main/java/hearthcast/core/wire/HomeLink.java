@@ -28,9 +28,34 @@ public record HomeLink(
         return HomeId.region(me.id());
     }
 
-    /** The ring of this home's region. */
-    public List<Long> shards() {
-        return directory.topology().regions().get(region()).shards();
+    public Region ownRegion() {
+        return directory.topology().regions().get(region());
+    }
+
+    /** The address of the shard in this home's region that is the key's first, second or later choice. */
+    public long shard(long key, int rank) {
+        Region own = ownRegion();
+        return own.shards().get(own.choice(key, rank));
+    }
+
+    /** Using this key, until the next call from any home. */
+    public Mac mac(Key key) {
+        return MAC.get().use(key);
+    }
+
+    /**
+     * Sends to another home, under the key of a grant between the two.
+     *
+     * @param near whether the datagram is only to open this home's router
+     */
+    public void sendToPeer(long address, long peer, Key key, MessageEncoderFlyweight message, boolean near) {
+        Outbound outbound = OUTBOUND.get();
+        int length = outbound.seal(message, peer, 0, mac(key), 0);
+        if (near) {
+            env.sendNear(address, outbound.datagram(), length);
+        } else {
+            env.send(address, outbound.datagram(), length);
+        }
     }
 
     /** Using this home's key, until the next call from any home. */

@@ -19,6 +19,7 @@ public final class Inbound {
     private final UnsafeBuffer sealed = new UnsafeBuffer(new byte[0]);
     private final EnvelopeDecoder envelope = new EnvelopeDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private long seal;
 
     /** The home that a datagram claims to be from or for, unchecked, or -1. Lets many homes share a socket. */
     public static long claimedHome(DirectBuffer datagram, int length) {
@@ -30,12 +31,12 @@ public final class Inbound {
         return frame(datagram, length)
                 && !keyring.isRevoked(home())
                 && mac.useHomeKey(keyring, epoch(), home())
-                && isSealed(datagram, mac);
+                && isSealed(mac);
     }
 
     /** For homes. */
     public boolean open(DirectBuffer datagram, int length, Credentials own, Mac mac) {
-        return frame(datagram, length) && home() == own.id() && isSealed(datagram, mac.use(own.key()));
+        return frame(datagram, length) && home() == own.id() && isSealed(mac.use(own.key()));
     }
 
     public long home() {
@@ -72,10 +73,24 @@ public final class Inbound {
             return false;
         }
         sealed.wrap(datagram, 0, sealedBytes);
+        seal = datagram.getLong(sealedBytes);
         return home() >= 0 && header.wrap(sealed, Outbound.HEADER_AT).schemaId() == MessageHeaderDecoder.SCHEMA_ID;
     }
 
-    private boolean isSealed(DirectBuffer datagram, Mac mac) {
-        return mac.of(sealed, sealed.capacity()) == datagram.getLong(sealed.capacity());
+    /** The version of the schema that the sender speaks. */
+    public int version() {
+        return header.version();
     }
+
+    /** Whether the framed message has a block of at least this length, so that reading its fields cannot fail. */
+    public boolean hasBlock(int bytes) {
+        return header.blockLength() >= bytes && Outbound.BODY_AT + header.blockLength() <= sealed.capacity();
+    }
+
+    /** Whether the datagram that was framed last is sealed with the key that {@code mac} is using. */
+    public boolean isSealed(Mac mac) {
+        return mac.of(sealed, sealed.capacity()) == seal;
+    }
+
+
 }

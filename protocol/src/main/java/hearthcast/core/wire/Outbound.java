@@ -40,6 +40,16 @@ public final class Outbound {
     /** The same, padded to at least {@code leastBytes} so that the reply need not be larger than the request. */
     public void sendPadded(
             Env env, long to, MessageEncoderFlyweight message, long home, int epoch, Mac mac, int leastBytes) {
+        env.send(to, buffer, seal(message, home, epoch, mac, leastBytes));
+    }
+
+    /** The datagram that was sealed last. */
+    DirectBuffer datagram() {
+        return buffer;
+    }
+
+    /** Returns the datagram's length. */
+    int seal(MessageEncoderFlyweight message, long home, int epoch, Mac mac, int leastBytes) {
         int sealed = BODY_AT + message.encodedLength();
         envelope.home(home).epoch((short) epoch).sealedBytes(sealed);
         buffer.putLong(sealed, mac.of(buffer, sealed));
@@ -47,6 +57,6 @@ public final class Outbound {
         if (length < leastBytes) {
             buffer.setMemory(length, leastBytes - length, (byte) 0);
         }
-        env.send(to, buffer, Math.max(length, leastBytes));
+        return Math.max(length, leastBytes);
     }
 }

@@ -16,6 +16,7 @@ public final class ServerLink {
     private final Outbound outbound = new Outbound();
     private final Mac senderMac = new Mac();
     private final Mac mac = new Mac();
+    private final WelcomeEncoder welcome = new WelcomeEncoder();
     private long sender;
 
     public ServerLink(Env env, Supplier<Keyring> keys) {
@@ -49,6 +50,31 @@ public final class ServerLink {
     /** Answers the datagram opened last. */
     public void reply(MessageEncoderFlyweight message) {
         outbound.send(env, sender, message, inbound.home(), inbound.epoch(), senderMac);
+    }
+
+    /** The same, from another port. */
+    private void replyAside(MessageEncoderFlyweight message) {
+        env.sendAside(sender, outbound.datagram(), outbound.seal(message, inbound.home(), inbound.epoch(), senderMac, 0));
+    }
+
+    /** Using the key of the home that sent the datagram opened last. */
+    public Mac senderMac() {
+        return senderMac;
+    }
+
+    /** For a caller whose {@code homeMac} is using the home's key already. */
+    public void send(long address, long home, int epoch, Mac homeMac, MessageEncoderFlyweight message) {
+        outbound.send(env, address, message, home, epoch, homeMac);
+    }
+
+    /** Answers the datagram opened last, which is a {@code Hello}, with where it was seen from. */
+    public void welcome(HelloDecoder hello, long stampUs, long cookie) {
+        begin(welcome).clockUs(hello.clockUs()).server(hello.server()).cookie(cookie);
+        Fields.write(sender, welcome.stampUs(stampUs).wallMs(env.wallMs()).seen());
+        if (hello.aside() != 0) {
+            replyAside(welcome.aside((short) 1));
+        }
+        reply(welcome.aside((short) 0));
     }
 
     /** Sends nothing if the epoch has been retired. */

@@ -6,23 +6,29 @@ import hearthcast.wire.WelcomeEncoder;
 /** Limits that both ends of a message rely on. */
 public final class Sizes {
     public static final int MAX_GRANTS = 4;
-    public static final int MAX_AVOIDED = 4;
-    public static final int MAX_REVIEWS = 4;
+    public static final int MAX_AVOIDED = 8;
+    public static final int MAX_REVIEWS = 6;
     public static final int SHELVES_PER_PAGE = 160;
 
-    /** How long a shard may hold a relay's ask. */
-    public static final int PARK_US = 12_000_000;
+    /** A box forgets a request that waits if it has not been repeated for this long. */
+    public static final int REQUEST_VALID_US = 2_500_000;
 
-    /** How long a shard goes by a relay's last list of segments. Relays send one about three times as often. */
-    public static final int HAVE_VALID_US = 6_500_000;
+    private static final int RUN_IDLE_US = 28_000_000;
 
     /** Requests are padded to the size of their largest reply, so that a forged source address amplifies nothing. */
     public static final int ASK_BYTES = Outbound.OVERHEAD_BYTES
             + AnswerEncoder.BLOCK_LENGTH
             + AnswerEncoder.GrantsEncoder.sbeHeaderSize()
-            + MAX_GRANTS * AnswerEncoder.GrantsEncoder.sbeBlockLength();
+            + MAX_GRANTS * AnswerEncoder.GrantsEncoder.sbeBlockLength()
+            + AnswerEncoder.CentralEncoder.sbeHeaderSize()
+            + AnswerEncoder.CentralEncoder.sbeBlockLength();
 
-    public static final int HELLO_BYTES = Outbound.OVERHEAD_BYTES + WelcomeEncoder.BLOCK_LENGTH;
+    public static final int HELLO_BYTES = 2 * (Outbound.OVERHEAD_BYTES + WelcomeEncoder.BLOCK_LENGTH);
 
     private Sizes() {}
+
+    /** A box ends a run that has had no request for this long. */
+    public static long runIdleUs(int segmentMs) {
+        return Math.max(RUN_IDLE_US, 4_000L * segmentMs);
+    }
 }

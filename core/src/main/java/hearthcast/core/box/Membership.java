@@ -1,0 +1,270 @@
+package hearthcast.core.box;
+
+/**
+ * Keeps the box on one shard's roster: its first choice if that answers, otherwise the next. No promise rests on this, so
+ * the box moves as soon as it has a reason, and the runs that it was granted go on.
+ *
+ * <p>Each joining opens a new term, within which that shard alone numbers the box's grants.
+ */
+public final class Membership {
+    private static final long RETRY_US = 400_000;
+    private static final int TRIES = 3;
+    private static final int MOST_DOUBLINGS = 4;
+    private static final long COOKIE_VALID_US = 10_000_000;
+    private static final long MOVE_SPREAD_US = 20_000_000;
+    private static final long LEAST_BEAT_US = 6_000_000;
+    private static final int OUTLOOK_HORIZON_S = 600;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private enum State {
+        SEEKING,
+        JOINING,
+        MEMBER
+    }
+
+    private record Welcome(long shard, long stampUs, long cookie, long wallMs, long heardUs) {}
+
+    private final HomeLink link;
+    private final Reach reach;
+    private final UptimeHistory history;
+    private final TermIds termIds;
+    private final Supplier<Offer> offers;
+    private final DoubleSupplier busyShare;
+
+    private State state = State.SEEKING;
+    private @Nullable Welcome welcome;
+    private @Nullable Offer joinedWith;
+    private Router joinedBehind = Router.PORT_RESTRICTED;
+    private long term;
+    private long shard;
+    private int rank;
+    private int unanswered;
+    private long dueUs;
+    private long heardUs;
+    private long homeCheckUs = NEVER;
+    private long leaveUs = NEVER;
+    private long beatUs;
+    private long joinedUs;
+    private long seenAs;
+    private int sequence;
+    private boolean again;
+    private boolean checking;
+
+    /** {@code offers} gives no slots while the box must not serve. */
+    public Membership(
+            HomeLink link,
+            Reach reach,
+            UptimeHistory history,
+            TermIds termIds,
+            Supplier<Offer> offers,
+            DoubleSupplier busyShare,
+            long fromUs) {
+        this.link = link;
+        this.reach = reach;
+        this.history = history;
+        this.termIds = termIds;
+        this.offers = offers;
+        this.busyShare = busyShare;
+        this.beatUs = link.tuning().beatUs();
+        this.dueUs = fromUs + link.env().random().nextLong(2 * RETRY_US);
+        history.online(link.env().wallMs() / 1_000);
+    }
+
+    /** The latest term, or 0 before the first. */
+    public long term() {
+        return term;
+    }
+
+    /** The shard that the box has joined, or 0. */
+    public long shard() {
+        return state == State.SEEKING ? 0 : shard;
+    }
+
+    /** Numbers the box's reports, so that its shard can ignore a late or repeated one. */
+    public int nextSequence() {
+        return ++sequence;
+    }
+
+    /** A fresh grant shows that the shard is alive as well as an ack does. */
+    public void onGrant() {
+        heardUs = link.nowUs();
+    }
+
+    /** Has the next beat ask for an ack. */
+    public void checkAtNextBeat() {
+        checking = true;
+    }
+
+    public void onWake() {
+        long now = link.nowUs();
+        if (state != State.SEEKING && hasReasonToLeave(now)) {
+            leave(now >= leaveUs ? rank + 1 : rank);
+        }
+        if (now >= dueUs) {
+            if (state != State.SEEKING && unanswered >= TRIES) {
+                seek(rank + 1);
+            }
+            switch (state) {
+                case SEEKING -> greet(now);
+                case JOINING -> join(now);
+                case MEMBER -> beat(checking || unanswered > 0 || now - heardUs > beatUs * 3 / 2);
+            }
+        }
+        if (now >= homeCheckUs) {
+            homeCheckUs = now + Backoff.jittered(MOVE_SPREAD_US, 1, link.env().random());
+            long home = link.shard(link.me().id(), 0);
+            if (home != shard) {
+                reach.hello(home, false);
+            }
+        }
+        link.env().wakeAt(Math.min(dueUs, Math.min(homeCheckUs, leaveUs)));
+    }
+
+    public void onWelcome(WelcomeDecoder message) {
+        long now = link.nowUs();
+        boolean isHome = message.server() == link.shard(link.me().id(), 0);
+        if (message.cookie() == 0 || message.clockUs() > now || now - message.clockUs() > COOKIE_VALID_US) {
+            return;
+        } else if (state == State.MEMBER && isHome && shard != message.server()) {
+            leave(0);
+        } else if (state != State.SEEKING || message.server() != link.shard(link.me().id(), rank)) {
+            return;
+        }
+        long seen = Fields.address(message.seen());
+        if (seen != seenAs && message.server() == shard && now - joinedUs < 3 * beatUs) {
+            // The router has forgotten its mapping between two beats.
+            beatUs = Math.max(Math.min(LEAST_BEAT_US, beatUs), beatUs / 2);
+        }
+        seenAs = seen;
+        welcome = new Welcome(message.server(), message.stampUs(), message.cookie(), message.wallMs(), now);
+        if (unanswered > 0 || term != 0) {
+            dueUs = now;
+            link.env().wakeAt(now);
+        }
+    }
+
+    /** Returns whether the ack confirms the term. */
+    public boolean onAck(AckDecoder ack) {
+        long now = link.nowUs();
+        if (state == State.SEEKING || ack.term() != term) {
+            return false;
+        } else if (ack.standing() == Standing.UNKNOWN) {
+            seek(state == State.JOINING ? rank + 1 : rank);
+            dueUs = now + link.env().random().nextLong(RETRY_US);
+            return false;
+        } else if (ack.standing() == Standing.DRAINING) {
+            leaveUs = Math.min(leaveUs, now + link.env().random().nextLong(MOVE_SPREAD_US));
+        }
+        if (state == State.JOINING || unanswered > 0) {
+            // Boxes that joined together would otherwise beat together for good.
+            dueUs = now + link.env().random().nextLong(state == State.JOINING ? beatUs / 8 : beatUs * 7 / 8, beatUs);
+        }
+        state = State.MEMBER;
+        checking = false;
+        heardUs = now;
+        unanswered = 0;
+        if (ack.standing() == Standing.ROLL_CALL) {
+            send(false, false);
+        }
+        link.env().wakeAt(Math.min(dueUs, leaveUs));
+        return true;
+    }
+
+    private boolean hasReasonToLeave(long nowUs) {
+        return nowUs >= leaveUs
+                || termIds.isOutranked()
+                || reach.router() != joinedBehind
+                || !offers.get().equals(joinedWith);
+    }
+
+    private void leave(int nextRank) {
+        send(false, true);
+        seek(nextRank);
+    }
+
+    private void seek(int nextRank) {
+        state = State.SEEKING;
+        rank = nextRank;
+        welcome = null;
+        unanswered = 0;
+        homeCheckUs = NEVER;
+        leaveUs = NEVER;
+        dueUs = link.nowUs();
+        link.env().wakeAt(dueUs);
+    }
+
+    private void greet(long nowUs) {
+        if (offers.get().slots() == 0) {
+            history.alive(link.env().wallMs() / 1_000);
+            dueUs = nowUs + 2 * RETRY_US;
+        } else if (welcome != null && nowUs - welcome.heardUs < COOKIE_VALID_US) {
+            again = term != 0;
+            term = termIds.next(welcome.wallMs);
+            shard = welcome.shard;
+            state = State.JOINING;
+            joinedWith = offers.get();
+            joinedBehind = reach.router();
+            joinedUs = nowUs;
+            unanswered = 0;
+            rank %= link.ownRegion().shards().size();
+            homeCheckUs = nowUs + Backoff.jittered(MOVE_SPREAD_US, 0, link.env().random());
+            link.counters().increment(HomeCounter.TERMS);
+            join(nowUs);
+        } else {
+            rank += unanswered > 0 && unanswered % 2 == 0 ? 1 : 0;
+            reach.hello(link.shard(link.me().id(), rank), false);
+            retry(nowUs, unanswered / 3);
+        }
+    }
+
+    private void join(long nowUs) {
+        Welcome from = Objects.requireNonNull(welcome);
+        Offer offer = offers.get();
+        JoinEncoder join = link.begin(new JoinEncoder())
+                .term(term)
+                .stampUs(from.stampUs)
+                .cookie(from.cookie)
+                .clockUs(nowUs)
+                .again((short) (again ? 1 : 0))
+                .slots((short) offer.slots())
+                .uplinkBytesPerS(offer.uplinkBytesPerS())
+                .cacheBytes(offer.cacheBytes())
+                .busyShare((float) busyShare.getAsDouble());
+        reach.write(join.candidates());
+        write(join.habits());
+        link.send(shard, join);
+        retry(nowUs, unanswered);
+    }
+
+    private void beat(boolean wantsAck) {
+        long now = link.nowUs();
+        send(wantsAck, false);
+        if (wantsAck) {
+            retry(now, unanswered);
+        } else {
+            dueUs = now + beatUs - link.env().random().nextLong(beatUs / 32 + 1);
+        }
+    }
+
+    private void retry(long nowUs, int doublings) {
+        unanswered++;
+        dueUs = nowUs + Backoff.jittered(RETRY_US, Math.min(doublings, MOST_DOUBLINGS), link.env().random());
+    }
+
+    private void send(boolean wantsAck, boolean leaving) {
+        BeatEncoder beat = link.begin(new BeatEncoder())
+                .term(term)
+                .clockUs(link.nowUs())
+                .wantsAck((short) (wantsAck ? 1 : 0))
+                .leaving((short) (leaving ? 1 : 0));
+        write(beat.habits());
+        link.send(shard, beat);
+    }
+
+    private void write(HabitsEncoder habits) {
+        long wallS = link.env().wallMs() / 1_000;
+        history.alive(wallS);
+        Outlook outlook = history.outlook(wallS, OUTLOOK_HORIZON_S);
+        habits.uptimeS(outlook.uptimeS()).departuresPerDay(outlook.departuresPerDay()).habit(outlook.habit());
+    }
+}

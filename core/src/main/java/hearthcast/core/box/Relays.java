@@ -1,0 +1,113 @@
+package hearthcast.core.box;
+
+/**
+ * Stripes of segments that the box passes on without shelving them: a live rendition's, or those of a run that a crowd
+ * wants. Nobody orders this. A request under a relayed grant makes the box fetch that stripe, as a viewer would, and the
+ * next ones too; when requests stop, so does the box. Stripes stay in memory, and never wear the flash.
+ */
+final class Relays {
+    private static final long MOST_BYTES = 16 << 20;
+    private static final long KEEP_US = 40_000_000;
+    private static final int FETCH_US = 20_000_000;
+
+    /** How far beyond the newest request a relay fetches. Live viewers are seldom further behind. */
+    private static final int LIVE_AHEAD = 4;
+
+    private record Stripe(long segment, int chunks) {}
+
+    private record Kept(int bytes, long usedUs) {}
+
+    private final HomeLink link;
+    private final Fetcher fetcher;
+    private final Cache cache;
+    private final Runnable onArrival;
+
+    /** Least recently used first. */
+    private final SequencedMap<Stripe, Kept> kept = new LinkedHashMap<>();
+
+    private final Map<Stripe, Copy> coming = new HashMap<>();
+    private long keptBytes;
+
+    Relays(HomeLink link, Fetcher fetcher, Cache cache, Runnable onArrival) {
+        this.link = link;
+        this.fetcher = fetcher;
+        this.cache = cache;
+        this.onArrival = onArrival;
+    }
+
+    boolean has(long segment, int chunks) {
+        return kept.containsKey(new Stripe(segment, chunks));
+    }
+
+    /** A holder wants this stripe, or soon will. */
+    void want(long segment, int chunks) {
+        Title title = link.directory().catalog().title(SegmentKey.title(segment));
+        Track track = link.directory().catalog().track(segment);
+        if (title == null || track == null) {
+            return;
+        }
+        int sequence = SegmentKey.sequence(segment);
+        Kept known = kept.get(new Stripe(segment, chunks));
+        if (known != null) {
+            kept.putLast(new Stripe(segment, chunks), new Kept(known.bytes, link.nowUs()));
+        }
+        int end = Math.min(Shelf.runEnd(sequence), track.segments());
+        fetchFrom(segment, chunks, title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1));
+    }
+
+    void onWake() {
+        while (!kept.isEmpty()
+                && (keptBytes > MOST_BYTES || link.nowUs() - kept.firstEntry().getValue().usedUs > KEEP_US)) {
+            Map.Entry<Stripe, Kept> oldest = kept.pollFirstEntry();
+            keptBytes -= oldest.getValue().bytes;
+            cache.unrelay(oldest.getKey().segment, Chunks.first(oldest.getKey().chunks));
+        }
+    }
+
+    /** Fetches the first stripe from here to {@code last} that is not kept. Its arrival starts the next. */
+    private void fetchFrom(long segment, int chunks, int last) {
+        for (int sequence = SegmentKey.sequence(segment); sequence <= last; sequence++) {
+            Stripe stripe = new Stripe(SegmentKey.withSequence(segment, sequence), chunks);
+            Copy copy = coming.get(stripe);
+            if (copy != null) {
+                copy.last = Math.max(copy.last, last);
+                return;
+            } else if (!kept.containsKey(stripe)) {
+                copy = new Copy(stripe, last);
+                coming.put(stripe, copy);
+                fetcher.relay(stripe.segment, chunks, FETCH_US, copy);
+                return;
+            }
+        }
+    }
+
+    private final class Copy implements Requester {
+        private final Stripe stripe;
+        int last;
+
+        Copy(Stripe stripe, int last) {
+            this.stripe = stripe;
+            this.last = last;
+        }
+
+        @Override
+        public void onPlayed(long segment, Segment part, int centralBytes) {
+            coming.remove(stripe);
+            cache.relay(segment, Chunks.first(stripe.chunks), Chunks.rangeEnd(stripe.chunks), part);
+            kept.put(stripe, new Kept(part.content().length, link.nowUs()));
+            keptBytes += part.content().length;
+            link.counters().increment(HomeCounter.COPIES_RELAYED);
+            link.witness().copyStored(segment, part.content().length);
+            onArrival.run();
+            fetchFrom(segment, stripe.chunks, last);
+        }
+
+        @Override
+        public void onRefused(Refusal reason, int retryAfterMs) {
+            coming.remove(stripe);
+            if (reason != Refusal.NOT_PUBLISHED) {
+                link.counters().increment(HomeCounter.COPIES_FAILED);
+            }
+        }
+    }
+}

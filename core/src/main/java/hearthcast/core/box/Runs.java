@@ -1,0 +1,110 @@
+package hearthcast.core.box;
+
+/** The grants that a box is serving: admits each once, checks requests against them, and ends them. */
+final class Runs {
+    private static final int MOST_RUNS = 128;
+
+    private final HomeLink link;
+    private final Membership membership;
+    private final Outbox outbox;
+    private final List<GrantedRun> open = new ArrayList<>(0);
+
+    Runs(HomeLink link, Membership membership, Outbox outbox) {
+        this.link = link;
+        this.membership = membership;
+        this.outbox = outbox;
+    }
+
+    List<GrantedRun> open() {
+        return open;
+    }
+
+    /** A notice acts once, and not after its holder has been heard from. */
+    void onNotice(NoticeDecoder notice) {
+        Grant grant = Fields.grant(link.me().id(), notice.holder(), notice.permit());
+        GrantedRun run = find(grant) == null ? new GrantedRun(link, grant, link.mac().grantKey(grant)) : null;
+        if (run != null && admit(run)) {
+            run.introduce(Fields.address(notice.address()), Fields.address(notice.alternate()));
+            link.env().wakeAt(run.onWake(link.nowUs()));
+        }
+    }
+
+    /** The run that a framed request belongs to, or null if the request is forged, replayed or too late. */
+    @Nullable
+    GrantedRun onRequest(Inbound inbound, RequestDecoder request, long from) {
+        Grant grant = Fields.grant(link.me().id(), request.holder(), request.permit());
+        GrantedRun known = find(grant);
+        GrantedRun run = known != null ? known : new GrantedRun(link, grant, link.mac().grantKey(grant));
+        if (!inbound.isSealed(link.mac(run.key))) {
+            link.counters().increment(HomeCounter.LEASES_FORGED);
+            return null;
+        }
+        if (!run.accept(request, from)) {
+            return null;
+        }
+        if (known == null && !admit(run)) {
+            link.counters().increment(HomeCounter.LEASES_STALE);
+            run.tell(Progress.REFUSED, 0);
+            return null;
+        }
+        return run;
+    }
+
+    /** Whether the run's grant allows what it now requests. */
+    boolean allows(GrantedRun run) {
+        Grant grant = run.grant;
+        Title title = link.directory().catalog().title(SegmentKey.title(grant.segment()));
+        int track = SegmentKey.track(run.segment);
+        int top = SegmentKey.track(grant.segment());
+        return title != null
+                && run.segment == SegmentKey.of(title.id(), track, SegmentKey.sequence(run.segment))
+                && (grant.isRelayed() ? track == top : title.isWithin(track, top))
+                && grant.spans(SegmentKey.sequence(run.segment))
+                && (run.chunks & ~grant.chunks()) == 0
+                && run.leases < Run.leases(grant.mint())
+                && link.nowUs() < run.endUs();
+    }
+
+    void onWake() {
+        long now = link.nowUs();
+        for (int at = open.size() - 1; at >= 0; at--) {
+            GrantedRun run = open.get(at);
+            long overUs = Math.min(run.endUs() + link.tuning().maxLeaseUs(), run.heardUs + idleUs(run));
+            if (now >= overUs && now > run.grant.startByUs()) {
+                open.remove(at);
+                outbox.ended(run.grant.term(), run.grant.number());
+            } else {
+                link.env().wakeAt(run.onWake(now));
+            }
+        }
+    }
+
+    private long idleUs(GrantedRun run) {
+        Track track = link.directory().catalog().track(run.grant.segment());
+        return Sizes.runIdleUs(track == null ? 0 : track.segmentMs());
+    }
+
+    /** A run is forgotten only after its time to start, so none is admitted twice. */
+    private boolean admit(GrantedRun run) {
+        Grant grant = run.grant;
+        boolean admitted = grant.term() == membership.term()
+                && link.nowUs() <= grant.startByUs()
+                && open.size() < MOST_RUNS
+                && outbox.mayLease(grant.term(), grant.number(), run.endUs() + link.tuning().maxLeaseUs());
+        if (admitted) {
+            open.add(run);
+            membership.onGrant();
+            link.counters().increment(HomeCounter.RUNS);
+        }
+        return admitted;
+    }
+
+    private @Nullable GrantedRun find(Grant grant) {
+        for (GrantedRun run : open) {
+            if (run.grant.number() == grant.number() && run.grant.term() == grant.term()) {
+                return run;
+            }
+        }
+        return null;
+    }
+}

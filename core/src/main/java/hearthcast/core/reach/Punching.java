@@ -1,0 +1,21 @@
+package hearthcast.core.reach;
+
+/**
+ * The rules of a hole punch, which both homes start when the shard introduces them. Each first sends a datagram that only
+ * opens its own router, since a bare Linux router that hears from the other first gives the port away.
+ */
+public final class Punching {
+    /** Covers the difference between the shard's distances to the two homes. */
+    public static final long OPENING_US = 15_000;
+
+    private Punching() {}
+
+    /** Whether a punch works between these two over IPv4. A fresh port gets in only where ports are not filtered. */
+    public static boolean works(Router one, Router other) {
+        return !(one == Router.SYMMETRIC && filtersPorts(other)) && !(other == Router.SYMMETRIC && filtersPorts(one));
+    }
+
+    public static boolean filtersPorts(Router router) {
+        return router == Router.PORT_RESTRICTED || router == Router.SYMMETRIC;
+    }
+}

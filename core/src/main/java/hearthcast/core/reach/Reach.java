@@ -1,0 +1,93 @@
+package hearthcast.core.reach;
+
+/**
+ * Learns what kind of router the home is behind, by greeting two servers at once, as in RFC 5780. If they see different
+ * addresses the router is symmetric. If an answer from another port of the first gets in, it does not filter by port. A
+ * lost datagram makes the router look stricter than it is, which costs choice but no connection.
+ */
+public final class Reach {
+    private static final long FIRST_RETRY_US = 500_000;
+    private static final int MOST_DOUBLINGS = 6;
+
+    /** A device may move to another network. */
+    private static final long AGAIN_US = 3_600_000_000L;
+
+    private final HomeLink link;
+    private Router router = Router.PORT_RESTRICTED;
+    private long dueUs;
+    private long greetedUs = -1;
+    private int attempts;
+    private long seen;
+    private long seenBy;
+    private boolean openAside;
+
+    public Reach(HomeLink link, long delayUs) {
+        this.link = link;
+        this.dueUs = link.nowUs() + delayUs;
+    }
+
+    public Router router() {
+        return router;
+    }
+
+    public void write(CandidatesEncoder into) {
+        long lan = 0;
+        long ipv6 = 0;
+        for (long address : link.env().ownAddresses()) {
+            if (Address.isIpv6(address)) {
+                ipv6 = address;
+            } else {
+                lan = address;
+            }
+        }
+        Fields.write(lan, into.router(router).lan());
+        Fields.write(ipv6, into.ipv6());
+    }
+
+    public void hello(long server, boolean aside) {
+        HelloEncoder hello = link.begin(new HelloEncoder()).clockUs(link.nowUs()).server(server);
+        link.sendPadded(server, hello.aside((short) (aside ? 1 : 0)), Sizes.HELLO_BYTES);
+    }
+
+    public void onWake() {
+        long now = link.nowUs();
+        if (now >= dueUs) {
+            long first = link.shard(link.me().id(), attempts);
+            long second = link.shard(link.me().id(), attempts + 1);
+            List<Long> origins = link.directory().topology().origins();
+            greetedUs = now;
+            seen = 0;
+            openAside = false;
+            hello(first, true);
+            if (second != first || !origins.isEmpty()) {
+                hello(second != first ? second : origins.get(attempts % origins.size()), false);
+            }
+            dueUs = now + Backoff.jittered(FIRST_RETRY_US, Math.min(attempts++, MOST_DOUBLINGS), link.env().random());
+        }
+        link.env().wakeAt(dueUs);
+    }
+
+    public void onWelcome(WelcomeDecoder welcome) {
+        // The two greetings leave within a moment of each other.
+        if (greetedUs < 0 || welcome.clockUs() < greetedUs || welcome.clockUs() > greetedUs + FIRST_RETRY_US / 4) {
+            return;
+        }
+        long address = Fields.address(welcome.seen());
+        openAside |= welcome.aside() != 0;
+        boolean second = seen != 0 && welcome.server() != seenBy;
+        if (second && address != seen && Address.isIpv6(address) == Address.isIpv6(seen)) {
+            router = Router.SYMMETRIC;
+            greetedUs = -1;
+        } else if (openAside) {
+            router = link.env().ownAddresses().contains(address) ? Router.OPEN : Router.RESTRICTED;
+        } else if (second) {
+            router = Router.PORT_RESTRICTED;
+        }
+        if (second) {
+            attempts = 0;
+            dueUs = link.nowUs() + AGAIN_US;
+        }
+        seen = address;
+        seenBy = welcome.server();
+    }
+}

@@ -1,0 +1,5 @@
+/** What a home learns about its router, and which homes can connect. */
+@NullMarked
+package hearthcast.core.reach;
+
+import org.jspecify.annotations.NullMarked;

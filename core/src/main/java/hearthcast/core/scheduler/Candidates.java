@@ -1,0 +1,66 @@
+package hearthcast.core.scheduler;
+
+/** How a home can be reached: where its datagrams come from, and what it says about its router and other addresses. */
+final class Candidates {
+    /** How many kinds {@link #kind} tells apart. */
+    static final int KINDS = 8;
+
+    private static final int HAS_IPV6 = 4;
+
+    long address;
+    Router router = Router.PORT_RESTRICTED;
+    private long lan;
+    private long ipv6High;
+    private long ipv6Low;
+    private int ipv6Port;
+
+    static Router routerOf(int kind) {
+        return Router.get((short) (kind & (HAS_IPV6 - 1)));
+    }
+
+    static boolean hasIpv6(int kind) {
+        return (kind & HAS_IPV6) != 0;
+    }
+
+    /** IPv6 addresses are kept as numbers, since the table of handles is for those that this process talks to. */
+    void read(CandidatesDecoder message, long sender) {
+        address = sender;
+        router = message.router();
+        lan = message.lan().high() == 0 ? Fields.address(message.lan()) : 0;
+        ipv6High = message.ipv6().high();
+        ipv6Low = message.ipv6().low();
+        ipv6Port = message.ipv6().port();
+        if (Address.isIpv6(sender)) {
+            // Its public IPv4 address is unknown, so only a box that needs no punch can be reached that way.
+            router = Router.SYMMETRIC;
+            ipv6High = Address.high(sender);
+            ipv6Low = Address.low(sender);
+            ipv6Port = Address.port(sender);
+        }
+    }
+
+    /** The router's kind, and whether the home has IPv6. */
+    int kind() {
+        return router.value() | (ipv6High != 0 || ipv6Low != 0 ? HAS_IPV6 : 0);
+    }
+
+    boolean sharesRouterWith(Candidates other) {
+        return lan != 0 && lan != address && other.lan != 0 && Address.sameHost(address, other.address);
+    }
+
+    boolean canConnectTo(Candidates other) {
+        return Punching.works(router, other.router) || hasIpv6(kind() & other.kind()) || sharesRouterWith(other);
+    }
+
+    /** Writes where {@code other} should look for this home. A private address goes only to a home behind the same router. */
+    void introduce(Candidates other, EndpointEncoder first, EndpointEncoder second) {
+        Fields.write(address, first);
+        if (sharesRouterWith(other)) {
+            Fields.write(lan, second);
+        } else if (hasIpv6(kind() & other.kind()) && !Address.isIpv6(address)) {
+            second.high(ipv6High).low(ipv6Low).port(ipv6Port);
+        } else {
+            Fields.write(0, second);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package hearthcast.core.scheduler;
+
+/** What the shard's usable boxes add up to, counted afresh about every two seconds. */
+final class Census {
+    private static final int TICKS = 80;
+ private static final long GROWING_US = 2_000_000;
+
+    private static final class Sums {
+        final int[] byRouter = new int[Candidates.KINDS / 2];
+        int known;
+        int boxes;
+        int reachable;
+        int slots;
+        double busySlots;
+        double bytesPerS;
+        double bookedBytesPerS;
+        double cacheBytes;
+    }
+
+    private final Roster roster;
+    private final Counters<ShardCounter> counters;
+    private Sums latest = new Sums();
+    private Sums counting = new Sums();
+    private int cursor;
+ private int settledBoxes;
+ private long grewUs;
+ private long nowUs;
+
+    Census(Roster roster, Counters<ShardCounter> counters) {
+        this.roster = roster;
+        this.counters = counters;
+    }
+
+    int boxes() {
+        return latest.boxes;
+    }
+
+    /** Whether most of the boxes that were here lately are away. */
+    boolean isOutage() {
+        return latest.boxes < latest.known * 2 / 3;
+    }
+
+    /** Whether boxes are arriving in numbers, as at a start or after an outage. */
+ boolean isGrowing() {
+ return nowUs - grewUs < GROWING_US;
+}
+
+    /** The share of the boxes' uplink that is booked. */
+    double load() {
+        return latest.bytesPerS == 0 ? 0 : latest.bookedBytesPerS / latest.bytesPerS;
+    }
+
+    double cacheBytes() {
+        return latest.cacheBytes;
+    }
+
+    void onTick(long atUs) {
+ nowUs = atUs;
+        for (int left = Math.max(256, roster.size() / TICKS); left > 0 && cursor < roster.size(); left--) {
+            Member box = roster.at(cursor++);
+            counting.known += box == null || box.left ? 0 : 1;
+            if (box != null && roster.isUsable(box, nowUs)) {
+                count(box);
+            }
+        }
+        if (cursor >= roster.size()) {
+            latest = counting;
+            counting = new Sums();
+            cursor = 0;
+ if (latest.boxes > settledBoxes * 1.1) {
+ grewUs = nowUs;
+ settledBoxes = latest.boxes;
+}
+ settledBoxes = Math.min(settledBoxes, latest.known);
+            counters.set(ShardCounter.NOW_BOXES, latest.boxes);
+            counters.set(ShardCounter.NOW_BOXES_REACHABLE, latest.reachable);
+            counters.set(ShardCounter.NOW_SLOTS, latest.slots);
+            counters.set(ShardCounter.NOW_LEASED_SLOTS, Math.round(latest.busySlots));
+            for (int kind = 0; kind < latest.byRouter.length; kind++) {
+                counters.set(ShardCounter.boxes(Candidates.routerOf(kind)), latest.byRouter[kind]);
+            }
+        }
+    }
+
+    /** One wild claim must not skew the sums, so a box counts for at most a few times the mean. */
+    private void count(Member box) {
+        double most = latest.boxes == 0 ? Double.MAX_VALUE : 8.0 / latest.boxes;
+        double bytesPerS = Math.min(box.bytesPerS, most * Math.max(1, latest.bytesPerS));
+        Router router = box.candidates.router;
+        counting.boxes++;
+        counting.byRouter[router.value()]++;
+        counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(box.candidates.kind()) ? 1 : 0;
+        counting.slots += box.slots;
+        counting.busySlots += box.slots * Math.min(1, box.load());
+        counting.bytesPerS += bytesPerS;
+        counting.bookedBytesPerS += bytesPerS * Math.min(1, box.load());
+        counting.cacheBytes += Math.clamp((double) box.cacheBytes, 0, most * Math.max(1, latest.cacheBytes));
+    }
+}

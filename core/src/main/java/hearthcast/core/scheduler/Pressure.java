@@ -1,0 +1,62 @@
+package hearthcast.core.scheduler;
+
+/**
+ * The one controller for a shortage of boxes, or of a link. Its input is whether urgent asks find room even on the lowest
+ * rung. While they do not, top rungs are using capacity that others need, so it cuts the share of its bytes that every
+ * viewer gets, by mixing the two rungs on either side. While they do, the share grows back.
+ */
+final class Pressure {
+    private static final long WINDOW_US = 250_000;
+    private static final double LEAST_SHARE = 0.05;
+
+    /** A viewer keeps its place in the order of lowering for this long, so that its picture does not flap. */
+    private static final long TURN_US = 30_000_000;
+
+    private double share = 1;
+    private long windowEndUs;
+    private int asks;
+    private int starved;
+
+    /** From 0 to 1: the higher, the sooner this viewer is lowered. */
+    static double turn(long viewer, long nowUs) {
+        long offsetUs = Math.floorMod(Scatter.mix(viewer), TURN_US);
+        return Scatter.unit(viewer + ((nowUs + offsetUs) / TURN_US << 56));
+    }
+
+    double share() {
+        return share;
+    }
+
+    void onAsk(boolean foundNoRoom) {
+        asks++;
+        starved += foundNoRoom ? 1 : 0;
+    }
+
+    /** @param load the share of the capacity that is booked */
+    void onTick(double load, long nowUs) {
+        if (nowUs >= windowEndUs) {
+            windowEndUs = nowUs + WINDOW_US;
+            boolean isShort = starved > 1 && starved * 50 > asks && load > 0.6;
+            double idle = Math.max(0, 0.8 - load);
+            share = Math.clamp(share * (isShort ? 0.93 : 1.004 + 0.25 * idle), LEAST_SHARE, 1);
+            asks = 0;
+            starved = 0;
+        }
+    }
+
+    /** The track for this viewer, on the ladder from {@code top} down. */
+    int track(long viewer, Title title, int top, long nowUs) {
+        int track = top;
+        for (int rungs = share == 1 ? 0 : title.rungsBelow(top); rungs > 0; rungs--) {
+            double bytes = share * title.tracks().get(top).segmentBytes();
+            int lower = title.descend(track, 1);
+            double above = title.tracks().get(track).segmentBytes();
+            double below = title.tracks().get(lower).segmentBytes();
+            if (bytes >= below) {
+                return bytes >= below + turn(viewer, nowUs) * (above - below) ? track : lower;
+            }
+            track = lower;
+        }
+        return track;
+    }
+}

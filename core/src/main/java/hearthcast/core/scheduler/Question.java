@@ -1,0 +1,94 @@
+package hearthcast.core.scheduler;
+
+/** An ask, read out of its datagram. The placement path reuses one. The fields are described in the wire schema. */
+final class Question {
+    final Candidates candidates = new Candidates();
+    final long[] avoid = new long[Sizes.MAX_AVOIDED];
+    int avoided;
+    long home;
+    int epoch;
+    long nowUs;
+    long number;
+    long segment;
+    int whole;
+    int unbooked;
+    int missing;
+    int slackUs;
+    int spares;
+    float lineBytesPerS;
+    Purpose purpose = Purpose.PLAY;
+    boolean first;
+    boolean central;
+    boolean flexible;
+    boolean lastResort;
+    boolean urgent;
+    boolean distrust;
+    boolean crowd;
+    boolean buffered;
+
+    /** Leaves the decoder at the reviews. */
+    void read(AskDecoder ask, ServerLink link, long readUs) {
+        home = link.inbound().home();
+        epoch = link.inbound().epoch();
+        nowUs = readUs;
+        number = ask.number();
+        segment = ask.segment();
+        whole = ask.whole();
+        unbooked = ask.unbooked() & whole;
+        missing = ask.missing() & whole;
+        slackUs = Math.max(1, ask.slackUs());
+        spares = ask.spares();
+        lineBytesPerS = ask.lineBytesPerS() > 0 ? ask.lineBytesPerS() : Float.MAX_VALUE;
+        purpose = ask.purpose();
+        candidates.read(ask.candidates(), link.sender());
+        AskFlagsDecoder flags = ask.flags();
+        first = flags.first();
+        central = flags.central();
+        flexible = flags.flexible();
+        lastResort = flags.lastResort();
+        urgent = flags.urgent();
+        distrust = flags.distrust();
+        crowd = flags.crowd();
+        buffered = flags.buffered();
+        avoided = 0;
+        for (AskDecoder.AvoidDecoder source : ask.avoid()) {
+            if (avoided < avoid.length) {
+                avoid[avoided++] = source.source();
+            }
+        }
+    }
+
+    int sequence() {
+        return SegmentKey.sequence(segment);
+    }
+
+    int track() {
+        return SegmentKey.track(segment);
+    }
+
+    /** The chunks to book on this track. A change of rung starts the segment afresh. */
+    int unbookedOn(int track) {
+        return track == track() ? unbooked : whole;
+    }
+
+    int missingOn(int track) {
+        return track == track() || missing == 0 ? missing : whole;
+    }
+
+    boolean isForViewer() {
+        return purpose == Purpose.PLAY || purpose == Purpose.STARTUP;
+    }
+
+    boolean isForShelf() {
+        return purpose == Purpose.STOCK || purpose == Purpose.SEED;
+    }
+
+    boolean avoids(long source) {
+        for (int at = 0; at < avoided; at++) {
+            if (avoid[at] == source) {
+                return true;
+            }
+        }
+        return source == home;
+    }
+}

@@ -1,0 +1,190 @@
+package hearthcast.core.scheduler;
+
+/**
+ * Takes boxes in, hears their beats, and notices when they stop.
+ *
+ * <p>A box joins with a cookie, under a key drawn at start, which shows that it receives at its address.
+ */
+final class Registry {
+    private static final int STAY_HORIZON_S = 60;
+
+    /** No box is believed to upload faster than a gigabit. */
+    private static final long MOST_BYTES_PER_S = 125_000_000;
+
+    /** A box that is back within this time keeps its reputation, and need not list its shelves again. */
+    private static final long REMEMBER_US = 600_000_000;
+
+    private static final long COOKIE_VALID_US = 20_000_000;
+
+    /** About how long the runs that another shard granted go on. */
+    private static final long INHERITED_US = 25_000_000;
+
+    /** Every box is looked at once in this many ticks. */
+    private static final int SWEEP_TICKS = 8;
+
+    private final ServerLink link;
+    private final Roster roster;
+    private final Tuning tuning;
+    private final Counters<ShardCounter> counters;
+    private final Mac cookies = new Mac();
+    private final StayPredictor predictor = new StayPredictor(STAY_HORIZON_S);
+    private final AckEncoder ack = new AckEncoder();
+    private final Candidates offered = new Candidates();
+    private boolean draining;
+    private int cursor;
+    private long strangerRejoinedUs = Long.MIN_VALUE / 2;
+
+    Registry(ServerLink link, Roster roster, Tuning tuning, Counters<ShardCounter> counters, Key cookieKey) {
+        this.link = link;
+        this.roster = roster;
+        this.tuning = tuning;
+        this.counters = counters;
+        cookies.use(cookieKey);
+    }
+
+    void drain(boolean now) {
+        draining = now;
+    }
+
+    /** When a box that was serving already last joined from elsewhere, as they do for a while after a restart. */
+    long strangerRejoinedUs() {
+        return strangerRejoinedUs;
+    }
+
+    /** Any home is told where it is seen from. Only one that may join gets a cookie. */
+    void onHello(HelloDecoder hello, boolean isLocal, long nowUs) {
+        link.welcome(hello, nowUs, isLocal && !draining ? cookie(nowUs) : 0);
+    }
+
+    void onJoin(JoinDecoder join, long nowUs) {
+        offered.read(join.candidates(), link.sender());
+        boolean sane = join.slots() > 0 && join.slots() <= Offer.MAX_SLOTS && join.uplinkBytesPerS() > 0;
+        boolean proven = join.cookie() == cookie(join.stampUs()) && nowUs - join.stampUs() < COOKIE_VALID_US;
+        Member box = sane && proven ? roster.byId(link.inbound().home()) : null;
+        if (sane && proven && box == null) {
+            box = roster.add(link.inbound().home());
+            strangerRejoinedUs = join.again() != 0 ? nowUs : strangerRejoinedUs;
+        }
+        // A copy of an earlier join must not put back a term that has ended.
+        if (box != null && box.term != join.term() && join.stampUs() >= box.joinStampUs) {
+            open(box, join, nowUs);
+        }
+        if (box == null || box.term != join.term()) {
+            counters.increment(ShardCounter.TERMS_REFUSED);
+            replyUnknown(join.term());
+            return;
+        }
+        hear(box, join.clockUs(), join.habits(), nowUs);
+        acknowledge(box, Standing.GOOD, nowUs);
+    }
+
+    void onBeat(BeatDecoder beat, long nowUs) {
+        Member box = member(beat.term());
+        if (box == null) {
+            replyUnknown(beat.term());
+            return;
+        }
+        counters.increment(ShardCounter.RENEWALS);
+        box.left |= beat.leaving() != 0;
+        hear(box, beat.clockUs(), beat.habits(), nowUs);
+        if (beat.wantsAck() != 0 || draining) {
+            acknowledge(box, Standing.GOOD, nowUs);
+        }
+    }
+
+    /** The sender of the current datagram, if it has joined for this term from this address. */
+    @Nullable
+    Member member(long term) {
+        Member box = roster.byId(link.inbound().home());
+        return box != null && box.term == term && box.candidates.address == link.sender() ? box : null;
+    }
+
+    void acknowledge(Member box, Standing standing, long nowUs) {
+        counters.increment(ShardCounter.ACKS);
+        link.begin(ack).term(box.term).stampUs(nowUs).digest(box.digest);
+        ack.standing(draining && standing == Standing.GOOD ? Standing.DRAINING : standing);
+        link.send(box.candidates.address, box.id, box.epoch, ack);
+    }
+
+    void onTick(long nowUs) {
+        int end = Math.min(roster.size(), cursor + Math.ceilDiv(roster.size(), SWEEP_TICKS));
+        for (; (cursor = roster.nextDue(cursor, end, nowUs)) < end; cursor++) {
+            Member box = roster.at(cursor);
+            if (box != null) {
+                review(box, nowUs);
+            }
+        }
+        cursor = end < roster.size() ? end : 0;
+    }
+
+    private void review(Member box, long nowUs) {
+        long dueUs = roster.silentFromUs(box);
+        // One lost beat is no departure.
+        long goneUs = dueUs + tuning.beatUs();
+        if (nowUs - box.heardUs >= REMEMBER_US) {
+            roster.remove(box);
+            return;
+        } else if (goneUs <= nowUs) {
+            learn(box, false);
+            dueUs = box.heardUs + REMEMBER_US;
+        } else if (dueUs <= nowUs) {
+            dueUs = goneUs;
+        }
+        roster.setDue(box, Math.min(dueUs, Bookings.expire(box, nowUs)));
+        roster.rescore(box, nowUs);
+    }
+
+    private void open(Member box, JoinDecoder join, long nowUs) {
+        counters.increment(ShardCounter.TERMS);
+        box.term = join.term();
+        box.joinStampUs = join.stampUs();
+        box.candidates.read(join.candidates(), link.sender());
+        box.epoch = link.inbound().epoch();
+        box.slots = join.slots();
+        box.left = false;
+        box.clockLeadUs = join.clockUs() - nowUs;
+        box.cacheBytes = join.cacheBytes();
+        float advertised = (float) Math.min(join.uplinkBytesPerS(), MOST_BYTES_PER_S);
+        if (advertised != box.advertisedBytesPerS) {
+            Reputation.onAdvertised(box, advertised);
+            box.advertisedBytesPerS = advertised;
+        }
+        double busyShare = join.busyShare() > 0 ? Math.min(1, join.busyShare()) : 0;
+        Bookings.open(box, busyShare * advertised, nowUs + INHERITED_US);
+        ShelfIndex.onNewTerm(box, nowUs);
+    }
+
+    private void hear(Member box, long clockUs, HabitsDecoder habits, long nowUs) {
+        // A beat that was delayed makes the box's clock look slow, by more than drift can explain.
+        long elapsedUs = nowUs - box.heardUs;
+        box.clockLeadUs = Math.max(clockUs - nowUs, box.clockLeadUs - (elapsedUs - Tuning.discountDrift(elapsedUs)));
+        box.heardUs = nowUs;
+        RollCall.onHeard(box);
+        if (box.sampledUs < 0 || nowUs - box.sampledUs >= STAY_HORIZON_S * 1_000_000L) {
+            learn(box, true);
+            box.uptimeS = habits.uptimeS();
+            box.departuresPerDay = habits.departuresPerDay();
+            box.habit = habits.habit();
+            box.sampledUs = nowUs;
+            box.stays = tuning.prediction() ? (float) predictor.pStays(box.uptimeS, box.departuresPerDay, box.habit) : 1;
+        }
+        Reputation.forgive(box, Math.min(elapsedUs, tuning.beatUs()));
+        roster.setDue(box, Math.min(roster.silentFromUs(box), Bookings.expire(box, nowUs)));
+        roster.rescore(box, nowUs);
+    }
+
+    private void learn(Member box, boolean stayed) {
+        if (box.sampledUs >= 0) {
+            predictor.learn(box.uptimeS, box.departuresPerDay, box.habit, stayed);
+            box.sampledUs = -1;
+        }
+    }
+
+    private void replyUnknown(long term) {
+        link.reply(link.begin(ack).term(term).standing(Standing.UNKNOWN).stampUs(0).digest(0));
+    }
+
+    private long cookie(long stampUs) {
+        return cookies.cookie(link.inbound().home(), link.sender(), stampUs);
+    }
+}

@@ -1,0 +1,268 @@
+package hearthcast.core.scheduler;
+
+/**
+ * Directs background copies. It walks round the shard's shelves, seeding cells that no box has and giving those that are
+ * short of copies to boxes with room. A starved shelf may displace others from full caches, and is visited out of turn.
+ *
+ * <p>Of all the shards that keep a shelf, in all regions, one seeds it from the origin. The others copy from that one's boxes.
+ */
+final class Replicator {
+    private static final int SHELVES_PER_TICK = 32;
+
+    /** The walk slows to this pace when it has found nothing to do for a while. */
+    private static final int IDLE_SHELVES_PER_TICK = 2;
+
+    private static final long IDLE_AFTER_US = 1_000_000;
+    private static final int RECRUIT_SAMPLES = 8;
+    private static final int LEAST_COPIES = 3;
+
+    /** Few shelves are seeded at once, so that each finishes and can be passed on. */
+    private static final int LEAST_SEEDERS = 8;
+
+    private static final int BOXES_PER_SEEDER = 500;
+
+    /** How long a shard waits for the one that should seed a shelf, and ten times that while the cap is precious. */
+    private static final long SEEDER_PATIENCE_US = 30_000_000;
+
+    private static final int FEW_BOXES = 20;
+
+    /** At most this share of the boxes, but at least so many, start a fill each second. */
+    private static final double FILLS_PER_BOX_S = 0.002;
+
+    private static final double LEAST_FILLS_PER_S = 50;
+
+    /** Shares of its due copies: below the first a shelf is given to boxes with room, below the second to full ones. */
+    private static final double SHORT = 0.8;
+
+    private static final double STARVED = 0.3;
+
+    /** Copies beyond this many, and beyond those that demand needs, would only wear the boxes' flash. */
+    private static final int PLENTY = 64;
+
+    /** A shelf needs so many copies for each run that is asked of it in a run's time. */
+    private static final double COPIES_PER_RUN = 3;
+
+    private static final long DEMAND_US = 60_000_000;
+
+    /** Above this share of the shard's uplink, only starved shelves are copied. */
+    private static final double BUSY_LOAD = 0.45;
+
+    /** What the replicator remembers about one shelf. */
+    private static final class Progress {
+        final List<Member> fillers = new ArrayList<>(0);
+        @Nullable Member seeder;
+        long missingSinceUs = -1;
+        int missingTier = Shelf.TIERS;
+        double runs;
+        long countedUs;
+        boolean queued;
+    }
+
+    /** Sends a box its order. */
+    interface Orders {
+        void fill(Member box, int shelf, int cells, boolean displace, boolean seed);
+    }
+
+    private final Roster roster;
+    private final ShelfIndex index;
+    private final Census census;
+    private final Survey survey;
+    private final RandomGenerator random;
+    private final Orders orders;
+    private final IntArrayQueue urgent = new IntArrayQueue();
+    private final List<Member> seeders = new ArrayList<>();
+
+    /** For each tier, how many shelves have it as their lowest that nobody holds. */
+    private final int[] missingByTier = new int[Shelf.TIERS + 1];
+
+    private ShelfPlan plan;
+    private Progress[] progress = {};
+    private IntPredicate seedsHere = _ -> true;
+    private double fills;
+    private int cursor;
+    private long orderedUs;
+    private long nowUs;
+    private boolean cold;
+
+    Replicator(Roster roster, ShelfIndex index, Census census, RandomGenerator random, Orders orders, ShelfPlan plan) {
+        this.roster = roster;
+        this.index = index;
+        this.census = census;
+        this.random = random;
+        this.orders = orders;
+        this.survey = new Survey(roster, index);
+        this.plan = plan;
+    }
+
+    ShelfPlan plan() {
+        return plan;
+    }
+
+    /** Shelves with new cells are visited first. */
+    void follow(ShelfPlan next, IntPredicate isSeeder) {
+        Progress[] carried = new Progress[next.shelves.length];
+        urgent.clear();
+        Arrays.fill(missingByTier, 0);
+        for (int at = 0; at < carried.length; at++) {
+            int before = progress.length == 0 ? -1 : Arrays.binarySearch(plan.shelves, next.shelves[at]);
+            carried[at] = before < 0 ? new Progress() : progress[before];
+            carried[at].queued |= before < 0 || (next.cells[at] & ~plan.cells[before]) != 0;
+            missingByTier[carried[at].missingTier]++;
+            if (carried[at].queued) {
+                urgent.offerInt(at);
+            }
+        }
+        plan = next;
+        progress = carried;
+        seedsHere = isSeeder;
+        orderedUs = nowUs;
+    }
+
+    /**
+     * @param settled false while boxes are still arriving, when every shelf looks starved
+     * @param isCold whether viewers want far more of what nobody holds than the cap can carry
+     */
+    void onTick(long elapsedUs, boolean settled, boolean isCold, long atUs) {
+        nowUs = atUs;
+        cold = isCold;
+        if (!settled || census.isOutage() || census.boxes() == 0) {
+            return;
+        }
+        double perS = Math.max(LEAST_FILLS_PER_S, roster.size() * FILLS_PER_BOX_S);
+        fills = Math.min(perS, fills + perS * (double) elapsedUs / 1e6);
+        seeders.removeIf(this::hasFinished);
+        int shelves = nowUs - orderedUs < IDLE_AFTER_US ? SHELVES_PER_TICK : IDLE_SHELVES_PER_TICK;
+        for (int left = Math.min(urgent.size(), shelves); left > 0; left--) {
+            int at = urgent.pollInt();
+            progress[at].queued = false;
+            visit(at);
+        }
+        for (int left = Math.min(progress.length, shelves / 2); left > 0; left--) {
+            cursor = (cursor + 1) % progress.length;
+            visit(cursor);
+        }
+    }
+
+    /** How many usable boxes hold all of the title's part of the shelf. */
+    int copies(int shelf, int title, Catalog catalog, long atUs) {
+        survey.look(shelf, atUs);
+        int cells = Shelf.cells(shelf, catalog) & Shelf.titleCells(title);
+        return (cells & ~survey.present) == 0 ? survey.copies(title % Shelf.TITLES) : 0;
+    }
+
+    private void visit(int at) {
+        Progress shelf = progress[at];
+        shelf.fillers.removeIf(box -> hasFinished(box) || box.fillingShelf != plan.shelves[at]);
+ Member seeder = shelf.seeder;
+ shelf.seeder = seeder == null || hasFinished(seeder) || seeder.fillingShelf != plan.shelves[at] ? null : seeder;
+        survey.look(plan.shelves[at], nowUs);
+        Holders holders = index.holders(plan.shelves[at]);
+        shelf.runs = shelf.runs * Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US) + (holders.size == 0 ? 0 : holders.asks);
+        shelf.countedUs = nowUs;
+        holders.asks = 0;
+        boolean pressing = seed(at, shelf) | replicate(at, shelf);
+        if (pressing && !shelf.queued) {
+            shelf.queued = true;
+            urgent.offerInt(at);
+        }
+    }
+
+    /** Returns whether some cell is on no box. */
+    private boolean seed(int at, Progress shelf) {
+        int missing = plan.cells[at] & ~survey.present;
+        int tier = 0;
+        while (tier < Shelf.TIERS && (missing & Shelf.tierCells(tier)) == 0) {
+            tier++;
+        }
+        missingByTier[shelf.missingTier]--;
+        missingByTier[tier]++;
+        shelf.missingSinceUs = missing == 0 ? -1 : tier != shelf.missingTier ? nowUs : shelf.missingSinceUs;
+        shelf.missingTier = tier;
+        if (missing == 0 || fills < 1 || shelf.seeder != null) {
+            return missing != 0;
+        }
+        long patienceUs = census.boxes() < FEW_BOXES ? 0 : SEEDER_PATIENCE_US * (cold ? 10 : 1);
+        boolean fromOrigin = seedsHere.test(plan.shelves[at]) || nowUs - shelf.missingSinceUs >= patienceUs;
+        int wanted = Survey.ofTitles(missing) & plan.cells[at];
+        for (int other = 0; other < Shelf.TIERS && cold; other++) {
+            // While the cap is precious, every shelf gets its lowest rungs before any gets the next.
+            wanted &= other > tier ? ~Shelf.tierCells(other) : -1;
+            wanted = other < tier && missingByTier[other] > 0 && nowUs - shelf.missingSinceUs < SEEDER_PATIENCE_US ? 0 : wanted;
+        }
+        if (wanted != 0 && (!fromOrigin || seeders.size() < LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER)) {
+            shelf.seeder = order(at, wanted, due(at) >= 1 || shelf.runs > 1, fromOrigin);
+            if (shelf.seeder != null && fromOrigin) {
+                seeders.add(shelf.seeder);
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the shelf is starved of copies. */
+    private boolean replicate(int at, Progress shelf) {
+        double due = due(at);
+        double forDemand = survey.load > Math.max(BUSY_LOAD / 2, 1.2 * census.load()) ? COPIES_PER_RUN * shelf.runs : 0;
+        double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
+        double enough = Math.max(Math.max(least, forDemand), Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs));
+        double starved = Math.max(forDemand, due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, PLENTY / 4)));
+        int wanted = 0;
+        int fewest = Integer.MAX_VALUE;
+        for (int title = 0; title < Shelf.TITLES; title++) {
+            int cells = survey.present & plan.cells[at] & Shelf.titleCells(title);
+            wanted |= survey.copies(title) + shelf.fillers.size() < Math.min(enough, census.boxes()) ? cells : 0;
+            fewest = cells == 0 ? fewest : Math.min(fewest, survey.copies(title));
+        }
+        boolean isStarved = fewest < Math.min(starved, census.boxes());
+        // Each copy needs a source, so their number can only about double at a time.
+        if (fills >= 1 && shelf.fillers.size() <= fewest && (isStarved || census.load() < BUSY_LOAD)) {
+            Member filler = survey.behind != null && order(survey.behind, at, survey.behindCells, true, false)
+                    ? survey.behind
+                    : wanted == 0 ? null : order(at, wanted, fewest + shelf.fillers.size() < starved, false);
+            if (filler != null) {
+                shelf.fillers.add(filler);
+            }
+        }
+        return isStarved || fewest < least;
+    }
+
+    private double due(int at) {
+        return census.cacheBytes() * Shelf.CACHE_SHARE * plan.weights[at];
+    }
+
+    /** Finds a box for these cells: a holder of the shelf, one with room, or if it may displace, any. */
+    private @Nullable Member order(int at, int wanted, boolean displace, boolean seed) {
+        if (survey.idle != null && order(survey.idle, at, wanted, displace, seed)) {
+            return survey.idle;
+        }
+        for (int sample = 0; sample < (displace ? 2 : 1) * RECRUIT_SAMPLES; sample++) {
+            Member box = roster.anyOne(random);
+            // A guest from a failed shard will leave again. A first copy must be where most others can reach it.
+            boolean suits = box != null
+                    && survey.isIdle(box, nowUs)
+                    && (census.boxes() < FEW_BOXES
+                            || (plan.region.choice(box.id, 0) == plan.shard
+                                    && ((wanted & ~survey.present) == 0 || box.candidates.router != Router.SYMMETRIC)));
+            if (box != null && suits && order(box, at, wanted, sample >= RECRUIT_SAMPLES, seed)) {
+                return box;
+            }
+        }
+        return null;
+    }
+
+    private boolean order(Member box, int at, int wanted, boolean displace, boolean seed) {
+        int lacking = wanted & ~index.cells(plan.shelves[at], box);
+        int portion = plan.portion(at, lacking, box.cacheBytes, seed ? 0 : random.nextInt(Shelf.TITLES));
+        if (portion == 0 || !survey.isIdle(box, nowUs) || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
+            return false;
+        }
+        fills--;
+        orderedUs = nowUs;
+        ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
+        orders.fill(box, plan.shelves[at], portion, displace, seed);
+        return true;
+    }
+
+    private boolean hasFinished(Member filler) {
+        return filler.fillingUntilUs <= nowUs || !roster.isPresent(filler, nowUs);
+    }
+}

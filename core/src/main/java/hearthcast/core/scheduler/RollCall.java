@@ -1,0 +1,106 @@
+package hearthcast.core.scheduler;
+
+/**
+ * Finds out whether boxes that viewers complain of are still there, and notices when many have gone together.
+ *
+ * <p>A box that is called gets no work until it answers. Only calls that go unanswered raise the alarm, so a pair that
+ * cannot connect, or a congested path, is never taken for an outage.
+ */
+final class RollCall {
+    private static final long ANSWER_US = 300_000;
+
+    /** So many unanswered calls within about a second, and this share of the boxes, are no ordinary churn. */
+    private static final double LEAST_UNANSWERED = 5;
+
+    private static final double UNANSWERED_SHARE = 0.002;
+
+    /** The whole roll is called over this time, so that the calls and answers crowd out no asks. */
+    private static final long ROLL_US = 4_000_000;
+
+    /** If fewer than this share of the first answer, the rest get no work either until they are called. */
+    private static final double MASS_OUTAGE = 0.6;
+
+    private static final int IDLE = Integer.MAX_VALUE;
+
+    private record Call(Member box, long atUs, boolean inRoll) {}
+
+    private final Roster roster;
+    private final Registry registry;
+    private final Counters<ShardCounter> counters;
+    private final ArrayDeque<Call> calls = new ArrayDeque<>();
+    private double unanswered;
+    private long rollUs;
+    private int cursor = IDLE;
+    private double owed;
+    private int sampled;
+    private int answered;
+    private boolean allDoubted;
+
+    RollCall(Roster roster, Registry registry, Counters<ShardCounter> counters) {
+        this.roster = roster;
+        this.registry = registry;
+        this.counters = counters;
+    }
+
+    static void onHeard(Member box) {
+        box.doubted = false;
+    }
+
+    void onComplaint(Member box, long nowUs) {
+        if (!box.doubted) {
+            call(box, false, nowUs);
+        }
+    }
+
+    void onTick(long elapsedUs, int boxes, long nowUs) {
+        unanswered *= Math.max(0, 1 - (double) elapsedUs / 1e6);
+        while (!calls.isEmpty() && nowUs - calls.getFirst().atUs >= ANSWER_US) {
+            Call call = calls.removeFirst();
+            sampled += call.inRoll ? 1 : 0;
+            answered += call.inRoll && !call.box.doubted ? 1 : 0;
+            unanswered += !call.inRoll && call.box.doubted ? 1 : 0;
+        }
+        if (cursor == IDLE && unanswered > Math.max(LEAST_UNANSWERED, boxes * UNANSWERED_SHARE)) {
+            counters.increment(ShardCounter.ROLL_CALLS);
+            cursor = 0;
+            rollUs = nowUs;
+            allDoubted = false;
+        }
+        if (sampled >= 4 * LEAST_UNANSWERED) {
+            if (cursor != IDLE && !allDoubted && answered < MASS_OUTAGE * sampled) {
+                doubtAll(nowUs);
+            }
+            sampled = 0;
+            answered = 0;
+        }
+        owed = cursor == IDLE ? 0 : owed + (double) Math.max(boxes, roster.size() / 4) * (double) Math.min(elapsedUs, ANSWER_US) / ROLL_US;
+        for (; owed >= 1 && cursor < roster.size(); cursor++) {
+            Member box = roster.at(cursor);
+            if (box != null && roster.isPresent(box, nowUs) && box.heardUs < rollUs && box.calledUs <= box.heardUs) {
+                call(box, true, nowUs);
+                owed--;
+            }
+        }
+        cursor = cursor < roster.size() ? cursor : IDLE;
+    }
+
+    private void doubtAll(long nowUs) {
+        allDoubted = true;
+        for (int index = cursor; index < roster.size(); index++) {
+            Member box = roster.at(index);
+            if (box != null && box.heardUs < rollUs) {
+                box.doubted = true;
+                roster.rescore(box, nowUs);
+            }
+        }
+    }
+
+    private void call(Member box, boolean inRoll, long nowUs) {
+        counters.increment(ShardCounter.BOXES_CALLED);
+        box.doubted = true;
+        box.calledUs = nowUs;
+        roster.rescore(box, nowUs);
+        registry.acknowledge(box, Standing.ROLL_CALL, nowUs);
+        calls.addLast(new Call(box, nowUs, inRoll));
+    }
+}

@@ -1,0 +1,174 @@
+package hearthcast.core.scheduler;
+
+/**
+ * The relays of one stripe of a rendition, and the tree in which they feed each other. A few roots fetch from the origin or
+ * a shelf. A stripe is small, so each level of the tree costs a fraction of a segment's time, and slow boxes can take part.
+ */
+final class Swarm {
+    private static final int FAN_OUT = 4;
+    private static final int RELAYS_PER_ROOT = 20;
+    private static final int SAMPLES = 24;
+
+    /** Viewers leave the rest of a relay's time to the relays that it feeds. */
+    private static final double VIEWER_LOAD = 0.55;
+
+    private static final double MOST_LOAD = 0.9;
+    private static final int MOST_DEPTH = 12;
+
+    private static final class Relay {
+        final Member box;
+        final long term;
+        @Nullable Relay parent;
+        boolean root;
+        boolean dismissed;
+        int children;
+        long neededUntilUs;
+
+        Relay(Member box) {
+            this.box = box;
+            this.term = box.term;
+        }
+    }
+
+    final int stripe;
+    private final Roster roster;
+
+    /** Oldest first. */
+    private final List<Relay> relays = new ArrayList<>();
+
+    private final Long2ObjectHashMap<Relay> byBox = new Long2ObjectHashMap<>();
+    private int roots;
+
+    Swarm(Roster roster, int stripe) {
+        this.roster = roster;
+        this.stripe = stripe;
+    }
+
+    int size() {
+        return relays.size();
+    }
+
+    boolean has(Member box) {
+        return byBox.containsKey(box.id);
+    }
+
+    /** The oldest of a sample that has time for one more viewer, so that the youngest fall idle as the crowd thins. */
+    @Nullable
+    Member forViewer(Question ask, Track track, boolean overbook, Predicate<Member> eligible, RandomGenerator random) {
+        int size = relays.size();
+        Member best = null;
+        double bestRank = Double.MAX_VALUE;
+        for (int sample = 0; sample < Math.min(size, SAMPLES); sample++) {
+            int at = size <= SAMPLES || sample < SAMPLES / 3 ? size - 1 - sample : random.nextInt(size);
+            Member box = relays.get(at).box;
+            double load = box.load() + Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
+            double rank = overbook ? load : at;
+            if (rank < bestRank && (overbook || load <= VIEWER_LOAD) && suits(box, ask, eligible)) {
+                best = box;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    /** Makes the box a relay if it is none, and keeps it until then. */
+    void use(Member box, long untilUs, long nowUs) {
+        Relay relay = byBox.get(box.id);
+        if (relay == null) {
+            relay = new Relay(box);
+            relays.add(relay);
+            byBox.put(box.id, relay);
+            box.relays++;
+            roster.rescore(box, nowUs);
+        }
+        relay.neededUntilUs = Math.max(relay.neededUntilUs, untilUs);
+    }
+
+    /** The relay that should feed the one that asks, or null if it should be a root. */
+    @Nullable
+    Member parentFor(Question ask, Track track, boolean mayBeRoot, Predicate<Member> eligible) {
+        Relay child = byBox.get(ask.home);
+        if (child != null) {
+            detach(child);
+        }
+        int dueRoots = 1 + relays.size() / RELAYS_PER_ROOT;
+        Relay parent = mayBeRoot && child != null && roots < dueRoots ? null : bestParent(ask, track, eligible, true);
+        // More roots would not help if the origin is what made the others late.
+        parent = parent == null && roots > 2 * dueRoots ? bestParent(ask, track, eligible, false) : parent;
+        if (child != null) {
+            child.parent = parent;
+            child.root = parent == null;
+            roots += child.root ? 1 : 0;
+        }
+        if (parent != null) {
+            parent.children += child == null ? 0 : 1;
+        }
+        return parent == null ? null : parent.box;
+    }
+
+    /** Lets go of relays that have left, or that nobody has been sent to for a run's length. */
+    void onTick(long nowUs) {
+        relays.removeIf(relay -> {
+            Member box = relay.box;
+            relay.dismissed = nowUs >= relay.neededUntilUs || box.term != relay.term || !roster.isPresent(box, nowUs);
+            if (relay.dismissed) {
+                detach(relay);
+                byBox.remove(box.id);
+                box.relays--;
+                if (box.equals(roster.at(box.index))) {
+                    roster.rescore(box, nowUs);
+                }
+            }
+            return relay.dismissed;
+        });
+    }
+
+    private @Nullable Relay bestParent(Question ask, Track track, Predicate<Member> eligible, boolean picky) {
+        Relay best = null;
+        double bestRank = Double.MAX_VALUE;
+        for (Relay relay : relays) {
+            Member box = relay.box;
+            double share = Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
+            if (picky && (relay.children >= FAN_OUT || box.load() + share > MOST_LOAD || ask.avoids(box.id))) {
+                continue;
+            }
+            double rank = delay(relay, ask.nowUs) + (relay.children + 1) * share + (picky ? 0 : box.load());
+            if (rank < bestRank && box.id != ask.home && box.candidates.canConnectTo(ask.candidates) && eligible.test(box)) {
+                best = relay;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    /** About how late the relay gets a stripe, in segments; infinite if it has no way up to a root, as the asker has not. */
+    private double delay(Relay relay, long nowUs) {
+        double delay = 0;
+        Relay at = relay;
+        for (int depth = 0; at != null && depth < MOST_DEPTH && !at.dismissed && roster.isUsable(at.box, nowUs); depth++) {
+            if (at.root) {
+                return delay;
+            }
+            at = at.parent;
+            delay += 0.25;
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private boolean suits(Member box, Question ask, Predicate<Member> eligible) {
+        return roster.isUsable(box, ask.nowUs)
+                && Bookings.hasRoom(box)
+                && !ask.avoids(box.id)
+                && box.candidates.canConnectTo(ask.candidates)
+                && eligible.test(box);
+    }
+
+    private void detach(Relay relay) {
+        roots -= relay.root ? 1 : 0;
+        if (relay.parent != null) {
+            relay.parent.children--;
+        }
+        relay.root = false;
+        relay.parent = null;
+    }
+}

@@ -1,0 +1,52 @@
+package hearthcast.core.wire;
+
+import hearthcast.core.Address;
+import hearthcast.core.auth.Grant;
+import hearthcast.wire.EndpointDecoder;
+import hearthcast.wire.EndpointEncoder;
+import hearthcast.wire.PermitDecoder;
+import hearthcast.wire.PermitEncoder;
+
+/** Reads and writes the composite fields that several messages share. */
+public final class Fields {
+    private Fields() {}
+
+    public static long address(EndpointDecoder from) {
+        return Address.of(from.high(), from.low(), from.port());
+    }
+
+    public static void write(long address, EndpointEncoder into) {
+        if (address == 0) {
+            into.high(0).low(0).port(0);
+        } else {
+            into.high(Address.high(address)).low(Address.low(address)).port(Address.port(address));
+        }
+    }
+
+    public static Grant grant(long box, long holder, PermitDecoder from) {
+        return new Grant(
+                box,
+                from.term(),
+                from.number(),
+                holder,
+                from.epoch(),
+                from.segment(),
+                from.segments(),
+                from.stripe(),
+                from.startByUs(),
+                from.lifeUs(),
+                from.mint());
+    }
+
+    public static void write(Grant grant, PermitEncoder into) {
+        into.term(grant.term())
+                .number(grant.number())
+                .epoch((short) grant.epoch())
+                .segment(grant.segment())
+                .segments((short) grant.segments())
+                .stripe(grant.stripe())
+                .startByUs(grant.startByUs())
+                .lifeUs(grant.lifeUs())
+                .mint(grant.mint());
+    }
+}
