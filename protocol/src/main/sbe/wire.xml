@@ -151,6 +151,7 @@
     <field name="standing" id="2" type="Standing"/>
     <field name="stampUs" id="3" type="int64"/>
     <field name="digest" id="4" type="int64" description="Of the shelves that the shard has on record for the box."/>
+    <field name="beatUs" id="5" type="int32" description="How often to beat. A small shard can afford to hear its boxes more often."/>
   </sbe:message>
   <sbe:message name="Stock" id="45" description="Shelves that the box holds.">
     <field name="term" id="1" type="int64"/>
@@ -267,6 +268,7 @@
     <field name="stampUs" id="1" type="int64"/>
     <field name="bytesPerS" id="2" type="int64"/>
     <field name="shard" id="3" type="int64" description="Its address in the directory, which is where the answer goes."/>
+    <field name="origin" id="4" type="uint8" sinceVersion="2" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
   </sbe:message>
   <sbe:message name="Share" id="21" description="Lends a share of the cap for a short while.">
     <field name="stampUs" id="1" type="int64"/>
@@ -276,6 +278,7 @@
     <field name="backlogUs" id="5" type="int32"/>
     <field name="capBytesPerS" id="6" type="int64"/>
     <field name="down" id="7" type="int64" sinceVersion="2" description="Bit n is set if shard n of this one's region has fallen silent."/>
+    <field name="origin" id="8" type="uint8" sinceVersion="2"/>
   </sbe:message>
   <sbe:message name="Published" id="22" description="The newest segments of live renditions.">
     <group name="edges" id="1">

@@ -32,7 +32,7 @@ final class Allowance implements Budget {
         UNCOUNTED
     }
 
-    static final int NOTICE_S = (Tuning.DEFAULT.termUs() + Tuning.DEFAULT.maxLeaseUs()) / 1_000_000 + 2;
+    static final int NOTICE_S = Tuning.DEFAULT.maxLeaseUs() / 1_000_000 + 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Allowance.class);
 

@@ -29,7 +29,7 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
     /** Bounds the series that a catalogue of many ladders can make. */
     private static final int MAX_SERIES = 128;
 
-    private static final long SILENCE_US = 3L * Tuning.DEFAULT.termUs();
+    private static final long SILENCE_US = 3L * Tuning.DEFAULT.beatUs();
 
     private final Metrics metrics;
     private final HomeHost host;

@@ -1,9 +1,7 @@
 package hearthcast.role;
 
 import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -50,18 +48,12 @@ final class SavedShelves {
     }
 
     boolean covers(long key) {
-        return (masks.getOrDefault(Shelf.of(key), 0) & Shelf.titleBit(SegmentKey.title(key))) != 0;
+        return Shelf.covers(key, catalog.get(), shelf -> masks.getOrDefault(shelf, 0));
     }
 
     private LongStream segments(int shelf, int mask) {
         LongStream.Builder keys = LongStream.builder();
-        for (int id = Shelf.firstTitle(shelf); id < Shelf.firstTitle(shelf) + Shelf.TITLES; id++) {
-            Title title =
-                    (mask & Shelf.titleBit(id)) == 0 ? null : catalog.get().title(id);
-            if (title != null) {
-                Shelf.forEachSegment(shelf, title, keys);
-            }
-        }
+        Shelf.forEachSegment(shelf, mask, catalog.get(), keys);
         return keys.build();
     }
 }

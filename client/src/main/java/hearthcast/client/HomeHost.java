@@ -60,7 +60,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
         default void onStarted(Home home) {}
 
-        /** The time from a request to the first answer from a scheduler. */
+        /** The time from the first ask for a segment or run to the first answer from a scheduler. */
         default void onDecision(long tookUs) {}
     }
 
@@ -160,11 +160,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         Pending<Fetched> pending = track();
         long dueUs = askedUs + TimeUnit.MICROSECONDS.convert(deadline);
         loop.execute(() -> home().request(
-                        segment,
-                        (int) Math.max(0, dueUs - Loop.nowUs()),
-                        startup,
-                        mayDowngrade,
-                        new Request(askedUs, pending)));
+                        segment, (int) Math.max(0, dueUs - Loop.nowUs()), startup, mayDowngrade, new Request(pending)));
         return pending.result;
     }
 
@@ -242,7 +238,13 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     private void startCore(Credentials me) {
         LoopEnv env = new LoopEnv(loop, socket, socket::ownAddresses);
-        Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, Witness.NONE, extras.box());
+        Witness witness = new Witness() {
+            @Override
+            public void decided(long tookUs) {
+                extras.onDecision(tookUs);
+            }
+        };
+        Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, witness, extras.box());
         core = new Core(home, env);
         retiring = false;
         env.start(home);
@@ -256,7 +258,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         long noticeUs = 0;
         if (box != null) {
             advertise(new Offer(0, box.offer().uplinkBytesPerS(), box.offer().cacheBytes()));
-            noticeUs = (long) Tuning.DEFAULT.termUs() + Tuning.DEFAULT.maxLeaseUs();
+            noticeUs = Tuning.DEFAULT.maxLeaseUs();
         }
         retiring = true;
         loop.after(noticeUs, () -> replaceWhenQuiet(renewed));
@@ -291,18 +293,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
     }
 
-    private final class Request implements Requester {
-        private final long askedUs;
+    private static final class Request implements Requester {
         private final Pending<Fetched> pending;
 
-        Request(long askedUs, Pending<Fetched> pending) {
-            this.askedUs = askedUs;
+        Request(Pending<Fetched> pending) {
             this.pending = pending;
-        }
-
-        @Override
-        public void onDecision() {
-            extras.onDecision(Loop.nowUs() - askedUs);
         }
 
         @Override

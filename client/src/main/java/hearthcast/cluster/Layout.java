@@ -36,7 +36,13 @@ public record Layout(
     private static final long FIRST_IPV4 = 1L << 24;
 
     /** A region's shards, dealt round its schedulers so that neighbours never share a process. */
-    public record Ring(String name, List<Long> shards, long inboundBytesPerS) {}
+    public record Ring(String name, List<Long> shards, long inboundBytesPerS) {
+        /** A scheduler's shards are on consecutive ports, so the first one's second shard comes after one of each. */
+        int schedulers() {
+            int second = shards.isEmpty() ? -1 : shards.indexOf(shards.getFirst() + 1);
+            return second > 0 ? second : shards.size();
+        }
+    }
 
     /** A name that {@code lookups} lacks leaves its server without an address. */
     public static Layout of(ClusterSpec spec, Map<String, List<String>> lookups, boolean peerUpload) {
@@ -96,7 +102,7 @@ public record Layout(
     public Topology topology() {
         return new Topology(
                 regions.stream()
-                        .map(ring -> new Region(ring.name, ring.shards, ring.inboundBytesPerS))
+                        .map(ring -> new Region(ring.name, ring.shards, ring.schedulers(), ring.inboundBytesPerS))
                         .toList(),
                 origins,
                 ledgerGroups,

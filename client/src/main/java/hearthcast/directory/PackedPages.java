@@ -1,7 +1,6 @@
 package hearthcast.directory;
 
 import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.util.HashMap;

@@ -1,5 +1,28 @@
 package hearthcast.core;
 
+import hearthcast.core.auth.Credentials;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.box.BoxAgent;
+import hearthcast.core.box.Cache;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transport;
+import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.viewer.Requester;
+import hearthcast.core.viewer.Viewer;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.wire.RequestDecoder;
+import hearthcast.wire.Router;
+import hearthcast.wire.StatusDecoder;
+import hearthcast.wire.WelcomeDecoder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
 /** Everything that runs in one household: a viewer, and usually a box. Its host calls it from one thread. */
 public final class Home implements Node, Viewer, Source {
     private static final ThreadLocal<Inbound> INBOUND = ThreadLocal.withInitial(Inbound::new);

@@ -1,5 +1,24 @@
 package hearthcast.core.box;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.ledger.Outbox;
+import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.wire.AckDecoder;
+import hearthcast.wire.FillDecoder;
+import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.RequestDecoder;
+import hearthcast.wire.WelcomeDecoder;
+import org.jspecify.annotations.Nullable;
+
 /** Joins the parts of a box, and hands each message to the part that it is for. */
 public final class BoxAgent implements Source {
     private final HomeLink link;

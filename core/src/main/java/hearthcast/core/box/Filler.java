@@ -1,5 +1,14 @@
 package hearthcast.core.box;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.core.viewer.Requester;
+import hearthcast.core.wire.HomeLink;
+import org.agrona.collections.LongArrayList;
+
 /** Copies the cells that the shard orders, lowest tier first, segment by segment. A cell counts once it is all there. */
 final class Filler implements Requester {
     private static final int MOST_FAILURES = 2;

@@ -1,5 +1,14 @@
 package hearthcast.core.box;
 
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Key;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.wire.Progress;
+import hearthcast.wire.RequestDecoder;
+import hearthcast.wire.StatusEncoder;
+
 /** A grant that the box has heard of: the way to its holder, and the holder's latest request. */
 final class GrantedRun {
     private static final int PUNCHES = 4;
@@ -81,7 +90,8 @@ final class GrantedRun {
     void tell(Lease lease) {
         long now = link.nowUs();
         StatusEncoder status = status(Progress.LEASED, lease.ticket.expiresUs() - now)
-                .heldUs(Math.clamp(Math.min(now, lease.ticket.expiresUs()) - heardUs, Integer.MIN_VALUE, Integer.MAX_VALUE))
+                .heldUs(Math.clamp(
+                        Math.min(now, lease.ticket.expiresUs()) - heardUs, Integer.MIN_VALUE, Integer.MAX_VALUE))
                 .number(lease.request)
                 .lease(lease.ticket.number())
                 .expiresUs(lease.ticket.expiresUs())

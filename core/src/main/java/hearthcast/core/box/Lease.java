@@ -1,5 +1,9 @@
 package hearthcast.core.box;
 
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Honoured;
+import org.jspecify.annotations.Nullable;
+
 /** One turn on a slot, as the box knows it. */
 final class Lease {
     final GrantedRun run;

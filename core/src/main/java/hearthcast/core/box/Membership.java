@@ -1,5 +1,25 @@
 package hearthcast.core.box;
 
+import hearthcast.core.Backoff;
+import hearthcast.core.HomeCounter;
+import hearthcast.core.ledger.TermIds;
+import hearthcast.core.predict.Outlook;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.wire.AckDecoder;
+import hearthcast.wire.BeatEncoder;
+import hearthcast.wire.HabitsEncoder;
+import hearthcast.wire.JoinEncoder;
+import hearthcast.wire.Router;
+import hearthcast.wire.Standing;
+import hearthcast.wire.WelcomeDecoder;
+import java.util.Objects;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the box on one shard's roster: its first choice if that answers, otherwise the next. No promise rests on this, so
  * the box moves as soon as it has a reason, and the runs that it was granted go on.
@@ -44,6 +64,7 @@ public final class Membership {
     private long homeCheckUs = NEVER;
     private long leaveUs = NEVER;
     private long beatUs;
+    private long mostBeatUs;
     private long joinedUs;
     private long seenAs;
     private int sequence;
@@ -65,7 +86,8 @@ public final class Membership {
         this.termIds = termIds;
         this.offers = offers;
         this.busyShare = busyShare;
-        this.beatUs = link.tuning().beatUs();
+        this.mostBeatUs = Math.max(RETRY_US, link.tuning().beatUs());
+        this.beatUs = mostBeatUs;
         this.dueUs = fromUs + link.env().random().nextLong(2 * RETRY_US);
         history.online(link.env().wallMs() / 1_000);
     }
@@ -85,8 +107,8 @@ public final class Membership {
         return ++sequence;
     }
 
-    /** A fresh grant shows that the shard is alive as well as an ack does. */
-    public void onGrant() {
+    /** A notice shows that the shard is alive as well as an ack does. */
+    public void onNotice() {
         heardUs = link.nowUs();
     }
 
@@ -127,13 +149,14 @@ public final class Membership {
             return;
         } else if (state == State.MEMBER && isHome && shard != message.server()) {
             leave(0);
-        } else if (state != State.SEEKING || message.server() != link.shard(link.me().id(), rank)) {
+        } else if (state != State.SEEKING
+                || message.server() != link.shard(link.me().id(), rank)) {
             return;
         }
         long seen = Fields.address(message.seen());
         if (seen != seenAs && message.server() == shard && now - joinedUs < 3 * beatUs) {
             // The router has forgotten its mapping between two beats.
-            beatUs = Math.max(Math.min(LEAST_BEAT_US, beatUs), beatUs / 2);
+            mostBeatUs = Math.max(Math.min(LEAST_BEAT_US, mostBeatUs), mostBeatUs / 2);
         }
         seenAs = seen;
         welcome = new Welcome(message.server(), message.stampUs(), message.cookie(), message.wallMs(), now);
@@ -155,6 +178,7 @@ public final class Membership {
         } else if (ack.standing() == Standing.DRAINING) {
             leaveUs = Math.min(leaveUs, now + link.env().random().nextLong(MOVE_SPREAD_US));
         }
+        beatUs = Math.clamp(ack.beatUs(), RETRY_US, mostBeatUs);
         if (state == State.JOINING || unanswered > 0) {
             // Boxes that joined together would otherwise beat together for good.
             dueUs = now + link.env().random().nextLong(state == State.JOINING ? beatUs / 8 : beatUs * 7 / 8, beatUs);
@@ -248,7 +272,11 @@ public final class Membership {
 
     private void retry(long nowUs, int doublings) {
         unanswered++;
-        dueUs = nowUs + Backoff.jittered(RETRY_US, Math.min(doublings, MOST_DOUBLINGS), link.env().random());
+        dueUs = nowUs
+                + Backoff.jittered(
+                        RETRY_US,
+                        Math.min(doublings, MOST_DOUBLINGS),
+                        link.env().random());
     }
 
     private void send(boolean wantsAck, boolean leaving) {
@@ -265,6 +293,8 @@ public final class Membership {
         long wallS = link.env().wallMs() / 1_000;
         history.alive(wallS);
         Outlook outlook = history.outlook(wallS, OUTLOOK_HORIZON_S);
-        habits.uptimeS(outlook.uptimeS()).departuresPerDay(outlook.departuresPerDay()).habit(outlook.habit());
+        habits.uptimeS(outlook.uptimeS())
+                .departuresPerDay(outlook.departuresPerDay())
+                .habit(outlook.habit());
     }
 }

@@ -1,5 +1,21 @@
 package hearthcast.core.box;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.core.viewer.Requester;
+import hearthcast.core.wire.HomeLink;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
 /**
  * Stripes of segments that the box passes on without shelving them: a live rendition's, or those of a run that a crowd
  * wants. Nobody orders this. A request under a relayed grant makes the box fetch that stripe, as a viewer would, and the

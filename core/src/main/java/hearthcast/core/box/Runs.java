@@ -1,5 +1,23 @@
 package hearthcast.core.box;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Run;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.ledger.Outbox;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.Progress;
+import hearthcast.wire.RequestDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The grants that a box is serving: admits each once, checks requests against them, and ends them. */
 final class Runs {
     private static final int MOST_RUNS = 128;
@@ -22,8 +40,10 @@ final class Runs {
     /** A notice acts once, and not after its holder has been heard from. */
     void onNotice(NoticeDecoder notice) {
         Grant grant = Fields.grant(link.me().id(), notice.holder(), notice.permit());
-        GrantedRun run = find(grant) == null ? new GrantedRun(link, grant, link.mac().grantKey(grant)) : null;
+        GrantedRun run =
+                find(grant) == null ? new GrantedRun(link, grant, link.mac().grantKey(grant)) : null;
         if (run != null && admit(run)) {
+            membership.onNotice();
             run.introduce(Fields.address(notice.address()), Fields.address(notice.alternate()));
             link.env().wakeAt(run.onWake(link.nowUs()));
         }
@@ -34,7 +54,8 @@ final class Runs {
     GrantedRun onRequest(Inbound inbound, RequestDecoder request, long from) {
         Grant grant = Fields.grant(link.me().id(), request.holder(), request.permit());
         GrantedRun known = find(grant);
-        GrantedRun run = known != null ? known : new GrantedRun(link, grant, link.mac().grantKey(grant));
+        GrantedRun run =
+                known != null ? known : new GrantedRun(link, grant, link.mac().grantKey(grant));
         if (!inbound.isSealed(link.mac(run.key))) {
             link.counters().increment(HomeCounter.LEASES_FORGED);
             return null;
@@ -90,10 +111,12 @@ final class Runs {
         boolean admitted = grant.term() == membership.term()
                 && link.nowUs() <= grant.startByUs()
                 && open.size() < MOST_RUNS
-                && outbox.mayLease(grant.term(), grant.number(), run.endUs() + link.tuning().maxLeaseUs());
+                && outbox.mayLease(
+                        grant.term(),
+                        grant.number(),
+                        run.endUs() + link.tuning().maxLeaseUs());
         if (admitted) {
             open.add(run);
-            membership.onGrant();
             link.counters().increment(HomeCounter.RUNS);
         }
         return admitted;

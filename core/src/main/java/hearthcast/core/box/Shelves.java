@@ -1,5 +1,19 @@
 package hearthcast.core.box;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.StripedShelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.StockEncoder;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** The shelves that a box holds: kept within its cache, saved to it, and told to its shard. */
 final class Shelves {
     static final int NONE = -1;
@@ -28,16 +42,8 @@ final class Shelves {
         });
     }
 
-    /** Any key maps to a shelf, even one past the end of its title, so this asks the catalogue too. */
     boolean holds(long segment) {
-        Title title = link.directory().catalog().title(SegmentKey.title(segment));
-        int number = SegmentKey.track(segment);
-        Track track = title == null || title.live() ? null : title.track(number);
-        return title != null
-                && track != null
-                && SegmentKey.sequence(segment) < track.segments()
-                && ((cells(Shelf.of(segment)) & Shelf.cell(title, number)) != 0
-                        || (cells(StripedShelf.of(segment)) & StripedShelf.titleBit(title.id())) != 0);
+        return Shelf.covers(segment, link.directory().catalog(), cellsByShelf::get);
     }
 
     int cells(int shelf) {
@@ -48,7 +54,8 @@ final class Shelves {
     void onDigest(long shardDigest) {
         followCatalog();
         boolean first = listedTerm != membership.term();
-        if (shardDigest == digest || (!first && link.nowUs() - listedUs < link.tuning().beatUs() / 8)) {
+        if (shardDigest == digest
+                || (!first && link.nowUs() - listedUs < link.tuning().beatUs() / 8)) {
             return;
         }
         listedTerm = membership.term();
@@ -145,7 +152,10 @@ final class Shelves {
     }
 
     private int[] sorted() {
-        return cellsByShelf.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+        return cellsByShelf.keySet().stream()
+                .mapToInt(Integer::intValue)
+                .sorted()
+                .toArray();
     }
 
     private void send(int page, int... shelves) {

@@ -1,5 +1,10 @@
 package hearthcast.core.box;
 
+import hearthcast.core.Tuning;
+import hearthcast.core.Witness;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Promise 3: the box alone issues leases, and only here, one for each free slot.
  *

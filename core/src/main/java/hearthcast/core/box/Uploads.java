@@ -1,5 +1,23 @@
 package hearthcast.core.box;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Run;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.ledger.Outbox;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Honoured;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Progress;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Gives runs their turns on the slots, earliest deadline first, and turns the holders' proofs into receipts. */
 final class Uploads implements Source {
     /** A lease that its holder has not come for is announced again, this often. */
@@ -18,7 +36,13 @@ final class Uploads implements Source {
     private double bytesPerUs;
     private long repeatUs = Long.MAX_VALUE;
 
-    Uploads(HomeLink link, Slots slots, Runs runs, Outbox outbox, Predicate<GrantedRun> hasChunks, long uplinkBytesPerS) {
+    Uploads(
+            HomeLink link,
+            Slots slots,
+            Runs runs,
+            Outbox outbox,
+            Predicate<GrantedRun> hasChunks,
+            long uplinkBytesPerS) {
         this.link = link;
         this.slots = slots;
         this.runs = runs;

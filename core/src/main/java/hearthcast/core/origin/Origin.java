@@ -4,18 +4,21 @@ import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
 import hearthcast.core.auth.HomeId;
-import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
+import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.ServerLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.PublishedEncoder;
 import hearthcast.wire.ShareEncoder;
 import hearthcast.wire.WantDecoder;
@@ -122,7 +125,8 @@ public final class Origin implements Node, Source {
                         .originClockUs(now)
                         .bytesPerS(bytesPerS)
                         .capBytesPerS(limiter.bytesPerS())
-.down(shares.silent(region.shards()))
+                        .origin(want.origin())
+                        .down(shares.silent(region.shards()))
                         .backlogUs((int) Math.max(0, busyUntilUs - now)));
     }
 

@@ -1,5 +1,6 @@
 package hearthcast.core.origin;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -1,5 +1,7 @@
 package hearthcast.core.reach;
 
+import hearthcast.wire.Router;
+
 /**
  * The rules of a hole punch, which both homes start when the shard introduces them. Each first sends a datagram that only
  * opens its own router, since a bare Linux router that hears from the other first gives the port away.

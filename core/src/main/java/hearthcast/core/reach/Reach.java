@@ -1,5 +1,16 @@
 package hearthcast.core.reach;
 
+import hearthcast.core.Address;
+import hearthcast.core.Backoff;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.CandidatesEncoder;
+import hearthcast.wire.HelloEncoder;
+import hearthcast.wire.Router;
+import hearthcast.wire.WelcomeDecoder;
+import java.util.List;
+
 /**
  * Learns what kind of router the home is behind, by greeting two servers at once, as in RFC 5780. If they see different
  * addresses the router is symmetric. If an answer from another port of the first gets in, it does not filter by port. A
@@ -45,7 +56,8 @@ public final class Reach {
     }
 
     public void hello(long server, boolean aside) {
-        HelloEncoder hello = link.begin(new HelloEncoder()).clockUs(link.nowUs()).server(server);
+        HelloEncoder hello =
+                link.begin(new HelloEncoder()).clockUs(link.nowUs()).server(server);
         link.sendPadded(server, hello.aside((short) (aside ? 1 : 0)), Sizes.HELLO_BYTES);
     }
 
@@ -62,7 +74,11 @@ public final class Reach {
             if (second != first || !origins.isEmpty()) {
                 hello(second != first ? second : origins.get(attempts % origins.size()), false);
             }
-            dueUs = now + Backoff.jittered(FIRST_RETRY_US, Math.min(attempts++, MOST_DOUBLINGS), link.env().random());
+            dueUs = now
+                    + Backoff.jittered(
+                            FIRST_RETRY_US,
+                            Math.min(attempts++, MOST_DOUBLINGS),
+                            link.env().random());
         }
         link.env().wakeAt(dueUs);
     }

@@ -1,5 +1,10 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Region;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** This shard's part of each other region's inbound link: an equal part for every shard outside that region. */
 final class Abroad {
     private static final double LINK_SHARE = 0.95;
@@ -19,12 +24,15 @@ final class Abroad {
 
         /** A link that is too small for one run carries one all the same, slowly. */
         boolean allows(double rate, boolean isLowest) {
-            return bytesPerS > 0 && (bookedBytesPerS < 1 || bookedBytesPerS + rate <= bytesPerS * (isLowest ? 1 : UPPER_RUNGS));
+            return bytesPerS > 0
+                    && (bookedBytesPerS < 1 || bookedBytesPerS + rate <= bytesPerS * (isLowest ? 1 : UPPER_RUNGS));
         }
 
         void book(double rate, long untilUs) {
             bookedBytesPerS += rate;
-            ending[(int) (Math.clamp(Math.round((double) untilUs / 1e6), second + 1, second + SECONDS - 1) % SECONDS)] += rate;
+            ending[
+                    (int) (Math.clamp(Math.round((double) untilUs / 1e6), second + 1, second + SECONDS - 1)
+                            % SECONDS)] += rate;
         }
 
         private void onTick(long nowUs) {
@@ -55,8 +63,9 @@ final class Abroad {
                 byRegion.add(new Link());
             }
             Region region = regions.get(at);
-            byRegion.get(at).bytesPerS =
-                    (double) region.inboundBytesPerS() * LINK_SHARE / Math.max(1, shards - region.shards().size());
+            byRegion.get(at).bytesPerS = (double) region.inboundBytesPerS()
+                    * LINK_SHARE
+                    / Math.max(1, shards - region.shards().size());
             byRegion.get(at).onTick(nowUs);
         }
     }

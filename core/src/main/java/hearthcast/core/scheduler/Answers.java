@@ -1,5 +1,27 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Address;
+import hearthcast.core.Counters;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Run;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.auth.Worth;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerEncoder;
+import hearthcast.wire.NoticeEncoder;
+import hearthcast.wire.Router;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Writes one answer at a time: books and signs each grant in it, and sends each box its notice. */
 final class Answers {
     /** A grant is void unless its box hears of it within this time. */
@@ -46,7 +68,9 @@ final class Answers {
         for (granted = 0; granted < plan.size(); granted++) {
             Member box = plan.box(granted);
             int stripe = plan.stripe(granted);
-            double cost = ask.isForShelf() ? box.bytesPerS * 0.8 : Plan.cost(box, track, plan.booked(granted), ask.lineBytesPerS);
+            double cost = ask.isForShelf()
+                    ? box.bytesPerS * 0.8
+                    : Plan.cost(box, track, plan.booked(granted), ask.lineBytesPerS);
             int grantNumber = Bookings.grant(box, bookedUs > 0 ? cost : 0, ask.nowUs + bookedUs);
             roster.dueBy(box, ask.nowUs + bookedUs);
             roster.rescore(box, ask.nowUs);
@@ -64,7 +88,8 @@ final class Answers {
                     ask.nowUs + box.clockLeadUs + START_US,
                     lifeUs,
                     mac.mintRun(box.id, box.term, grantNumber, ask.home, worth, leases, !ask.isForViewer()));
-            // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's MAC.
+            // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's
+            // MAC.
             boolean keyed = mac.useHomeKey(link.keyring(), box.epoch, box.id);
             grants[granted] = grant;
             keys[granted] = keyed ? mac.grantKey(grant) : Key.ZERO;
@@ -93,7 +118,11 @@ final class Answers {
             Member box = plan.box(at);
             Key wrapped = holder.wrap(keys[at], grant.term(), grant.number(), grant.mint());
             fields.next().box(box.id).key0(wrapped.k0()).key1(wrapped.k1()).booked(plan.booked(at));
-            Fields.write(grant, fields.bytesPerS(box.bytesPerS).open((short) (needsPunch(box, ask) ? 0 : 1)).permit());
+            Fields.write(
+                    grant,
+                    fields.bytesPerS(box.bytesPerS)
+                            .open((short) (needsPunch(box, ask) ? 0 : 1))
+                            .permit());
             box.candidates.introduce(ask.candidates, fields.address(), fields.alternate());
         }
         granted = 0;

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import java.util.Arrays;
+
 /**
  * How much of each box's time the shard has promised to runs. A booking ends by itself, or when its holder gives it up.
  * The books only spread the load well: the box keeps its own slots, so no promise rests on them.

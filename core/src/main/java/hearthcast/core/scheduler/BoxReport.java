@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.wire.Router;
+
 /**
  * What one shard thinks of a box.
  *
@@ -18,7 +20,8 @@ public record BoxReport(
         long measuredBytesPerS,
         double trust,
         double stays,
- Router router,
- boolean ipv6) {
-    static final BoxReport UNKNOWN = new BoxReport(false, false, false, 0, 0, 0, 0, 0, 0, Router.PORT_RESTRICTED, false);
+        Router router,
+        boolean ipv6) {
+    static final BoxReport UNKNOWN =
+            new BoxReport(false, false, false, 0, 0, 0, 0, 0, 0, Router.PORT_RESTRICTED, false);
 }

@@ -1,5 +1,12 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Address;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.wire.Fields;
+import hearthcast.wire.CandidatesDecoder;
+import hearthcast.wire.EndpointEncoder;
+import hearthcast.wire.Router;
+
 /** How a home can be reached: where its datagrams come from, and what it says about its router and other addresses. */
 final class Candidates {
     /** How many kinds {@link #kind} tells apart. */

@@ -1,9 +1,12 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Counters;
+import hearthcast.wire.Router;
+
 /** What the shard's usable boxes add up to, counted afresh about every two seconds. */
 final class Census {
     private static final int TICKS = 80;
- private static final long GROWING_US = 2_000_000;
+    private static final long GROWING_US = 2_000_000;
 
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];
@@ -22,9 +25,9 @@ final class Census {
     private Sums latest = new Sums();
     private Sums counting = new Sums();
     private int cursor;
- private int settledBoxes;
- private long grewUs;
- private long nowUs;
+    private int settledBoxes;
+    private long grewUs;
+    private long nowUs;
 
     Census(Roster roster, Counters<ShardCounter> counters) {
         this.roster = roster;
@@ -41,9 +44,9 @@ final class Census {
     }
 
     /** Whether boxes are arriving in numbers, as at a start or after an outage. */
- boolean isGrowing() {
- return nowUs - grewUs < GROWING_US;
-}
+    boolean isGrowing() {
+        return nowUs - grewUs < GROWING_US;
+    }
 
     /** The share of the boxes' uplink that is booked. */
     double load() {
@@ -55,7 +58,7 @@ final class Census {
     }
 
     void onTick(long atUs) {
- nowUs = atUs;
+        nowUs = atUs;
         for (int left = Math.max(256, roster.size() / TICKS); left > 0 && cursor < roster.size(); left--) {
             Member box = roster.at(cursor++);
             counting.known += box == null || box.left ? 0 : 1;
@@ -67,11 +70,11 @@ final class Census {
             latest = counting;
             counting = new Sums();
             cursor = 0;
- if (latest.boxes > settledBoxes * 1.1) {
- grewUs = nowUs;
- settledBoxes = latest.boxes;
-}
- settledBoxes = Math.min(settledBoxes, latest.known);
+            if (latest.boxes > settledBoxes * 1.1) {
+                grewUs = nowUs;
+                settledBoxes = latest.boxes;
+            }
+            settledBoxes = Math.min(settledBoxes, latest.known);
             counters.set(ShardCounter.NOW_BOXES, latest.boxes);
             counters.set(ShardCounter.NOW_BOXES_REACHABLE, latest.reachable);
             counters.set(ShardCounter.NOW_SLOTS, latest.slots);

@@ -1,5 +1,14 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Tuning;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.wire.ShareDecoder;
+import hearthcast.wire.WantEncoder;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /** The shares of the cap that origins have lent this shard, and who may draw on them. */
 final class Central {
     private static final long WANT_EVERY_US = 100_000;
@@ -125,13 +134,16 @@ final class Central {
             seeding.take(bytes);
             return take(ask, segment, -1, bytes);
         }
-        boolean idle = bucket.isFull(ask.nowUs) && ask.nowUs - deniedUs > QUIET_US && shares.getFirst().backlogUs < WANT_EVERY_US;
+        boolean idle = bucket.isFull(ask.nowUs)
+                && ask.nowUs - deniedUs > QUIET_US
+                && shares.getFirst().backlogUs < WANT_EVERY_US;
         return idle ? take(ask, segment, -1, bytes) : null;
     }
 
     void onShare(ShareDecoder lent, long nowUs) {
-        for (Share share : shares) {
-            if (share.address == link.sender() && lent.stampUs() > share.stampUs && lent.stampUs() <= nowUs) {
+        if (lent.origin() < shares.size()) {
+            Share share = shares.get(lent.origin());
+            if (lent.stampUs() > share.stampUs && lent.stampUs() <= nowUs) {
                 share.term = lent.term();
                 share.bytesPerS = lent.backlogUs() > MOST_BACKLOG_US ? lent.bytesPerS() / 2 : lent.bytesPerS();
                 share.stampUs = lent.stampUs();
@@ -159,11 +171,19 @@ final class Central {
         coldBytes = 0;
         List<Share> known = shares;
         shares = origins.stream()
-                .map(origin -> known.stream().filter(share -> share.address == origin).findFirst().orElseGet(() -> new Share(origin)))
+                .map(origin -> known.stream()
+                        .filter(share -> share.address == origin)
+                        .findFirst()
+                        .orElseGet(() -> new Share(origin)))
                 .toList();
-        for (long origin : origins) {
+        for (int at = 0; at < origins.size(); at++) {
             link.sendToServer(
-                    origin, link.begin(want).shard(own).stampUs(nowUs).bytesPerS((long) wantedBytesPerS / origins.size()));
+                    origins.get(at),
+                    link.begin(want)
+                            .origin((short) at)
+                            .shard(own)
+                            .stampUs(nowUs)
+                            .bytesPerS((long) wantedBytesPerS / origins.size()));
         }
         total(nowUs);
     }

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import java.util.Arrays;
+
 /** The holders of one shelf. An entry is a mask of cells, a box's index and the generation that it was made in. */
 final class Holders {
     long[] entries = new long[4];

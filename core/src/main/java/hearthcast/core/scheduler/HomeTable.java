@@ -1,7 +1,6 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Scatter;
-import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
 /**

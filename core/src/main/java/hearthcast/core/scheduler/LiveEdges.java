@@ -1,5 +1,10 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.wire.PublishedDecoder;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** The newest segment of each live rendition, as origins announce it. */
 final class LiveEdges {
     /** An edge that has not been repeated for this long may be stale, and after far longer is forgotten. */

@@ -14,6 +14,7 @@ final class Member {
     long joinStampUs;
     int slots;
     long heardUs;
+    int beatUs;
     boolean left;
     long cacheBytes;
     float advertisedBytesPerS;

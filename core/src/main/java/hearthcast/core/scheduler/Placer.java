@@ -1,5 +1,15 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Counters;
+import hearthcast.core.Scatter;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.wire.Purpose;
+import org.jspecify.annotations.Nullable;
+
 /** Decides one ask: boxes if any have time for it, else the origin, else the same a rung lower, else a box that has no time. */
 final class Placer {
     private static final int MOST_ASKS_PER_S = 500;
@@ -96,8 +106,12 @@ final class Placer {
         if (title == null || asked == null || overLimit || (ask.unbooked | ask.missing) == 0) {
             counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
         } else if (track == Track.KEYS) {
-            lease = ask.central && link == null ? central.forViewer(ask, ask.segment, -1, asked.segmentBytes(), 0) : null;
-        } else if (title.live() ? edge != null && ask.sequence() <= edge.sequence + LIVE_AHEAD : ask.sequence() < asked.segments()) {
+            lease = ask.central && link == null
+                    ? central.forViewer(ask, ask.segment, -1, asked.segmentBytes(), 0)
+                    : null;
+        } else if (title.live()
+                ? edge != null && ask.sequence() <= edge.sequence + LIVE_AHEAD
+                : ask.sequence() < asked.segments()) {
             boolean published = edge == null || ask.sequence() <= edge.sequence;
             crowd = title.live() && ask.isForViewer() && !ask.crowd && swarms.isCrowded(ask.segment);
             if (ask.isForViewer() && !crowd) {
@@ -183,7 +197,9 @@ final class Placer {
         int chunks = ask.missingOn(track);
         double bytes = bytes(title, track, chunks);
         boolean mayWait = !ask.urgent && !ask.flexible;
-        double cost = mayWait ? AHEAD_COST : cost(ask, title, top, bytes) * (ask.lastResort || ask.flexible ? 1 : PINNED_COST);
+        double cost = mayWait
+                ? AHEAD_COST
+                : cost(ask, title, top, bytes) * (ask.lastResort || ask.flexible ? 1 : PINNED_COST);
         return central.forViewer(ask, SegmentKey.onTrack(ask.segment, track), chunks, bytes, cost);
     }
 
@@ -203,7 +219,9 @@ final class Placer {
         double most = bytes(title, top, -1);
         return bytes <= least || most <= least
                 ? 0
-                : Math.log(bytes / least) / Math.log(most / least) * (1 + TURN_SPREAD * (Pressure.turn(ask.home, ask.nowUs) - 0.5));
+                : Math.log(bytes / least)
+                        / Math.log(most / least)
+                        * (1 + TURN_SPREAD * (Pressure.turn(ask.home, ask.nowUs) - 0.5));
     }
 
     private void grant(Question ask, Title title, Abroad.@Nullable Link link, boolean inFull) {
@@ -243,7 +261,8 @@ final class Placer {
         if (edge != null && asked != null && ask.sequence() > edge.sequence) {
             // Until the segment is due, and then ever less often while the encoder is late.
             long earlyUs = Math.min(ask.sequence() - edge.sequence, LIVE_AHEAD) * 1_000L * asked.segmentMs() - ageUs;
-            retryUs = Math.clamp(Math.max(earlyUs - LEAST_EDGE_RETRY_US / 2, -earlyUs / 4), LEAST_EDGE_RETRY_US, 1_000_000);
+            retryUs = Math.clamp(
+                    Math.max(earlyUs - LEAST_EDGE_RETRY_US / 2, -earlyUs / 4), LEAST_EDGE_RETRY_US, 1_000_000);
         }
         answers.begin(ask, served ? track : ask.track())
                 .advised((short) advised)
@@ -260,7 +279,8 @@ final class Placer {
     }
 
     private double rate(Question ask, Title title) {
-        return bytes(title, track, ask.unbookedOn(track)) / Plan.periodS(title.tracks().get(track));
+        return bytes(title, track, ask.unbookedOn(track))
+                / Plan.periodS(title.tracks().get(track));
     }
 
     private static double bytes(Title title, int number, int chunks) {

@@ -1,5 +1,13 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Purpose;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The boxes for one answer, each with its range of every segment.
  *

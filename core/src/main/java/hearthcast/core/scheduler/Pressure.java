@@ -1,5 +1,8 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Scatter;
+import hearthcast.core.catalog.Title;
+
 /**
  * The one controller for a shortage of boxes, or of a link. Its input is whether urgent asks find room even on the lowest
  * rung. While they do not, top rungs are using capacity that others need, so it cuts the share of its bytes that every

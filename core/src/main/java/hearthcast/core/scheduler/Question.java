@@ -1,5 +1,12 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AskDecoder;
+import hearthcast.wire.AskFlagsDecoder;
+import hearthcast.wire.Purpose;
+
 /** An ask, read out of its datagram. The placement path reuses one. The fields are described in the wire schema. */
 final class Question {
     final Candidates candidates = new Candidates();

@@ -1,5 +1,20 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Counters;
+import hearthcast.core.Tuning;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Mac;
+import hearthcast.core.box.Offer;
+import hearthcast.core.predict.StayPredictor;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.wire.AckEncoder;
+import hearthcast.wire.BeatDecoder;
+import hearthcast.wire.HabitsDecoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.JoinDecoder;
+import hearthcast.wire.Standing;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes boxes in, hears their beats, and notices when they stop.
  *
@@ -18,6 +33,11 @@ final class Registry {
 
     /** About how long the runs that another shard granted go on. */
     private static final long INHERITED_US = 25_000_000;
+
+    /** A shard hears its boxes more often than it must, while that costs no more than this. */
+    private static final int BEATS_PER_S = 60;
+
+    private static final int LEAST_BEAT_US = 4_000_000;
 
     /** Every box is looked at once in this many ticks. */
     private static final int SWEEP_TICKS = 8;
@@ -101,7 +121,7 @@ final class Registry {
 
     void acknowledge(Member box, Standing standing, long nowUs) {
         counters.increment(ShardCounter.ACKS);
-        link.begin(ack).term(box.term).stampUs(nowUs).digest(box.digest);
+        link.begin(ack).term(box.term).stampUs(nowUs).digest(box.digest).beatUs(box.beatUs);
         ack.standing(draining && standing == Standing.GOOD ? Standing.DRAINING : standing);
         link.send(box.candidates.address, box.id, box.epoch, ack);
     }
@@ -142,6 +162,7 @@ final class Registry {
         box.epoch = link.inbound().epoch();
         box.slots = join.slots();
         box.left = false;
+        box.beatUs = beatUs();
         box.clockLeadUs = join.clockUs() - nowUs;
         box.cacheBytes = join.cacheBytes();
         float advertised = (float) Math.min(join.uplinkBytesPerS(), MOST_BYTES_PER_S);
@@ -159,6 +180,7 @@ final class Registry {
         long elapsedUs = nowUs - box.heardUs;
         box.clockLeadUs = Math.max(clockUs - nowUs, box.clockLeadUs - (elapsedUs - Tuning.discountDrift(elapsedUs)));
         box.heardUs = nowUs;
+        box.beatUs = Math.max(box.beatUs, beatUs());
         RollCall.onHeard(box);
         if (box.sampledUs < 0 || nowUs - box.sampledUs >= STAY_HORIZON_S * 1_000_000L) {
             learn(box, true);
@@ -166,11 +188,16 @@ final class Registry {
             box.departuresPerDay = habits.departuresPerDay();
             box.habit = habits.habit();
             box.sampledUs = nowUs;
-            box.stays = tuning.prediction() ? (float) predictor.pStays(box.uptimeS, box.departuresPerDay, box.habit) : 1;
+            box.stays =
+                    tuning.prediction() ? (float) predictor.pStays(box.uptimeS, box.departuresPerDay, box.habit) : 1;
         }
         Reputation.forgive(box, Math.min(elapsedUs, tuning.beatUs()));
         roster.setDue(box, Math.min(roster.silentFromUs(box), Bookings.expire(box, nowUs)));
         roster.rescore(box, nowUs);
+    }
+
+    private int beatUs() {
+        return (int) Math.min(tuning.beatUs(), Math.max(LEAST_BEAT_US, roster.size() * 1_000_000L / BEATS_PER_S));
     }
 
     private void learn(Member box, boolean stayed) {
@@ -181,7 +208,12 @@ final class Registry {
     }
 
     private void replyUnknown(long term) {
-        link.reply(link.begin(ack).term(term).standing(Standing.UNKNOWN).stampUs(0).digest(0));
+        link.reply(link.begin(ack)
+                .term(term)
+                .standing(Standing.UNKNOWN)
+                .stampUs(0)
+                .digest(0)
+                .beatUs(0));
     }
 
     private long cookie(long stampUs) {

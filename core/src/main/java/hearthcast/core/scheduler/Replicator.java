@@ -1,5 +1,16 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.wire.Router;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.IntArrayQueue;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Directs background copies. It walks round the shard's shelves, seeding cells that no box has and giving those that are
  * short of copies to boxes with room. A starved shelf may displace others from full caches, and is visited out of turn.
@@ -50,7 +61,10 @@ final class Replicator {
     /** What the replicator remembers about one shelf. */
     private static final class Progress {
         final List<Member> fillers = new ArrayList<>(0);
-        @Nullable Member seeder;
+
+        @Nullable
+        Member seeder;
+
         long missingSinceUs = -1;
         int missingTier = Shelf.TIERS;
         double runs;
@@ -153,11 +167,12 @@ final class Replicator {
     private void visit(int at) {
         Progress shelf = progress[at];
         shelf.fillers.removeIf(box -> hasFinished(box) || box.fillingShelf != plan.shelves[at]);
- Member seeder = shelf.seeder;
- shelf.seeder = seeder == null || hasFinished(seeder) || seeder.fillingShelf != plan.shelves[at] ? null : seeder;
+        Member seeder = shelf.seeder;
+        shelf.seeder = seeder == null || hasFinished(seeder) || seeder.fillingShelf != plan.shelves[at] ? null : seeder;
         survey.look(plan.shelves[at], nowUs);
         Holders holders = index.holders(plan.shelves[at]);
-        shelf.runs = shelf.runs * Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US) + (holders.size == 0 ? 0 : holders.asks);
+        shelf.runs = shelf.runs * Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US)
+                + (holders.size == 0 ? 0 : holders.asks);
         shelf.countedUs = nowUs;
         holders.asks = 0;
         boolean pressing = seed(at, shelf) | replicate(at, shelf);
@@ -187,7 +202,9 @@ final class Replicator {
         for (int other = 0; other < Shelf.TIERS && cold; other++) {
             // While the cap is precious, every shelf gets its lowest rungs before any gets the next.
             wanted &= other > tier ? ~Shelf.tierCells(other) : -1;
-            wanted = other < tier && missingByTier[other] > 0 && nowUs - shelf.missingSinceUs < SEEDER_PATIENCE_US ? 0 : wanted;
+            wanted = other < tier && missingByTier[other] > 0 && nowUs - shelf.missingSinceUs < SEEDER_PATIENCE_US
+                    ? 0
+                    : wanted;
         }
         if (wanted != 0 && (!fromOrigin || seeders.size() < LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER)) {
             shelf.seeder = order(at, wanted, due(at) >= 1 || shelf.runs > 1, fromOrigin);
@@ -203,8 +220,10 @@ final class Replicator {
         double due = due(at);
         double forDemand = survey.load > Math.max(BUSY_LOAD / 2, 1.2 * census.load()) ? COPIES_PER_RUN * shelf.runs : 0;
         double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
-        double enough = Math.max(Math.max(least, forDemand), Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs));
-        double starved = Math.max(forDemand, due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, PLENTY / 4)));
+        double enough =
+                Math.max(Math.max(least, forDemand), Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs));
+        double starved =
+                Math.max(forDemand, due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, PLENTY / 4)));
         int wanted = 0;
         int fewest = Integer.MAX_VALUE;
         for (int title = 0; title < Shelf.TITLES; title++) {
@@ -252,7 +271,9 @@ final class Replicator {
     private boolean order(Member box, int at, int wanted, boolean displace, boolean seed) {
         int lacking = wanted & ~index.cells(plan.shelves[at], box);
         int portion = plan.portion(at, lacking, box.cacheBytes, seed ? 0 : random.nextInt(Shelf.TITLES));
-        if (portion == 0 || !survey.isIdle(box, nowUs) || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
+        if (portion == 0
+                || !survey.isIdle(box, nowUs)
+                || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
             return false;
         }
         fills--;

@@ -1,5 +1,11 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Counters;
+import hearthcast.core.auth.Mac;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.ReviewDecoder;
+
 /**
  * Learns boxes' speed and integrity from viewers' reviews.
  *
@@ -56,7 +62,8 @@ final class Reputation {
         counters.increment(ShardCounter.REVIEWS);
         int sharers = Math.clamp(box.bookingCount, 1, box.slots);
         Bookings.release(box, review.grant());
-        if (outcome != Outcome.UNUSED && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
+        if (outcome != Outcome.UNUSED
+                && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
             box.lastReviewer = viewer;
             judge(box, outcome, review.bytesPerS(), sharers, weigh(viewer, outcome, nowUs), nowUs);
         }

@@ -1,5 +1,9 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Counters;
+import hearthcast.wire.Standing;
+import java.util.ArrayDeque;
+
 /**
  * Finds out whether boxes that viewers complain of are still there, and notices when many have gone together.
  *
@@ -73,7 +77,12 @@ final class RollCall {
             sampled = 0;
             answered = 0;
         }
-        owed = cursor == IDLE ? 0 : owed + (double) Math.max(boxes, roster.size() / 4) * (double) Math.min(elapsedUs, ANSWER_US) / ROLL_US;
+        owed = cursor == IDLE
+                ? 0
+                : owed
+                        + (double) Math.max(boxes, roster.size() / 4)
+                                * (double) Math.min(elapsedUs, ANSWER_US)
+                                / ROLL_US;
         for (; owed >= 1 && cursor < roster.size(); cursor++) {
             Member box = roster.at(cursor);
             if (box != null && roster.isPresent(box, nowUs) && box.heardUs < rollUs && box.calledUs <= box.heardUs) {

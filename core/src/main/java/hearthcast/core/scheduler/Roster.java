@@ -1,5 +1,10 @@
 package hearthcast.core.scheduler;
 
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The boxes of a shard, and how good a source each would be at this moment.
  *
@@ -20,10 +25,11 @@ final class Roster {
     /** Long transfers of other titles would hold up a relay's short ones. */
     private static final float RELAY_PENALTY = 0.05f;
 
+    private static final long LATE_BEAT_US = 4_500_000;
+
     /** Each box's index plus one. */
     private final HomeTable places;
 
-    private final long silenceUs;
     private final IntArrayList vacant = new IntArrayList();
     private @Nullable Member[] byIndex = new Member[64];
     private int[] marks = new int[64];
@@ -33,9 +39,8 @@ final class Roster {
 
     private int size;
 
-    Roster(long salt, int beatUs) {
+    Roster(long salt) {
         this.places = new HomeTable(salt);
-        this.silenceUs = beatUs * 9L / 8;
     }
 
     static int kind(int mark) {
@@ -107,7 +112,7 @@ final class Roster {
 
     /** When the box will have missed a beat. */
     long silentFromUs(Member box) {
-        return box.heardUs + silenceUs;
+        return box.heardUs + box.beatUs + LATE_BEAT_US;
     }
 
     boolean isPresent(Member box, long nowUs) {

@@ -1,5 +1,40 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Counters;
+import hearthcast.core.Env;
+import hearthcast.core.Node;
+import hearthcast.core.Scatter;
+import hearthcast.core.Tuning;
+import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Keyring;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Topology;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AskDecoder;
+import hearthcast.wire.BeatDecoder;
+import hearthcast.wire.FillEncoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.JoinDecoder;
+import hearthcast.wire.PublishedDecoder;
+import hearthcast.wire.ReportDecoder;
+import hearthcast.wire.ShareDecoder;
+import hearthcast.wire.StaleEncoder;
+import hearthcast.wire.StockDecoder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongHashSet;
+
 /**
  * One scheduler thread's state. It keeps nothing on disk and takes over from nobody: it introduces viewers to whichever
  * boxes have joined it. This class checks each datagram and hands it to the part that it is for.
@@ -64,9 +99,14 @@ public final class Shard implements Node {
         SplittableRandom random = new SplittableRandom(env.random().nextLong());
         long salt = random.nextLong();
         link = new ServerLink(env, keys);
-        roster = new Roster(salt, tuning.beatUs());
+        roster = new Roster(salt);
         guard = new AskGuard(salt);
-        registry = new Registry(link, roster, tuning, counters, new Key(env.random().nextLong(), env.random().nextLong()));
+        registry = new Registry(
+                link,
+                roster,
+                tuning,
+                counters,
+                new Key(env.random().nextLong(), env.random().nextLong()));
         rollCall = new RollCall(roster, registry, counters);
         reputation = new Reputation(link, roster, rollCall, counters);
         census = new Census(roster, counters);
@@ -145,7 +185,8 @@ public final class Shard implements Node {
         int heldShelves = 0;
         int leastCopies = Integer.MAX_VALUE;
         for (int shelf = Shelf.firstOf(title); shelf < Shelf.firstOf(title) + Shelf.STRIPES; shelf++) {
-            if ((Shelf.cells(shelf, directory.catalog()) & Shelf.titleCells(title)) != 0 && ownRegion().keeps(shelf, place)) {
+            if ((Shelf.cells(shelf, directory.catalog()) & Shelf.titleCells(title)) != 0
+                    && ownRegion().keeps(shelf, place)) {
                 shelves++;
                 int copies = replicator.copies(shelf, title, directory.catalog(), nowUs);
                 heldShelves += copies >= Math.clamp(census.boxes(), 1, 2) ? 1 : 0;
@@ -196,7 +237,8 @@ public final class Shard implements Node {
                 onAsk(inbound.home(), inbound.read(ask));
             }
             case BeatDecoder.TEMPLATE_ID -> registry.onBeat(inbound.read(beat), nowUs);
-            case ReportDecoder.TEMPLATE_ID -> reputation.onReview(inbound.read(report).review(), nowUs);
+            case ReportDecoder.TEMPLATE_ID ->
+                reputation.onReview(inbound.read(report).review(), nowUs);
             case HelloDecoder.TEMPLATE_ID -> {
                 if (length < Sizes.HELLO_BYTES) {
                     return false;
@@ -259,7 +301,8 @@ public final class Shard implements Node {
             int regions = directory.topology().regions().size();
             replicator.follow(
                     new ShelfPlan(directory.catalog(), ownRegion(), place),
-                    shelf -> Scatter.arc(shelf, regions) == region && ownRegion().choice(shelf, 0) == place);
+                    shelf ->
+                            Scatter.arc(shelf, regions) == region && ownRegion().choice(shelf, 0) == place);
         }
         // After a restart, boxes come back over one round of beats.
         boolean arriving = nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;
@@ -269,7 +312,11 @@ public final class Shard implements Node {
     private void order(Member box, int shelf, int cells, boolean displace, boolean seed) {
         counters.increment(ShardCounter.FILLS);
         link.begin(fill).term(box.term).stampUs(nowUs).shelf(shelf).cells(cells);
-        link.send(box.candidates.address, box.id, box.epoch, fill.displace((short) (displace ? 1 : 0)).seed((short) (seed ? 1 : 0)));
+        link.send(
+                box.candidates.address,
+                box.id,
+                box.epoch,
+                fill.displace((short) (displace ? 1 : 0)).seed((short) (seed ? 1 : 0)));
     }
 
     private void report() {

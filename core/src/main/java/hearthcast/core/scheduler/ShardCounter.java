@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.wire.Router;
+
 /** What a shard counts. Names that start with {@code NOW_} are gauges. */
 public enum ShardCounter {
     DATAGRAMS_REFUSED,

@@ -1,5 +1,11 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.wire.StockDecoder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Which boxes hold each shelf, at eight bytes for a holding. It is rebuilt from what boxes say. */
 final class ShelfIndex {
     private static final long FILL_PATIENCE_US = 150_000_000;
@@ -23,7 +29,7 @@ final class ShelfIndex {
     }
 
     static void markFilling(Member box, int shelf, long nowUs) {
- box.fillingShelf = shelf;
+        box.fillingShelf = shelf;
         box.fillingUntilUs = nowUs + FILL_PATIENCE_US;
     }
 

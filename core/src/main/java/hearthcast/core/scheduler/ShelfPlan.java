@@ -1,5 +1,15 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
 /**
  * The shelves that one shard keeps, and how many copies each should have of its boxes' space: half alike, which gives every
  * title a floor, and half by yesterday's demand.
@@ -38,7 +48,9 @@ final class ShelfPlan {
                 .filter(shelf -> region.keeps(shelf, shard) && Shelf.cells(shelf, catalog) != 0)
                 .toArray();
         cells = Arrays.stream(shelves).map(shelf -> Shelf.cells(shelf, catalog)).toArray();
-        bytes = Arrays.stream(shelves).mapToLong(shelf -> Shelf.bytes(shelf, -1, catalog)).toArray();
+        bytes = Arrays.stream(shelves)
+                .mapToLong(shelf -> Shelf.bytes(shelf, -1, catalog))
+                .toArray();
         double[] demands = new double[shelves.length];
         Arrays.setAll(demands, at -> {
             double[] sums = Objects.requireNonNull(demandAndBytes.get(shelves[at] - shelves[at] % Shelf.STRIPES));
@@ -47,7 +59,9 @@ final class ShelfPlan {
         double meanDemand = Arrays.stream(demands).average().orElse(0);
         weights = new double[shelves.length];
         Arrays.setAll(weights, at -> 1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? demands[at] / meanDemand : 1));
-        double weighted = IntStream.range(0, shelves.length).mapToDouble(at -> weights[at] * (double) bytes[at]).sum();
+        double weighted = IntStream.range(0, shelves.length)
+                .mapToDouble(at -> weights[at] * (double) bytes[at])
+                .sum();
         Arrays.setAll(weights, at -> weights[at] / weighted);
     }
 

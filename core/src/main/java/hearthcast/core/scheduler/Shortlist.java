@@ -1,5 +1,12 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Scatter;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Router;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
 /**
  * The best few of a random sample of a segment's holders that the asker can connect to. Sampling keeps viewers from herding
  * on the best box, and its cost does not grow with the number of holders. The sample grows while it has nothing good.

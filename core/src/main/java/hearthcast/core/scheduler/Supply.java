@@ -1,5 +1,17 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Scatter;
+import hearthcast.core.auth.Keyring;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.StripedShelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Purpose;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
 /** Finds boxes for one ask on one rung: the holders of its shelf, or relays. The result is left in the plan. */
 final class Supply {
     private static final int SAMPLES = 4;
@@ -134,7 +146,8 @@ final class Supply {
             held |= shortlist.isHeld();
             if (shortlist.size() == 0) {
                 striped = false;
-                shortlist.sample(index.holders(Shelf.of(ask.segment)), Shelf.cell(title, number), ask, samples, good, draw);
+                shortlist.sample(
+                        index.holders(Shelf.of(ask.segment)), Shelf.cell(title, number), ask, samples, good, draw);
             }
         }
     }

@@ -1,5 +1,9 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Shelf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** What one look at a shelf's holders shows. It is reused for each shelf in turn. */
 final class Survey {
     private final Roster roster;

@@ -1,5 +1,13 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Track;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The relays of one stripe of a rendition, and the tree in which they feed each other. A few roots fetch from the origin or
  * a shelf. A stripe is small, so each level of the tree costs a fraction of a segment's time, and slow boxes can take part.
@@ -18,7 +26,10 @@ final class Swarm {
     private static final class Relay {
         final Member box;
         final long term;
-        @Nullable Relay parent;
+
+        @Nullable
+        Relay parent;
+
         boolean root;
         boolean dismissed;
         int children;
@@ -133,7 +144,10 @@ final class Swarm {
                 continue;
             }
             double rank = delay(relay, ask.nowUs) + (relay.children + 1) * share + (picky ? 0 : box.load());
-            if (rank < bestRank && box.id != ask.home && box.candidates.canConnectTo(ask.candidates) && eligible.test(box)) {
+            if (rank < bestRank
+                    && box.id != ask.home
+                    && box.candidates.canConnectTo(ask.candidates)
+                    && eligible.test(box)) {
                 best = relay;
                 bestRank = rank;
             }
@@ -145,7 +159,9 @@ final class Swarm {
     private double delay(Relay relay, long nowUs) {
         double delay = 0;
         Relay at = relay;
-        for (int depth = 0; at != null && depth < MOST_DEPTH && !at.dismissed && roster.isUsable(at.box, nowUs); depth++) {
+        for (int depth = 0;
+                at != null && depth < MOST_DEPTH && !at.dismissed && roster.isUsable(at.box, nowUs);
+                depth++) {
             if (at.root) {
                 return delay;
             }

@@ -1,5 +1,19 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Router;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything that relays carry: each live rendition that is watched, and each on-demand run whose crowd outgrows its shelf.
  * A relay is enlisted when a viewer needs one, and fetches what that viewer asks it for, so nothing is copied on a guess.
@@ -32,8 +46,9 @@ final class Swarms {
 
     int relays(int title) {
         int[] count = {0};
-        byKey.forEachLong((key, stripes) ->
-                count[0] += SegmentKey.title(key) == title ? stripes.stream().mapToInt(Swarm::size).sum() : 0);
+        byKey.forEachLong((key, stripes) -> count[0] += SegmentKey.title(key) == title
+                ? stripes.stream().mapToInt(Swarm::size).sum()
+                : 0);
         return count[0];
     }
 
@@ -109,7 +124,9 @@ final class Swarms {
     }
 
     private static long key(long segment, boolean live) {
-        return live ? SegmentKey.whole(segment) : SegmentKey.withSequence(segment, Shelf.runEnd(SegmentKey.sequence(segment)) - 1);
+        return live
+                ? SegmentKey.whole(segment)
+                : SegmentKey.withSequence(segment, Shelf.runEnd(SegmentKey.sequence(segment)) - 1);
     }
 
     private List<Swarm> stripes(long segment, boolean live, Track track) {
@@ -118,7 +135,8 @@ final class Swarms {
             long bits = (long) track.kbps() * track.segmentMs();
             int count = bits <= STRIPE_BITS ? 1 : bits <= 2 * STRIPE_BITS ? 2 : Sizes.MAX_GRANTS;
             stripes = IntStream.range(0, count)
-                    .mapToObj(at -> new Swarm(roster, Chunks.mask(at * Chunks.COUNT / count, (at + 1) * Chunks.COUNT / count)))
+                    .mapToObj(at ->
+                            new Swarm(roster, Chunks.mask(at * Chunks.COUNT / count, (at + 1) * Chunks.COUNT / count)))
                     .toList();
             byKey.put(key(segment, live), stripes);
         }
@@ -136,7 +154,9 @@ final class Swarms {
             }
             double free = 1 - box.load();
             double score = box.bytesPerS
-                    * free * free * free
+                    * free
+                    * free
+                    * free
                     * Math.pow(box.trust * box.stays, 8)
                     * (box.candidates.router == Router.SYMMETRIC ? 0.05 : 1)
                     / (1 + 8 * box.relays + (plan.has(box) ? 8 : 0));

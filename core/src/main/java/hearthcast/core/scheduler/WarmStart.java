@@ -1,5 +1,15 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Shelf;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
 /**
  * Fills a region's caches at once, by the plan that shards follow over time: while a box has room, it takes a shelf that
  * is short of supply. For preloading boxes before they ship, and for starting a test with warm caches.
@@ -23,7 +33,9 @@ public final class WarmStart {
         this.plans = IntStream.range(0, region.shards().size())
                 .mapToObj(shard -> new ShelfPlan(catalog, region, shard))
                 .toList();
-        this.supply = plans.stream().map(plan -> new double[plan.shelves.length * Shelf.TITLES]).toArray(double[][]::new);
+        this.supply = plans.stream()
+                .map(plan -> new double[plan.shelves.length * Shelf.TITLES])
+                .toArray(double[][]::new);
         this.random = new SplittableRandom(seed);
     }
 
@@ -47,7 +59,8 @@ public final class WarmStart {
                 usedBytes += plan.bytes(at, portion);
                 dealt.put(plan.shelves[at], held | portion);
                 for (int title = 0; title < Shelf.TITLES; title++) {
-                    boolean counts = (portion & Shelf.titleCells(title)) != 0 || (plan.cells[at] & Shelf.titleCells(title)) == 0;
+                    boolean counts =
+                            (portion & Shelf.titleCells(title)) != 0 || (plan.cells[at] & Shelf.titleCells(title)) == 0;
                     parts[at * Shelf.TITLES + title] += counts ? (double) offer.uplinkBytesPerS() : 0;
                 }
             }

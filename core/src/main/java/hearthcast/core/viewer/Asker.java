@@ -1,5 +1,32 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.Tuning;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.AnswerFlagsDecoder;
+import hearthcast.wire.AskEncoder;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.ReportEncoder;
+import hearthcast.wire.ReviewEncoder;
+import hearthcast.wire.StaleDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A home's conversation with shards: asks out, answers in, reviews back, and what it learns about shards on the way.
  *
@@ -128,7 +155,8 @@ final class Asker {
         switch (inbound.type()) {
             case AnswerDecoder.TEMPLATE_ID -> onAnswer(inbound.read(new AnswerDecoder()));
             case StaleDecoder.TEMPLATE_ID ->
-                nextNumber = Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
+                nextNumber =
+                        Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
             default -> {
                 return false;
             }
@@ -137,7 +165,10 @@ final class Asker {
     }
 
     private void onAnswer(AnswerDecoder answer) {
-        Open ask = open.stream().filter(one -> one.number == answer.number()).findFirst().orElse(null);
+        Open ask = open.stream()
+                .filter(one -> one.number == answer.number())
+                .findFirst()
+                .orElse(null);
         if (ask == null) {
             return;
         }
@@ -203,7 +234,8 @@ final class Asker {
         (ask.step.abroad ? abroad : atHome).sample(now - ask.sentUs);
         List<Long> shards = link.ownRegion().shards();
         for (long down = ask.step.abroad ? 0 : answer.down(); down != 0; down &= down - 1) {
-            remember(suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 8 * SUSPECT_US);
+            remember(
+                    suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 8 * SUSPECT_US);
         }
         suspectUntilUs.remove(ask.step.shard);
         int rendition = SegmentKey.rendition(ask.query.segment());
@@ -215,7 +247,11 @@ final class Asker {
 
     private static void write(Review review, ReviewEncoder into) {
         Grant grant = review.of.grant();
-        into.box(grant.box()).grant(grant.number()).mint(grant.mint()).outcome(review.outcome).bytesPerS(review.bytesPerS);
+        into.box(grant.box())
+                .grant(grant.number())
+                .mint(grant.mint())
+                .outcome(review.outcome)
+                .bytesPerS(review.bytesPerS);
     }
 
     private static <K, V> void remember(SequencedMap<K, V> map, K key, V value) {

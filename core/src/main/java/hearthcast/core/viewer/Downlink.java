@@ -39,7 +39,8 @@ final class Downlink {
             limitedReadings = 0;
         }
         boolean shortfall = sources > 1 && expectedBytesPerS > 2 * Math.max(bytesPerS, peakBytesPerS / 2);
-        peakBytesPerS = Math.max(bytesPerS, shortfall && bytesPerS < FULL * peakBytesPerS ? peakBytesPerS * 0.98 : peakBytesPerS);
+        peakBytesPerS = Math.max(
+                bytesPerS, shortfall && bytesPerS < FULL * peakBytesPerS ? peakBytesPerS * 0.98 : peakBytesPerS);
         if (shortfall && bytesPerS > FULL * peakBytesPerS) {
             limitedReadings = Math.min(READINGS_TO_BELIEVE, limitedReadings + 1);
         }

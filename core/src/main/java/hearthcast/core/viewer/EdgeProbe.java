@@ -1,5 +1,11 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.wire.Purpose;
+import java.util.List;
+import java.util.Objects;
+
 /** A request for a live rendition's highest sequence number, which only asks where the edge is and is always refused. */
 final class EdgeProbe {
     private final Surroundings home;
@@ -13,7 +19,8 @@ final class EdgeProbe {
     EdgeProbe(Surroundings home, Title title, long segment, int timeUs, Requester requester) {
         this.home = home;
         this.requester = requester;
-        this.segmentMs = Objects.requireNonNull(title.track(SegmentKey.track(segment))).segmentMs();
+        this.segmentMs =
+                Objects.requireNonNull(title.track(SegmentKey.track(segment))).segmentMs();
         this.search = new Search(home, () -> 0, _ -> end(Refusal.NOT_PUBLISHED));
         this.query = new Query(segment, -1, 0, 0, 1, Purpose.PLAY, true, false, false, false, false, 0, List.of());
         timing.limit(timeUs, home.nowUs());

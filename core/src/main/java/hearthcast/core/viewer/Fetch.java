@@ -1,5 +1,18 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.transfer.Assembly;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Transfer;
+import hearthcast.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One segment on one rung: which chunks are in, which are on their way, and by when they are wanted. */
 final class Fetch {
     private static final long READING_US = 150_000;
@@ -146,7 +159,8 @@ final class Fetch {
                 measured++;
             }
         }
-        saturated = measured > 0 ? home.downlink().onSpeed(bytesPerS, expected, measured) : saturated && !open.isEmpty();
+        saturated =
+                measured > 0 ? home.downlink().onSpeed(bytesPerS, expected, measured) : saturated && !open.isEmpty();
     }
 
     /** When the next reading is due: after a usual pause, or just as a source's silence has lasted too long. */

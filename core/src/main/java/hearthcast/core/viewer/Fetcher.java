@@ -1,5 +1,20 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Transport;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.wire.Purpose;
+import hearthcast.wire.StatusDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** Runs all of a home's streams, for its player and for its box's copies. */
 public final class Fetcher implements Viewer {
     /** The most requests that one home has open. */
@@ -21,7 +36,8 @@ public final class Fetcher implements Viewer {
     public Fetcher(HomeLink link, Reach reach, Transport transport) {
         Downlink downlink = new Downlink();
         this.link = link;
-        this.home = new Surroundings(link, transport, new Asker(link, reach, downlink), new Alarm(link.env()), downlink);
+        this.home =
+                new Surroundings(link, transport, new Asker(link, reach, downlink), new Alarm(link.env()), downlink);
     }
 
     @Override
@@ -122,7 +138,13 @@ public final class Fetcher implements Viewer {
     }
 
     private void start(
-            long segment, Purpose purpose, int chunks, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
+            long segment,
+            Purpose purpose,
+            int chunks,
+            int timeUs,
+            boolean startup,
+            boolean mayDowngrade,
+            Requester requester) {
         Title title = title(segment);
         int open = streams.stream().mapToInt(Stream::openRequests).sum();
         if (title == null) {
@@ -155,12 +177,18 @@ public final class Fetcher implements Viewer {
         Stream stream = find(title, track, purpose, chunks);
         if (stream == null) {
             if (streams.size() >= MAX_OPEN) {
-                streams.stream().filter(old -> old.openRequests() == 0).findFirst().ifPresent(this::close);
+                streams.stream()
+                        .filter(old -> old.openRequests() == 0)
+                        .findFirst()
+                        .ifPresent(this::close);
             }
             stream = new Stream(home, title, track, purpose, chunks, recollection);
             streams.add(stream);
         }
-        long later = streams.stream().skip(streams.indexOf(stream) + 1L).filter(Stream::isForPlayer).count();
+        long later = streams.stream()
+                .skip(streams.indexOf(stream) + 1L)
+                .filter(Stream::isForPlayer)
+                .count();
         stream.refresh(title, later < MOST_READING_AHEAD ? aheadUs : 0);
         return stream;
     }

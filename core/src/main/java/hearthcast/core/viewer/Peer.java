@@ -1,5 +1,25 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.Tuning;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Run;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.Progress;
+import hearthcast.wire.RequestEncoder;
+import hearthcast.wire.StatusDecoder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A box that a stream has a grant on: the way to it, and the one request that it has open there.
  *
@@ -44,8 +64,13 @@ final class Peer {
     private long sendUs;
     private float measuredBytesPerS;
 
-    Peer(Surroundings home, Answer.Introduction introduction, long segment, int segmentMs, Consumer<Boolean> onConnection) {
- this.onConnection = onConnection;
+    Peer(
+            Surroundings home,
+            Answer.Introduction introduction,
+            long segment,
+            int segmentMs,
+            Consumer<Boolean> onConnection) {
+        this.onConnection = onConnection;
         this.home = home;
         this.link = home.link();
         this.introduction = introduction;
@@ -141,7 +166,9 @@ final class Peer {
             sendUs = NEVER;
             timedOut = !failed;
             home.count(connected ? HomeCounter.SOURCES_SILENT : HomeCounter.SOURCES_UNREACHABLE);
-if (!connected) { onConnection.accept(false); }
+            if (!connected) {
+                onConnection.accept(false);
+            }
             fail(connected ? Outcome.SILENT : Outcome.UNREACHABLE);
         } else if (nowUs >= sendUs) {
             transmit(false);
@@ -164,7 +191,7 @@ if (!connected) { onConnection.accept(false); }
             connected = true;
             address = from;
             home.count(HomeCounter.SOURCES_CONNECTED);
- onConnection.accept(true);
+            onConnection.accept(true);
             // A punch shows the way, which from a symmetric router is not the one that the shard saw.
             sendUs = isEcho || (from == introduction.address() && unanswered > 0 && !failed) ? sendUs : now;
             unanswered = 0;
@@ -201,7 +228,8 @@ if (!connected) { onConnection.accept(false); }
             Ticket ticket = grant.ticket(status.lease(), segment, status.expiresUs(), chunks, status.seal())
                     .withSecret(link.mac(introduction.key()).secret(status.seal()));
             long expiresUs = status.stampUs() + Tuning.discountDrift((long) status.heldUs() + status.waitUs());
-            waiting.start(address, ticket, Math.min(expiresUs, nowUs + link.tuning().maxLeaseUs()));
+            waiting.start(
+                    address, ticket, Math.min(expiresUs, nowUs + link.tuning().maxLeaseUs()));
         } else {
             home.count(HomeCounter.SOURCES_TURNED_AWAY);
             fail(Outcome.TURNED_AWAY);

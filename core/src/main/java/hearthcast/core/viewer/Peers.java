@@ -1,5 +1,18 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The boxes that one stream has grants on, and the sharing out of a fetch among them. Each has a booked range of every
  * segment. Whatever those will not deliver in time goes to any other that can; the first request, a hedge and a retry are
@@ -14,8 +27,8 @@ final class Peers {
     /** With less than this share of its time left, a fetch stops waiting for a source that an earlier one is using. */
     private static final double IMPATIENT = 0.6;
 
-    private static final Comparator<Peer> BEST_FIRST =
-            Comparator.<Peer, Boolean>comparing(peer -> !peer.isConnected()).thenComparingDouble(peer -> -peer.bytesPerS);
+    private static final Comparator<Peer> BEST_FIRST = Comparator.<Peer, Boolean>comparing(peer -> !peer.isConnected())
+            .thenComparingDouble(peer -> -peer.bytesPerS);
 
     private final Surroundings home;
     private final List<Peer> all = new ArrayList<>(2);
@@ -30,10 +43,13 @@ final class Peers {
 
     void add(Peer peer) {
         if (all.size() >= MOST) {
-            all.stream().filter(old -> old.transfer == null).min(Comparator.comparing(old -> old.booked != 0)).ifPresent(old -> {
-                old.retire(Outcome.UNUSED);
-                all.remove(old);
-            });
+            all.stream()
+                    .filter(old -> old.transfer == null)
+                    .min(Comparator.comparing(old -> old.booked != 0))
+                    .ifPresent(old -> {
+                        old.retire(Outcome.UNUSED);
+                        all.remove(old);
+                    });
         }
         all.add(peer);
     }
@@ -84,8 +100,8 @@ final class Peers {
             }
         }
         if (fetch != null) {
- fetch.failed().stream().filter(source -> source < 0).forEach(sources::add);
-}
+            fetch.failed().stream().filter(source -> source < 0).forEach(sources::add);
+        }
         return sources.subList(Math.max(0, sources.size() - Sizes.MAX_AVOIDED), sources.size());
     }
 
@@ -110,7 +126,8 @@ final class Peers {
                 continue;
             } else if (isFree(peer, fetch)) {
                 free.add(peer);
-            } else if (!fetch.timing.isWithin(IMPATIENT, nowUs) && !fetch.equals(Objects.requireNonNull(peer.transfer).fetch)) {
+            } else if (!fetch.timing.isWithin(IMPATIENT, nowUs)
+                    && !fetch.equals(Objects.requireNonNull(peer.transfer).fetch)) {
                 missing &= ~peer.booked;
             }
         }
@@ -169,7 +186,8 @@ final class Peers {
     /** How many chunks it could deliver in good time, within one lease. */
     private int capacity(Peer peer, Fetch fetch, long nowUs) {
         long leftUs = fetch.timing.aimUs(nowUs, nowUs) - Math.max(nowUs, peer.queuedUntilUs);
-        long movingUs = Math.min(leftUs, home.link().tuning().maxLeaseUs()) - 3 * home.downlink().toPeers().meanUs();
+        long movingUs = Math.min(leftUs, home.link().tuning().maxLeaseUs())
+                - 3 * home.downlink().toPeers().meanUs();
         return (int) Math.clamp(peer.bytesPerS * (double) movingUs / 1e6 / fetch.chunkBytes(), 0, Chunks.COUNT);
     }
 }

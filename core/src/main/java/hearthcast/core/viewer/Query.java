@@ -1,5 +1,8 @@
 package hearthcast.core.viewer;
 
+import hearthcast.wire.Purpose;
+import java.util.List;
+
 /** What one ask says. The fields are described in the wire schema. */
 record Query(
         long segment,

@@ -1,5 +1,10 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Transfer;
+import org.jspecify.annotations.Nullable;
+
 /** One source's part of a fetch, from the request for a lease to the last chunk, and how much of it will arrive in time. */
 final class RangeTransfer {
     /** A speed measured over less than this is mostly noise. */
@@ -133,7 +138,8 @@ final class RangeTransfer {
                 : nominalChunkBytes;
         double bytes;
         if (peer != null && !isLeased()) {
-            long startUs = Math.max(nowUs, peer.queuedUntilUs) + home.downlink().toPeers().meanUs();
+            long startUs = Math.max(nowUs, peer.queuedUntilUs)
+                    + home.downlink().toPeers().meanUs();
             bytes = peer.bytesPerS * (double) (byUs - startUs) / 1e6;
         } else {
             bytes = seenBytes + bytesPerUs * (double) Math.max(0, Math.min(byUs, expiresUs) - nowUs);

@@ -1,5 +1,9 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.Title;
+import hearthcast.core.wire.Sizes;
+import java.util.function.LongSupplier;
+
 /** What a home's earlier streams have learned about supply, so that a new one need not find it out again. */
 final class Recollection {
     private static final long ADVICE_VALID_US = 20_000_000;

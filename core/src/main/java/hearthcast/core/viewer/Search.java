@@ -1,5 +1,17 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.Backoff;
+import hearthcast.core.Scatter;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.wire.Purpose;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Whom one stream asks, and when. It settles for less in a fixed order: boxes of its own region, a neighbour's boxes, the
  * origin or a lower rung, and a neighbour's lower rung. One ask is open at a time.
@@ -91,7 +103,9 @@ final class Search {
         undecidedSinceUs = undecidedSinceUs < 0 && query.isForPlayer() ? now : undecidedSinceUs;
         unanswered++;
         int doublings = Math.min(++asks - PROMPT_ASKS, MOST_DOUBLINGS);
-        urgentAfterUs = doublings < 0 ? 0 : now + Backoff.jittered(FIRST_PAUSE_US, doublings, link.env().random());
+        urgentAfterUs = doublings < 0
+                ? 0
+                : now + Backoff.jittered(FIRST_PAUSE_US, doublings, link.env().random());
         calmAfterUs = unanswered > 2 ? calmPause(now) : 0;
     }
 
@@ -159,7 +173,9 @@ final class Search {
     }
 
     private long calmPause(long nowUs) {
-        return nowUs + (long) (CALM_GAP * (double) Backoff.jittered(periodUs, 0, link.env().random()));
+        return nowUs
+                + (long) (CALM_GAP
+                        * (double) Backoff.jittered(periodUs, 0, link.env().random()));
     }
 
     private Asker.Step step(Query query, boolean live, boolean first) {
@@ -172,7 +188,8 @@ final class Search {
         int swap = live ? 0 : (int) Scatter.mix(link.me().id() + key) & 1;
         if (stage == Stage.ABROAD || stage == Stage.ABROAD_LOWER) {
             Region region = neighbour();
-            long shard = region.shards().get(region.choice(key, live ? 0 : link.env().random().nextInt(2)));
+            long shard = region.shards()
+                    .get(region.choice(key, live ? 0 : link.env().random().nextInt(2)));
             return new Asker.Step(shard, true, first, false, stage == Stage.ABROAD_LOWER, crowd);
         }
         long own = isRelay ? relayShard.getAsLong() : 0;
@@ -195,7 +212,8 @@ final class Search {
     }
 
     private boolean hasNeighbour() {
-        return link.directory().topology().regions().size() > 1 && link.ownRegion().inboundBytesPerS() > 0;
+        return link.directory().topology().regions().size() > 1
+                && link.ownRegion().inboundBytesPerS() > 0;
     }
 
     private boolean mayGoAbroad() {
@@ -205,7 +223,8 @@ final class Search {
     /** Another region, weighted by shards as the link's budget is. */
     private Region neighbour() {
         List<Region> regions = link.directory().topology().regions();
-        int others = regions.stream().mapToInt(region -> region.shards().size()).sum() - link.ownRegion().shards().size();
+        int others = regions.stream().mapToInt(region -> region.shards().size()).sum()
+                - link.ownRegion().shards().size();
         int draw = link.env().random().nextInt(Math.max(1, others));
         for (int at = 0; at < regions.size(); at++) {
             draw -= at == link.region() ? 0 : regions.get(at).shards().size();

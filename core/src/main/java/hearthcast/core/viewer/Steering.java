@@ -1,5 +1,9 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import java.util.Objects;
+
 /**
  * Which rung one stream should be on. Three things lower it: the home's own line, what shards advise, and a player that
  * has a rung of its own in mind.

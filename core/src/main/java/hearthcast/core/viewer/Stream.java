@@ -1,5 +1,17 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.Purpose;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One ladder of one title, as one consumer goes through it: the segments that are requested or read ahead, the boxes that
  * serve them, and the search for more. Every event ends in {@link #advance}, which works out what is needed now.
@@ -75,8 +87,8 @@ final class Stream {
     }
 
     boolean isForPlayer() {
- return purpose == Purpose.PLAY;
-}
+        return purpose == Purpose.PLAY;
+    }
 
     List<Peer> peers() {
         return peers.all();
@@ -87,7 +99,10 @@ final class Stream {
     }
 
     long unplayedBytes() {
-        return fetches.stream().filter(fetch -> fetch.requester == null).mapToLong(Fetch::receivedBytes).sum();
+        return fetches.stream()
+                .filter(fetch -> fetch.requester == null)
+                .mapToLong(Fetch::receivedBytes)
+                .sum();
     }
 
     void request(int sequence, int track, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
@@ -158,7 +173,13 @@ final class Stream {
             review(fetch, now, endings);
         }
         int next = readAhead(now);
-        peers.prune(fetches.stream().filter(fetch -> !fetch.isComplete()).mapToInt(fetch -> fetch.sequence).min().orElse(next), now);
+        peers.prune(
+                fetches.stream()
+                        .filter(fetch -> !fetch.isComplete())
+                        .mapToInt(fetch -> fetch.sequence)
+                        .min()
+                        .orElse(next),
+                now);
         wakeUs = positionUs + (released ? KEEP_US : idleUs());
         boolean needy = false;
         for (Fetch fetch : fetches) {
@@ -205,7 +226,8 @@ final class Stream {
         if (fetch.isComplete()) {
             fetch.closeAll();
         }
-        boolean lacking = fetch.originRefusals() >= MOST_ORIGIN_REFUSALS && fetch.transfers().isEmpty();
+        boolean lacking = fetch.originRefusals() >= MOST_ORIGIN_REFUSALS
+                && fetch.transfers().isEmpty();
         if (requester != null && fetch.isComplete()) {
             drop(fetch);
             endings.add(() -> requester.onPlayed(fetch.segment(), fetch.content(), fetch.centralBytes()));
@@ -213,7 +235,8 @@ final class Stream {
             Refusal reason = lacking ? Refusal.UNAVAILABLE : reason(fetch);
             drop(fetch);
             search.abandon();
-            endings.add(() -> requester.onRefused(reason, home.link().env().random().nextInt(500, 2_000)));
+            endings.add(
+                    () -> requester.onRefused(reason, home.link().env().random().nextInt(500, 2_000)));
         }
     }
 
@@ -240,13 +263,19 @@ final class Stream {
         int wished = steering.fitting(title, steering.ceiling(), periodUs() * 92 / 100);
         int most = steering.isLimited(title, wished) ? Math.min(LOWERED_AHEAD, segmentsAhead()) : segmentsAhead();
         boolean exists = title.live() ? publishedUs(next) + periodUs() / 2 <= positionUs : next < rung().segments();
-        if (next > position + most || !exists || !sequential || released || !fetches.stream().allMatch(Fetch::isComplete)) {
+        if (next > position + most
+                || !exists
+                || !sequential
+                || released
+                || !fetches.stream().allMatch(Fetch::isComplete)) {
             return next;
         }
         int advised = steering.advised(next);
         Fetch fetch = advised != Track.NONE
                 ? begin(next, advised, advised)
-                : steering.isStubborn() ? begin(next, steering.ceiling(), steering.ceiling()) : begin(next, bookedTrack(next, wished), wished);
+                : steering.isStubborn()
+                        ? begin(next, steering.ceiling(), steering.ceiling())
+                        : begin(next, bookedTrack(next, wished), wished);
         fetch.pinned = advised != Track.NONE || steering.isStubborn();
         pace(fetch, nowUs);
         return next + 1;
@@ -297,7 +326,9 @@ final class Stream {
                     fetch.isUrgent(),
                     flexible && fetch.unverified() == whole,
                     flexible && (fetch.requester == null || fetch.willMiss(nowUs)),
-                    fetch.isUrgent() && purpose == Purpose.PLAY && (fetch.failed().size() > recollection.usualFailures() || pressed),
+                    fetch.isUrgent()
+                            && purpose == Purpose.PLAY
+                            && (fetch.failed().size() > recollection.usualFailures() || pressed),
                     segmentsAhead() > 1,
                     recollection.spares(),
                     peers.avoid(fetch, fetch.sequence));
@@ -343,7 +374,8 @@ final class Stream {
 
     private void ask(Query query, boolean pressed) {
         search.ask(query, title.live(), periodUs(), pressed);
-        wakeUs = Math.min(wakeUs, search.dueUs(SegmentKey.sequence(query.segment()), query.urgent() || purpose != Purpose.PLAY));
+        wakeUs = Math.min(
+                wakeUs, search.dueUs(SegmentKey.sequence(query.segment()), query.urgent() || purpose != Purpose.PLAY));
     }
 
     private void onAnswer(Answer answer) {
@@ -359,14 +391,19 @@ final class Stream {
             steering.limitTo(answer.advised());
             recollection.onAdvice(title, answer.advised(), now);
         }
-        Fetch fetch = fetches.stream().filter(one -> one.sequence == sequence && !one.isComplete()).findFirst().orElse(null);
+        Fetch fetch = fetches.stream()
+                .filter(one -> one.sequence == sequence && !one.isComplete())
+                .findFirst()
+                .orElse(null);
         if (fetch != null && served && !fetch.pinned && title.isWithin(track, fetch.wished)) {
             fetch.observe(now);
             boolean lower = title.isWithin(track, fetch.track());
             fetch.switchTo((lower ? fetch.missing(now) != 0 : !fetch.wasGranted()) ? track : fetch.track());
         }
         if (served && track != SegmentKey.track(answer.query().segment())) {
-            peers.all().stream().filter(peer -> peer.grant.spans(sequence)).forEach(peer -> peer.retire(Outcome.UNUSED));
+            peers.all().stream()
+                    .filter(peer -> peer.grant.spans(sequence))
+                    .forEach(peer -> peer.retire(Outcome.UNUSED));
         }
         int taken = peers.booked(title, sequence, track, whole);
         long segment = SegmentKey.of(title.id(), track, sequence);
@@ -383,7 +420,8 @@ final class Stream {
         int missing = fetch == null || central == null || fetch.track() != track ? 0 : fetch.missing(now);
         if (fetch != null && central != null && missing != 0) {
             int end = Chunks.COUNT - Integer.numberOfLeadingZeros(missing);
-            int chunks = Chunks.mask(Math.max(Chunks.first(missing), end - central.ticket().chunks()), end);
+            int chunks = Chunks.mask(
+                    Math.max(Chunks.first(missing), end - central.ticket().chunks()), end);
             fetch.open(null, ~central.origin(), chunks).start(central.address(), central.ticket(), central.expiresUs());
         }
         advance();
@@ -436,8 +474,12 @@ final class Stream {
 
     /** When a live segment was or will be published, as far as the home can tell. For any other, long ago. */
     private long publishedUs(int sequence) {
-        Asker.Edge edge = title.live() ? home.asker().edge(SegmentKey.rendition(SegmentKey.of(title.id(), steering.ceiling(), 0))) : null;
-        return edge == null ? (title.live() ? home.nowUs() : 0) : edge.publishedUs() + (sequence - edge.sequence()) * periodUs();
+        Asker.Edge edge = title.live()
+                ? home.asker().edge(SegmentKey.rendition(SegmentKey.of(title.id(), steering.ceiling(), 0)))
+                : null;
+        return edge == null
+                ? (title.live() ? home.nowUs() : 0)
+                : edge.publishedUs() + (sequence - edge.sequence()) * periodUs();
     }
 
     private int segmentsAhead() {

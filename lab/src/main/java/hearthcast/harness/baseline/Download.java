@@ -154,8 +154,8 @@ final class Download implements Transfer.Listener {
         }
         List<Long> trackers = around.trackers(region);
         int place = around.isLive(segment)
-                ? HomeId.homeShard(player.id, trackers.size()) + asks
-                : Shelf.firstShard(Shelf.of(segment), trackers.size()) + ringPlace % 2;
+                ? around.region(region).choice(player.id, asks)
+                : around.region(region).choice(Shelf.of(segment), ringPlace % 2);
         long missingBytes = bytes(segment) * (Chunks.COUNT - chunksKept) / Chunks.COUNT;
         long leastBytesPerS = missingBytes * 1_000_000 / Math.max(1, stageEndsUs - env.nowUs());
         boolean first = asks++ == 0 && stage == Stage.PEERS;

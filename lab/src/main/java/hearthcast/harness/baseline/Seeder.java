@@ -6,7 +6,6 @@ import hearthcast.core.Node;
 import hearthcast.core.Witness;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Segment;
@@ -99,7 +98,7 @@ final class Seeder implements Node, Source {
     /** Each shelf is tracked by two neighbours in the ring, and a box's shelves all have its home among them. */
     private void announce() {
         List<Long> trackers = around.trackers(HomeId.region(id));
-        int home = HomeId.homeShard(id, trackers.size());
+        int home = around.region(HomeId.region(id)).choice(id, 0);
         IntStream.of(home - 1, home, home + 1)
                 .map(index -> Math.floorMod(index, trackers.size()))
                 .distinct()
@@ -127,7 +126,7 @@ final class Seeder implements Node, Source {
         int place = found >= 0 ? found : -found - 1;
         return place < shelves.length
                 && shelves[place] >>> Integer.SIZE == Shelf.of(segment)
-                && ((int) shelves[place] & Shelf.titleBit(SegmentKey.title(segment))) != 0;
+                && ((int) shelves[place] & around.cell(segment)) != 0;
     }
 
     private static long pack(Map.Entry<Integer, Integer> shelf) {

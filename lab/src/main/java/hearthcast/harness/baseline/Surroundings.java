@@ -4,7 +4,9 @@ import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Assembly;
@@ -44,5 +46,14 @@ record Surroundings(Env env, Directory directory, Tactics tactics, Counters<Base
         Ticket blank = new Ticket(
                 0, 0, 0, holder, segment, 0, Chunks.COUNT, 0, env.random().nextLong(), 0);
         return assembly.fetch(address, blank, first, Chunks.COUNT, listener);
+    }
+
+    Region region(int number) {
+        return directory.topology().regions().get(number);
+    }
+
+    int cell(long segment) {
+        Title title = directory.catalog().title(SegmentKey.title(segment));
+        return title == null ? 0 : Shelf.cell(title, SegmentKey.track(segment));
     }
 }

@@ -2,7 +2,6 @@ package hearthcast.harness.baseline;
 
 import hearthcast.core.Env;
 import hearthcast.core.Node;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,7 +79,7 @@ final class Tracker implements Node {
         List<Holding> holders = around.isLive(segment)
                 ? live.onAsk(segment, firstAsk)
                 : shelves.getOrDefault(Shelf.of(segment), List.of());
-        int title = Shelf.titleBit(SegmentKey.title(segment));
+        int title = around.cell(segment);
         long[] reply = new long[Math.min(1 + 3 * around.tactics().listSize(), Message.MAX_WORDS)];
         int words = 0;
         reply[words++] = number;

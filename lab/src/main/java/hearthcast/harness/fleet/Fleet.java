@@ -3,6 +3,7 @@ package hearthcast.harness.fleet;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Region;
 import hearthcast.harness.rig.Bulletin;
 import hearthcast.harness.rig.DatagramPaths;
 import hearthcast.harness.rig.DrillDir;
@@ -134,17 +135,11 @@ public final class Fleet {
         homes.filter(home -> home < world.boxes()).forEach(box -> disks.put(box, new TokenCache(onDemand)));
         for (int region :
                 disks.keySet().stream().mapToInt(world::region).distinct().toArray()) {
-            int shards = rig.cluster()
-                    .spec()
-                    .topology(true)
-                    .regions()
-                    .get(region)
-                    .shards()
-                    .size();
-            WarmCaches.deal(world, region, shards, (box, shelves, titlesOf) -> {
+            Region shards = rig.cluster().spec().topology(true).regions().get(region);
+            WarmCaches.deal(world, region, shards, (box, shelves) -> {
                 TokenCache disk = disks.get(box);
                 if (disk != null) {
-                    disk.warm(shelves, titlesOf);
+                    disk.warm(shelves);
                 }
             });
         }

@@ -152,7 +152,8 @@ final class Servers implements Directory {
                     (place, process) -> startShard(region, first + place * processes, process)));
         }
         schedulers.add(servers);
-        return new Region(area.name(), ring.stream().map(Machine::address).toList(), studio.world.inboundBytesPerS());
+        return new Region(
+                area.name(), ring.stream().map(Machine::address).toList(), processes, studio.world.inboundBytesPerS());
     }
 
     private List<Counters<?>> startShard(int region, int index, Incarnation process) {

@@ -2,6 +2,7 @@ package hearthcast.harness.sim;
 
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.ledger.MemoryReceiptStore;
 import hearthcast.harness.scenario.Event;
 import hearthcast.harness.scenario.Scenario;
@@ -107,12 +108,12 @@ final class Simulation {
                         new MemoryReceiptStore()))
                 .toList();
         IntStream.range(0, scenario.regions().size()).parallel().forEach(region -> {
-            int shards = servers.topology().regions().get(region).shards().size();
+            Region shards = servers.topology().regions().get(region);
             WarmCaches.deal(
                     world,
                     region,
                     shards,
-                    (box, shelves, titles) -> disks.get(box).cache().warm(shelves, titles));
+                    (box, shelves) -> disks.get(box).cache().warm(shelves));
         });
         return disks;
     }

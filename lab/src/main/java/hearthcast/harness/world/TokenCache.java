@@ -4,14 +4,12 @@ import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +32,9 @@ public final class TokenCache implements Cache {
         this.onDemand = onDemand;
     }
 
-    public void warm(int[] numbers, IntUnaryOperator titles) {
-        shelves = Arrays.stream(numbers)
-                .mapToLong(shelf -> entry(shelf, titles.applyAsInt(shelf)))
+    public void warm(Map<Integer, Integer> dealt) {
+        shelves = dealt.entrySet().stream()
+                .mapToLong(shelf -> entry(shelf.getKey(), shelf.getValue()))
                 .sorted()
                 .toArray();
     }
@@ -49,9 +47,7 @@ public final class TokenCache implements Cache {
     }
 
     public boolean has(long segment) {
-        int title = SegmentKey.title(segment);
-        return ((titles(Shelf.of(segment)) & Shelf.titleBit(title)) != 0 && onDemand.title(title) != null)
-                || (loose != null && loose.contains(segment));
+        return Shelf.covers(segment, onDemand, this::titles) || (loose != null && loose.contains(segment));
     }
 
     /** The relayed part that covers these chunks, if there is one. */
@@ -91,12 +87,7 @@ public final class TokenCache implements Cache {
 
     @Override
     public void saveShelf(int shelf, int titles) {
-        for (int added = titles & ~titles(shelf); added != 0; added &= added - 1) {
-            Title title = onDemand.title(Shelf.firstTitle(shelf) + Integer.numberOfTrailingZeros(added));
-            if (title != null) {
-                Shelf.forEachSegment(shelf, title, this::shelve);
-            }
-        }
+        Shelf.forEachSegment(shelf, titles & ~titles(shelf), onDemand, this::shelve);
         int place = place(shelf);
         if (!holds(place, shelf)) {
             shelves = Arrays.copyOf(shelves, shelves.length + 1);

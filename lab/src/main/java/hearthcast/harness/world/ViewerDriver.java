@@ -151,11 +151,6 @@ public final class ViewerDriver {
         }
 
         @Override
-        public void onDecision() {
-            recorder.timing(Timing.DECISION, dueUs, stage.nowUs() - askedUs);
-        }
-
-        @Override
         public void onPlayed(long segment, Segment content, int centralBytes) {
             if (segment != (hls ? asked : SegmentKey.onTrack(asked, SegmentKey.track(segment)))) {
                 throw new IllegalStateException(

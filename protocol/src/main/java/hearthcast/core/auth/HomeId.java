@@ -1,7 +1,5 @@
 package hearthcast.core.auth;
 
-import hearthcast.core.Scatter;
-
 /** A home's id carries its ledger group and region, so that both are fixed at enrolment and authenticated with it. */
 public final class HomeId {
     /** Stands for the origin wherever a box's id is expected. Enrolment starts at serial 1. */
@@ -26,10 +24,5 @@ public final class HomeId {
 
     public static long serial(long id) {
         return id & ((1L << 40) - 1);
-    }
-
-    /** The shard that this home lends to when all are healthy. */
-    public static int homeShard(long id, int shards) {
-        return Scatter.arc(id, shards);
     }
 }

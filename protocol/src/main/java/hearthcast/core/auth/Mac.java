@@ -125,7 +125,9 @@ public final class Mac {
 
     /** Under a grant's key, or the origin's: what the transfer of the lease with this seal is encrypted under. */
     public Key secret(long seal) {
-        return new Key(begin().word(SECRET_LOW).word(seal).end(0), begin().word(SECRET_HIGH).word(seal).end(0));
+        return new Key(
+                begin().word(SECRET_LOW).word(seal).end(0),
+                begin().word(SECRET_HIGH).word(seal).end(0));
     }
 
     /**
@@ -133,8 +135,10 @@ public final class Mac {
      * the key is for, so no pad is used for two keys.
      */
     public Key wrap(Key key, long term, int number, long mintOrSeal) {
-        long low = begin().word(WRAP_LOW).word(term).word(number).word(mintOrSeal).end(0);
-        long high = begin().word(WRAP_HIGH).word(term).word(number).word(mintOrSeal).end(0);
+        long low =
+                begin().word(WRAP_LOW).word(term).word(number).word(mintOrSeal).end(0);
+        long high =
+                begin().word(WRAP_HIGH).word(term).word(number).word(mintOrSeal).end(0);
         return new Key(key.k0() ^ low, key.k1() ^ high);
     }
 

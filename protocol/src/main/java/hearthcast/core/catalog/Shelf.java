@@ -1,6 +1,7 @@
 package hearthcast.core.catalog;
 
 import hearthcast.core.Scatter;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 
 /**
@@ -62,6 +63,19 @@ public final class Shelf {
         return LOWEST_TIERS << tier;
     }
 
+    /** Whether shelves of either layout, with the masks that {@code cellsOf} gives, cover this segment. */
+    public static boolean covers(long segment, Catalog catalog, IntUnaryOperator cellsOf) {
+        Title title = catalog.title(SegmentKey.title(segment));
+        int number = SegmentKey.track(segment);
+        Track track = title == null || title.live() ? null : title.track(number);
+        // Any key maps to a shelf, even one past the end of its title.
+        return title != null
+                && track != null
+                && SegmentKey.sequence(segment) < track.segments()
+                && ((cellsOf.applyAsInt(of(segment)) & cell(title, number)) != 0
+                        || (cellsOf.applyAsInt(StripedShelf.of(segment)) & StripedShelf.titleBit(title.id())) != 0);
+    }
+
     /** The cell of this segment on a shelf of either layout, and those that may not be held without it. */
     public static int cellsFrom(int shelf, Title title, int track) {
         return isStriped(shelf) ? StripedShelf.titleBit(title.id()) : -cell(title, track) & titleCells(title.id());
@@ -119,7 +133,9 @@ public final class Shelf {
         for (int id = first; shelf >= 0 && id < first + titles; id++) {
             boolean wanted = (cells & (striped ? StripedShelf.titleBit(id) : titleCells(id))) != 0;
             Title title = wanted ? catalog.title(id) : null;
-            for (int track = 0; title != null && !title.live() && track < title.tracks().size(); track++) {
+            for (int track = 0;
+                    title != null && !title.live() && track < title.tracks().size();
+                    track++) {
                 int all = title.tracks().get(track).segments();
                 int cell = striped ? StripedShelf.titleBit(id) : cell(title, track);
                 int segments = striped ? StripedShelf.segments(shelf, id, all) : segments(shelf, all);

@@ -7,9 +7,10 @@ import hearthcast.core.Tuning;
 import hearthcast.core.Witness;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.catalog.Directory;
-import java.util.List;
+import hearthcast.core.catalog.Region;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** What the parts of one home share: who it is, its surroundings, and its end of the datagram protocol. */

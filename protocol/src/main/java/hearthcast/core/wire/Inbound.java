@@ -91,6 +91,4 @@ public final class Inbound {
     public boolean isSealed(Mac mac) {
         return mac.of(sealed, sealed.capacity()) == seal;
     }
-
-
 }

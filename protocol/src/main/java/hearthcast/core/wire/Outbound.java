@@ -4,6 +4,7 @@ import hearthcast.core.Env;
 import hearthcast.core.auth.Mac;
 import hearthcast.wire.EnvelopeEncoder;
 import hearthcast.wire.MessageHeaderEncoder;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 

@@ -4,6 +4,8 @@ import hearthcast.core.Env;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.WelcomeEncoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -54,7 +56,8 @@ public final class ServerLink {
 
     /** The same, from another port. */
     private void replyAside(MessageEncoderFlyweight message) {
-        env.sendAside(sender, outbound.datagram(), outbound.seal(message, inbound.home(), inbound.epoch(), senderMac, 0));
+        env.sendAside(
+                sender, outbound.datagram(), outbound.seal(message, inbound.home(), inbound.epoch(), senderMac, 0));
     }
 
     /** Using the key of the home that sent the datagram opened last. */
