@@ -42,11 +42,9 @@ class PagesTest {
         for (Title title : titles) {
             assertThat(home.titleNamed(title.name())).isEqualTo(title);
         }
-        for (int shelf = -1; shelf <= Shelf.firstOf(IDS); shelf += 7) {
-            assertThat(home.catalog().shelfTitles(shelf))
-                    .isEqualTo(server.catalog().shelfTitles(shelf));
-            assertThat(home.catalog().shelfBytes(shelf))
-                    .isEqualTo(server.catalog().shelfBytes(shelf));
+        for (int shelf = Shelf.firstOf(0); shelf <= Shelf.firstOf(IDS); shelf += 7) {
+            assertThat(Shelf.cells(shelf, home.catalog())).isEqualTo(Shelf.cells(shelf, server.catalog()));
+            assertThat(Shelf.bytes(shelf, -1, home.catalog())).isEqualTo(Shelf.bytes(shelf, -1, server.catalog()));
         }
     }
 
