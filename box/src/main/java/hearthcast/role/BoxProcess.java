@@ -123,6 +123,6 @@ public final class BoxProcess implements AutoCloseable {
     }
 
     private static String url(InetSocketAddress host, int port) {
-        return "http://" + host.getAddress().getHostAddress() + ":" + port;
+        return Hosts.url(host.getAddress(), port).toString();
     }
 }

@@ -5,7 +5,8 @@ import hearthcast.net.seal.Pull;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.PriorityQueue;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ final class Flight {
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
 
     /** Earliest first, since the holder can use nothing beyond a gap. */
-    private final PriorityQueue<Slice> waiting = new PriorityQueue<>(Comparator.comparingInt(Slice::position));
+    private final SortedSet<Slice> waiting = new TreeSet<>(Comparator.comparingInt(Slice::position));
 
     private int bytes;
     private int largestArrived = -1;
@@ -34,7 +35,7 @@ final class Flight {
     private boolean probeDue;
 
     /** Slices to be sent, for the first time or again. */
-    PriorityQueue<Slice> waiting() {
+    SortedSet<Slice> waiting() {
         return waiting;
     }
 

@@ -28,7 +28,10 @@ final class Uplink {
     private static final double HEADROOM = 1.25;
 
     /** A wake-up costs more than a packet, so packets leave together. */
-    private static final int BURST_US = 4_000;
+    private static final int BURST_US = 6_000;
+
+    /** A burst may leave this early on an acknowledgement, which spares it a wake-up of its own. */
+    private static final int EARLY_US = BURST_US / 2;
 
     private static final int MOST_BURST_PACKETS = 32;
 
@@ -141,7 +144,7 @@ final class Uplink {
             }
         }
         if (!uploads.isEmpty()) {
-            throttle.holdUntil(now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + 2 * BURST_US);
+            throttle.holdUntil(now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + EARLY_US + BURST_US);
         }
         long standingUs = Math.min(leastUs, mostMeasuredUs);
         return standingUs > LONGEST_OWN_QUEUE_US ? standingUs : 0;
@@ -163,7 +166,7 @@ final class Uplink {
                 }
                 long atUs =
                         Math.max(throttle.nextBurstUs(), upload.route().throttle.nextBurstUs());
-                if (atUs <= now) {
+                if (atUs <= now + EARLY_US) {
                     return upload;
                 }
                 env.wakeAt(atUs);

@@ -8,6 +8,7 @@ import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Proof;
 import hearthcast.net.seal.Pull;
 import hearthcast.net.seal.SourceEnd;
+import java.util.Iterator;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -106,17 +107,18 @@ final class Upload implements UploadBytes.Listener {
         while (flight.waiting().size() < burst(packets) && mayTake()) {
             flight.waiting().add(bytes.take(packetBytes));
         }
-        return flight.waiting().stream()
-                .sorted(flight.waiting().comparator())
-                .limit(burst(packets))
-                .mapToInt(supply::cost)
-                .sum();
+        int cost = 0;
+        int left = burst(packets);
+        for (Iterator<Slice> each = flight.waiting().iterator(); each.hasNext() && left-- > 0; ) {
+            cost += supply.cost(each.next());
+        }
+        return cost;
     }
 
     void sendBurst(int packets) {
         long now = env.nowUs();
         for (int left = Math.min(burst(packets), flight.waiting().size()); left > 0; left--) {
-            Slice slice = flight.waiting().remove();
+            Slice slice = flight.waiting().removeFirst();
             flight.onSent(keys.nextNumber(), slice, now);
             send(address, keys.data(slice, left == 1));
         }

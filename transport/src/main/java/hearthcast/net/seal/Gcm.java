@@ -8,6 +8,7 @@ import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 
 /** AES-GCM with a packet's number as the nonce and its clear part as associated data. One thread owns an instance. */
+@SuppressWarnings("ByteBufferBackingArray") // All its buffers wrap whole arrays.
 final class Gcm {
     static final int TAG_BYTES = 16;
     private static final int NONCE_BYTES = 12;

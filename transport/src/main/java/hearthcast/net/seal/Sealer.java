@@ -16,7 +16,8 @@ final class Sealer {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     private static final class Scratch {
-        final ByteBuffer packet = ByteBuffer.allocate(Packet.MAX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        final byte[] bytes = new byte[Packet.MAX_BYTES];
+        final ByteBuffer packet = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         final ByteBuffer body = ByteBuffer.allocate(Packet.MAX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         final UnsafeBuffer view = new UnsafeBuffer(0, 0);
         final Gcm gcm = new Gcm();
@@ -66,8 +67,8 @@ final class Sealer {
             packet.put(ticket.toBytes());
         }
         body.accept(scratch.body.clear());
-        int length = scratch.gcm.seal(key, number, packet.array(), packet.position(), scratch.body);
-        scratch.view.wrap(packet.array(), 0, length);
+        int length = scratch.gcm.seal(key, number, scratch.bytes, packet.position(), scratch.body);
+        scratch.view.wrap(scratch.bytes, 0, length);
         return scratch.view;
     }
 }

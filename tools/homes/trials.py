@@ -1,0 +1,178 @@
+"""Each trial builds its own street, and yields its figures as (what, value, least, most)."""
+import collections
+import time
+
+import household
+from network import Router
+from product import ORIGIN_PORT, Player, background, wait_for
+
+SEGMENT_BYTES, SEGMENT_S, FILM_SEGMENTS = 500_000, 2, 64
+LINE_MBPS, LINE_MS = 20, 20
+BIG_SEGMENT_BYTES, BIG_SEGMENT_S = 2_000_000, 4
+MEASURE_S, WARM_UP_S = 30, 15
+KINDS = "cone", "restricted", "port-restricted", "bare", "symmetric"
+
+
+def routers(*kinds, **options):
+    return [Router(kind, **{"round_trip_ms": LINE_MS, "uplink_mbps": LINE_MBPS, **options}) for kind in kinds]
+
+
+def stock(cluster, box_hosts, viewer_hosts, segments=FILM_SEGMENTS, size=SEGMENT_BYTES, segment_s=SEGMENT_S, options=()):
+    """Publishes a film, and waits until the boxes have copied it."""
+    cluster.publish("film", segments, size, segment_s)
+    boxes = [cluster.box(host, *options) for host in box_hosts]
+    viewers = [cluster.viewer(host) for host in viewer_hosts]
+    held = collections.deque(maxlen=25)
+
+    def settled():
+        held.append(sum(box.metric("box_cache_segments") for box in boxes))
+        return held[-1] >= segments and held.count(held[-1]) == held.maxlen
+
+    wait_for("the boxes to copy the film", settled)
+    return boxes, viewers
+
+
+def hosts(behind):
+    return [router.host() for router in behind]
+
+
+def watch(viewers, segments, title="film", first=0):
+    players = [Player(viewer, title) for viewer in viewers]
+    threads = [
+        background(player.play, first + 5 * place, segments, SEGMENT_S) if title == "film" else background(player.follow, segments)
+        for place, player in enumerate(players)
+    ]
+    for thread in threads:
+        thread.join()
+    return sum((player.outcomes for player in players), collections.Counter())
+
+
+def sources(outcomes, least_percent, label=""):
+    yield f"{label}% of {outcomes.total()} segments from peers", 100 * outcomes["peer"] / outcomes.total(), least_percent, None
+    yield f"{label}failed", outcomes["failed"], None, 0
+
+
+def short(cluster):
+    """Two boxes and a viewer behind port-restricted routers, without delay."""
+    street = hosts(Router("port-restricted") for _ in range(3))
+    _, viewers = stock(cluster, street[:2], street[2:], segments=8, size=100_000)
+    yield from sources(watch(viewers, 6), 98)
+
+
+def port_restricted(cluster):
+    """Six boxes and three viewers, all behind port-restricted routers."""
+    street = hosts(routers(*["port-restricted"] * 9))
+    _, viewers = stock(cluster, street[:6], street[6:])
+    yield from sources(watch(viewers, 40), 98)
+
+
+def mixed(cluster):
+    """A box and a viewer behind each kind of router, on demand and live."""
+    _, viewers = stock(cluster, hosts(routers(*KINDS)), hosts(routers(*KINDS)))
+    yield from sources(watch(viewers, 30), 90, "on demand: ")
+    cluster.broadcast("tv", SEGMENT_BYTES, SEGMENT_S)
+    yield from sources(watch(viewers, 40, "tv"), 90, "live: ")
+
+
+def ipv6(cluster):
+    """Every home behind a symmetric router, with firewalled IPv6. One more viewer has no IPv4 at all."""
+    street = routers(*["symmetric"] * 6, ipv6=True)
+    _, viewers = stock(cluster, hosts(street[:3]), [*hosts(street[3:5]), street[5].host(ipv4=False)])
+    yield from sources(watch(viewers[:2], 30), 98)
+    yield from sources(watch(viewers[2:], 10), 98, "without IPv4: ")
+
+
+def same_router(cluster):
+    """A box and a viewer behind one router, which does not loop its own address back."""
+    (router,) = routers("symmetric")
+    _, viewers = stock(cluster, [router.host()], [router.host()])
+    yield from sources(watch(viewers, 20), 98)
+
+
+def rebind(cluster):
+    """The viewer's router takes a new address in mid-stream, then the only box's, and then both again."""
+    street = routers("port-restricted", "port-restricted")
+    _, viewers = stock(cluster, hosts(street[:1]), hosts(street[1:]))
+
+    def disturb():
+        for router in [*reversed(street)] * 2:
+            time.sleep(12.1)
+            router.rebind()
+
+    background(disturb)
+    yield from sources(watch(viewers, 40), None)
+    yield from sources(watch(viewers, 10, first=52), 90, "afterwards: ")
+
+
+def idle(cluster):
+    """The only box is left alone for five minutes."""
+    street = hosts(routers("port-restricted", "port-restricted"))
+    _, viewers = stock(cluster, street[:1], street[1:])
+    time.sleep(300)
+    yield from sources(watch(viewers, 10), 98)
+
+
+def crowd(cluster, router, others):
+    """One box, whose limit is well above its line, and viewers that take all they can and cannot reach the origin."""
+    options = ["--upload-mbps", 2 * LINE_MBPS]
+    (box,), viewers = stock(cluster, [router.host()], hosts(others), 96, BIG_SEGMENT_BYTES, BIG_SEGMENT_S, options)
+    players = [Player(viewer, "film") for viewer in viewers]
+    for place, (other, player) in enumerate(zip(others, players)):
+        other.refuse_tcp(ORIGIN_PORT)
+        background(player.play, 16 * place, 10_000, 0)
+    return box, players
+
+
+def goodput_percent(players, since):
+    """Verified segments that reached players, from the first to arrive after that time to the last."""
+    arrivals = sorted(each for player in players for each in player.arrivals if each[0] >= since and each[1] == "peer")
+    if len(arrivals) < 2:
+        return 0
+    return 100 * sum(size for _, _, size in arrivals[1:]) * 8e-6 / (arrivals[-1][0] - arrivals[0][0]) / LINE_MBPS
+
+
+def uplink(cluster):
+    """A box fills a 20 Mbps uplink while it plays a 4 Mbps live stream."""
+    (router,) = routers("cone")
+    laptop = router.host()
+    quiet_ms = household.round_trips_ms(laptop, 3)
+    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(4)])
+    cluster.broadcast("tv", BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
+    own = Player(box, "tv")
+    background(own.follow, 10_000)
+    time.sleep(WARM_UP_S)
+
+    began, cpu_s = time.monotonic(), box.cpu_s()
+    busy_ms = household.round_trips_ms(laptop, 2 * MEASURE_S)
+    yield "cores", (box.cpu_s() - cpu_s) / (time.monotonic() - began), None, 0.1
+    yield "goodput, % of the line", goodput_percent(players, began), 85, None
+    yield "segments that the box played", own.outcomes.total() - own.outcomes["failed"], 2 * MEASURE_S / BIG_SEGMENT_S, None
+    yield "peak resident MB", box.peak_resident_mb(), None, 128
+    yield "rise in the household's round trip at p95, ms", busy_ms[len(busy_ms) * 95 // 100] - quiet_ms[len(quiet_ms) // 2], None, 30
+
+
+def own_upload(cluster):
+    """The household uploads over TCP while its box is filling the line."""
+    (router,) = routers("cone")
+    laptop = router.host()
+    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(4)])
+    for name in "bbr", "cubic":
+        began = time.monotonic()
+        time.sleep(WARM_UP_S)
+        yield f"goodput before the {name} upload, %", goodput_percent(players, began), None, None
+        yield f"its own {name} upload, % of the line", 100 * household.upload_mbps(laptop, MEASURE_S, name) / LINE_MBPS, 85, None
+
+
+def lossy(cluster):
+    """One box and one viewer, 100 ms apart, with 1% of packets lost each way."""
+    _, players = crowd(cluster, Router("cone", uplink_mbps=LINE_MBPS), [Router("port-restricted", 100, loss=0.01)])
+    time.sleep(5)
+    began = time.monotonic()
+    time.sleep(MEASURE_S)
+    yield "goodput, % of the line", goodput_percent(players, began), 75, None
+
+
+TRIALS = {
+    trial.__name__.replace("_", "-"): trial
+    for trial in (short, port_restricted, mixed, ipv6, same_router, rebind, idle, uplink, own_upload, lossy)
+}
