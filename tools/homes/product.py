@@ -151,6 +151,7 @@ class Player:
             outcome = headers["Hearthcast-Source"] if content == published.read_bytes() else "failed"
         except OSError:
             content, outcome = b"", "failed"
+            time.sleep(0.5)
         self.outcomes[outcome] += 1
         self.arrivals.append((time.monotonic(), outcome, len(content)))
 

@@ -123,12 +123,16 @@ def crowd(cluster, router, others):
     return box, players
 
 
+def percent_of_line(size, seconds):
+    return 100 * size * 8e-6 / seconds / LINE_MBPS
+
+
 def goodput_percent(players, since):
     """Verified segments that reached players, from the first to arrive after that time to the last."""
     arrivals = sorted(each for player in players for each in player.arrivals if each[0] >= since and each[1] == "peer")
     if len(arrivals) < 2:
         return 0
-    return 100 * sum(size for _, _, size in arrivals[1:]) * 8e-6 / (arrivals[-1][0] - arrivals[0][0]) / LINE_MBPS
+    return percent_of_line(sum(size for _, _, size in arrivals[1:]), arrivals[-1][0] - arrivals[0][0])
 
 
 def uplink(cluster):
@@ -142,9 +146,10 @@ def uplink(cluster):
     background(own.follow, 10_000)
     time.sleep(WARM_UP_S)
 
-    began, cpu_s = time.monotonic(), box.cpu_s()
+    began, cpu_s, sent = time.monotonic(), box.cpu_s(), box.metric("box_uploaded_bytes_total")
     busy_ms = household.round_trips_ms(laptop, 2 * MEASURE_S)
     yield "cores", (box.cpu_s() - cpu_s) / (time.monotonic() - began), None, 0.1
+    yield "sent, % of the line", percent_of_line(box.metric("box_uploaded_bytes_total") - sent, time.monotonic() - began), None, None
     yield "goodput, % of the line", goodput_percent(players, began), 85, None
     yield "segments that the box played", own.outcomes.total() - own.outcomes["failed"], 2 * MEASURE_S / BIG_SEGMENT_S, None
     yield "peak resident MB", box.peak_resident_mb(), None, 128

@@ -5,6 +5,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
+import hearthcast.media.ReadBuffers;
 import hearthcast.media.SegmentCodec;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
@@ -40,6 +41,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     private final CacheRoom room;
     private final SavedShelves shelves;
     private final CacheWriter writer;
+    private final ReadBuffers buffers = new ReadBuffers();
     private final RelayedParts relayed = new RelayedParts(Runtime.getRuntime().maxMemory() / RELAY_PARTS);
     private final DiskThreads readers = new DiskThreads("cache-read", 2, MAX_QUEUED_READS);
 
@@ -167,9 +169,18 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         if (writer.waiting(segment) != null || !has(segment)) {
             return SegmentStore.super.reader(segment, first, end);
         }
-        Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end);
-        return (Consumer<@Nullable Stretch> done) ->
+        Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end, buffers::take);
+        return new Reader() {
+            @Override
+            public void next(Consumer<@Nullable Stretch> done) {
                 readers.<Stretch>read(() -> loseIfNull(segment, cursor.get()), done);
+            }
+
+            @Override
+            public void release(Stretch stretch) {
+                buffers.giveBack(stretch.bytes());
+            }
+        };
     }
 
     @Override

@@ -5,6 +5,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
+import hearthcast.media.ReadBuffers;
 import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,7 +37,7 @@ public final class SegmentFiles {
     private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,9}");
 
     /** The JDK reads through a native buffer as large as the request, and keeps it for the thread. */
-    private static final int READ_BYTES = 128 << 10;
+    private static final int READ_BYTES = ReadBuffers.BYTES;
 
     private final Path root;
     private final Verifier verifier;
@@ -51,13 +53,18 @@ public final class SegmentFiles {
 
     /** The segment, or null if its file is missing, unreadable or anything but what the publisher signed. */
     public @Nullable Segment read(long key) {
-        Stretch whole = new Cursor(key, 0, Chunks.COUNT, Manifest.MAX_SEGMENT_BYTES).get();
+        Stretch whole = new Cursor(key, 0, Chunks.COUNT, Manifest.MAX_SEGMENT_BYTES, byte[]::new).get();
         return whole == null ? null : new Segment(whole.manifest(), whole.bytes());
     }
 
     /** Gives the range a stretch at a time, checked in the same way. */
     public Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
-        return new Cursor(key, first, end, READ_BYTES);
+        return cursor(key, first, end, byte[]::new);
+    }
+
+    /** The same, into arrays of at least the lengths asked for. */
+    public Supplier<@Nullable Stretch> cursor(long key, int first, int end, IntFunction<byte[]> arrays) {
+        return new Cursor(key, first, end, READ_BYTES, arrays);
     }
 
     public boolean has(long key) {
@@ -213,11 +220,13 @@ public final class SegmentFiles {
         private final long key;
         private final int end;
         private final int stretchBytes;
+        private final IntFunction<byte[]> arrays;
         private final byte[] signed = new byte[Manifest.BYTES];
         private @Nullable Manifest manifest;
         private int next;
 
-        Cursor(long key, int first, int end, int stretchBytes) {
+        Cursor(long key, int first, int end, int stretchBytes, IntFunction<byte[]> arrays) {
+            this.arrays = arrays;
             this.key = key;
             this.next = first;
             this.end = end;
@@ -252,17 +261,18 @@ public final class SegmentFiles {
             while (until < end && known.offset(until + 1) - from <= stretchBytes) {
                 until++;
             }
-            byte[] bytes = new byte[known.offset(until) - from];
+            int length = known.offset(until) - from;
+            byte[] bytes = arrays.apply(length);
             in.skipNBytes(from);
-            for (int at = 0; at < bytes.length; at += READ_BYTES) {
-                in.readNBytes(bytes, at, Math.min(READ_BYTES, bytes.length - at));
+            for (int at = 0; at < length; at += READ_BYTES) {
+                in.readNBytes(bytes, at, Math.min(READ_BYTES, length - at));
             }
             for (; next < until; next++) {
                 if (!known.matchesChunk(next, bytes, known.offset(next) - from)) {
                     return null;
                 }
             }
-            return new Stretch(signed, known.size(), until, bytes, 0, bytes.length);
+            return new Stretch(signed, known.size(), until, bytes, 0, length);
         }
     }
 }

@@ -15,6 +15,9 @@ public interface SegmentStore {
     interface Reader {
         /** Reads one or more further chunks. Call again only after {@code done}, and until the range has ended. */
         void next(Consumer<@Nullable Stretch> done);
+
+        /** Nothing will read this stretch's bytes any more. Optional, and at most once for each. */
+        default void release(Stretch stretch) {}
     }
 
     void read(long segment, Consumer<@Nullable Segment> done);

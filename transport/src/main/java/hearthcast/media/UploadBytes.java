@@ -20,11 +20,14 @@ public final class UploadBytes {
         void onFailed();
     }
 
+    private record Held(Stretch stretch, int endPosition) {}
+
     private final SegmentStore.Reader reader;
     private final int end;
     private final Executor thread;
     private final Listener listener;
     private final ArrayDeque<Slice> ready = new ArrayDeque<>(STRETCHES_AHEAD + 1);
+    private final ArrayDeque<Held> held = new ArrayDeque<>(STRETCHES_AHEAD + 1);
     private int readBytes;
     private boolean mayRead = true;
     private boolean closed;
@@ -57,9 +60,19 @@ public final class UploadBytes {
         return new Slice(first.position(), first.bytes(), first.offset(), most);
     }
 
+    /** The slices taken before this position are needed no more. */
+    public void releaseBefore(int position) {
+        int unused = ready.isEmpty() ? position : Math.min(position, nextPosition());
+        while (!held.isEmpty() && held.getFirst().endPosition <= unused) {
+            reader.release(held.removeFirst().stretch);
+        }
+    }
+
+    /** Releases every slice. */
     public void close() {
         closed = true;
         ready.clear();
+        releaseBefore(Integer.MAX_VALUE);
     }
 
     private void readAhead() {
@@ -83,6 +96,7 @@ public final class UploadBytes {
             add(stretch.manifest(), 0, stretch.manifest().length);
         }
         add(stretch.bytes(), stretch.offset(), stretch.length());
+        held.add(new Held(stretch, readBytes));
         mayRead = stretch.end() < end;
         readAhead();
         listener.onMore();

@@ -115,7 +115,7 @@ public final class Uploader implements Consumer<Exchange> {
 
         @Override
         public long remainingBytes() {
-            return cost - paid;
+            return (long) cost - paid;
         }
 
         @Override
@@ -139,8 +139,9 @@ public final class Uploader implements Consumer<Exchange> {
 
         private void sealNext() {
             Slice slice = bytes == null ? null : bytes.take(Packet.MAX_DATA_BYTES);
-            if (slice != null) {
+            if (bytes != null && slice != null) {
                 load(keys.data(slice, false), slice.isManifest() ? 0 : slice.length());
+                bytes.releaseBefore(slice.endPosition());
             }
         }
 

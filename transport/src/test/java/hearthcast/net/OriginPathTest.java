@@ -104,7 +104,7 @@ class OriginPathTest {
         try (Rig rig = serving(true, FAST)) {
             for (int at = 0; at < Rig.request(KEY).length; at++) {
                 byte[] bad = Rig.request(KEY);
-                bad[at] ^= at == 1 ? 0x20 : 0x01;
+                bad[at] ^= (byte) (at == 1 ? 0x20 : 0x01);
                 try (Socket socket = rig.connect()) {
                     socket.getOutputStream().write(Arrays.copyOf(bad, 1_000));
                     assertThat(bytesUntilClosed(socket))

@@ -48,6 +48,15 @@ final class Flight {
         return isStalled() ? 0 : sent.size();
     }
 
+    /** The earliest position that may yet be sent again. */
+    int firstNeeded() {
+        int first = waiting.isEmpty() ? Integer.MAX_VALUE : waiting.getFirst().position();
+        for (Sent packet : sent) {
+            first = Math.min(first, packet.slice.position());
+        }
+        return first;
+    }
+
     boolean isUnused() {
         return largestArrived < 0 && sent.isEmpty();
     }

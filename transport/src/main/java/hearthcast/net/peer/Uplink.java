@@ -27,11 +27,8 @@ final class Uplink {
     /** How far one bound may stand above a tighter one. It is not being tested there, and must not drift away. */
     private static final double HEADROOM = 1.25;
 
-    /** A wake-up costs more than a packet, so packets leave together. */
+    /** A wake-up costs more than a packet, so packets leave together, and up to half a burst early on an acknowledgement. */
     private static final int BURST_US = 6_000;
-
-    /** A burst may leave this early on an acknowledgement, which spares it a wake-up of its own. */
-    private static final int EARLY_US = BURST_US / 2;
 
     private static final int MOST_BURST_PACKETS = 32;
 
@@ -144,7 +141,7 @@ final class Uplink {
             }
         }
         if (!uploads.isEmpty()) {
-            throttle.holdUntil(now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + EARLY_US + BURST_US);
+            throttle.holdUntil(now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + 3 * BURST_US / 2);
         }
         long standingUs = Math.min(leastUs, mostMeasuredUs);
         return standingUs > LONGEST_OWN_QUEUE_US ? standingUs : 0;
@@ -166,13 +163,18 @@ final class Uplink {
                 }
                 long atUs =
                         Math.max(throttle.nextBurstUs(), upload.route().throttle.nextBurstUs());
-                if (atUs <= now + EARLY_US) {
+                if (atUs <= now + burstUs(upload.route()) / 2) {
                     return upload;
                 }
                 env.wakeAt(atUs);
             }
         }
         return null;
+    }
+
+    /** Heavy loss may come from a buffer that is shorter than a burst. */
+    private static int burstUs(Route route) {
+        return route.lossPressure() > 0 ? BURST_US / 4 : BURST_US;
     }
 
     private boolean hasRoom(Upload upload, double load) {
@@ -190,7 +192,8 @@ final class Uplink {
         double bytesPerS = Math.min(
                 (double) limit,
                 Math.min(throttle.bytesPerS(), upload.route().throttle.bytesPerS()));
-        int packets = Math.clamp((long) (bytesPerS * BURST_US / 1e6 / PACKET_DATA_BYTES), 1, MOST_BURST_PACKETS);
+        int packets = Math.clamp(
+                (long) (bytesPerS * burstUs(upload.route()) / 1e6 / PACKET_DATA_BYTES), 1, MOST_BURST_PACKETS);
         int packetBytes = Math.clamp(limit * LONGEST_PACKET_US / 1_000_000, LEAST_PACKET_BYTES, PACKET_DATA_BYTES);
         int cost = upload.prepareBurst(packets, packetBytes);
         if (paidBytes < cost) {

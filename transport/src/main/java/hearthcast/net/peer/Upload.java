@@ -86,6 +86,7 @@ final class Upload implements UploadBytes.Listener {
         long now = env.nowUs();
         limit = Math.max(limit, pull.limit());
         Flight.Arrival arrival = flight.onPull(pull, route, now);
+        bytes.releaseBefore(flight.firstNeeded());
         Flight.Sent newest = arrival.newest();
         if (newest != null) {
             long roundTripUs = now - newest.atUs();

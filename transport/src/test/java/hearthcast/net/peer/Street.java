@@ -7,11 +7,14 @@ import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.media.SegmentStore;
+import hearthcast.media.Stretch;
 import hearthcast.media.TestSegments;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.Rate;
 import hearthcast.net.seal.Proof;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -57,9 +60,7 @@ final class Street implements Source {
 
     Street(int lineBytesPerS, int limitBytesPerS) {
         uplink = new Line(lineBytesPerS);
-        Supply supply = new Supply(
-                this, (key, done) -> done.accept(key == 0 ? null : segment((int) key)), new Rate(limitBytesPerS));
-        box.path.serve(supply, task -> after(0, task));
+        box.path.serve(new Supply(this, new Disk(), new Rate(limitBytesPerS)), task -> after(0, task));
     }
 
     /** Its key is its size. The box lacks segment 0. */
@@ -143,6 +144,36 @@ final class Street implements Source {
             freeAtUs = nowUs + queueUs() + (long) bytes * SECOND / bytesPerS;
             after(freeAtUs - nowUs, through);
             return true;
+        }
+    }
+
+    /** Reads a chunk at a time, and wipes what is released, as a store that uses its arrays again would. */
+    private static final class Disk implements SegmentStore {
+        @Override
+        public void read(long key, Consumer<Segment> done) {
+            done.accept(key == 0 ? null : segment((int) key));
+        }
+
+        @Override
+        public Reader reader(long key, int first, int end) {
+            return new Reader() {
+                private int next = first;
+
+                @Override
+                public void next(Consumer<Stretch> done) {
+                    read(key, whole -> done.accept(whole == null ? null : copy(Stretch.of(whole, next, ++next))));
+                }
+
+                @Override
+                public void release(Stretch stretch) {
+                    Arrays.fill(stretch.bytes(), (byte) 0);
+                }
+            };
+        }
+
+        private static Stretch copy(Stretch chunk) {
+            byte[] bytes = Arrays.copyOfRange(chunk.bytes(), chunk.offset(), chunk.offset() + chunk.length());
+            return new Stretch(chunk.manifest(), chunk.segmentBytes(), chunk.end(), bytes, 0, bytes.length);
         }
     }
 
