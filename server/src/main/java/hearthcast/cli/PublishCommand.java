@@ -12,19 +12,17 @@ import hearthcast.hls.publish.Library;
 import hearthcast.hls.publish.LiveChannel;
 import hearthcast.hls.publish.LiveStream;
 import hearthcast.hls.publish.Preheat;
+import hearthcast.hls.publish.Stamps;
 import hearthcast.hls.publish.Upload;
 import hearthcast.hls.publish.Upload.Result;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,8 +37,8 @@ import picocli.CommandLine.Parameters;
         description = "Publishes an HLS or DASH package, in place of any title of the same name.",
         footer = "%nIt prints the path at which every gateway then plays it.")
 final class PublishCommand extends OperatorCommand {
-    /** A library's titles are read and sent in groups of about so many segments, which bounds memory. */
-    private static final int GROUP_SEGMENTS = 100_000;
+    /** In the cluster's folder. */
+    private static final String STAMPS = "library-stamps.json";
 
     @Parameters(
             paramLabel = "PLAYLIST",
@@ -104,7 +102,7 @@ final class PublishCommand extends OperatorCommand {
             try (var _ = Signals.interruptThisThread()) {
                 try {
                     status = library != null
-                            ? publishLibrary(destination, Library.read(library), titles)
+                            ? publishLibrary(cluster, destination, library, titles)
                             : publishOne(destination, String.valueOf(name), titles);
                 } catch (InterruptedException _) {
                     warn(library == null ? "interrupted; nothing was published" : "interrupted; run it again to go on");
@@ -163,32 +161,25 @@ final class PublishCommand extends OperatorCommand {
         return DONE;
     }
 
-    /** A title that fails does not stop the others. */
-    private int publishLibrary(Destination destination, SequencedMap<String, List<String>> found, List<Title> titles)
+    private int publishLibrary(ClusterDir cluster, Destination destination, Path path, List<Title> titles)
             throws IOException, InterruptedException {
+        Map<String, List<String>> found = Library.read(path);
         ProgressBar bar = ProgressBar.on(err());
-        Upload upload = upload(destination, bar);
-        List<Result> results = new ArrayList<>();
-        SequencedMap<String, Edition> group = new LinkedHashMap<>();
-        int segments = 0;
-        for (Map.Entry<String, List<String>> title : found.entrySet()) {
-            try {
-                checkName(title.getKey());
-                Edition edition = new Edition(source.input(title.getValue()));
-                edition.notices().forEach(notice -> err().println(title.getKey() + ": " + notice));
-                group.put(title.getKey(), edition);
-                segments += edition.segments();
-            } catch (BadInput | UncheckedIOException e) {
-                results.add(report(new Result(title.getKey(), null, false, e), List.of()));
-            }
-            if (segments >= GROUP_SEGMENTS
-                    || title.getKey().equals(found.lastEntry().getKey())) {
-                List<Result> sent = upload.publishAll(group);
-                bar.clear();
-                sent.forEach(one -> results.add(report(
-                        one, Objects.requireNonNull(group.remove(one.name())).entries())));
-                segments = 0;
-            }
+        Stamps stamps = new Stamps(cluster.path().resolve(STAMPS), inPlace);
+        LibraryUpload all = new LibraryUpload(destination, upload(destination, bar), stamps, (result, entries) -> {
+            bar.clear();
+            report(result, entries);
+        });
+        List<Result> results = all.run(found.keySet(), title -> {
+            checkName(title);
+            Edition edition = new Edition(source.input(Objects.requireNonNull(found.get(title))));
+            edition.notices().forEach(notice -> err().println(title + ": " + notice));
+            return edition;
+        });
+        try {
+            stamps.save();
+        } catch (IOException e) {
+            warn("cannot write " + STAMPS + ", so the next run will read every title again: " + e.getMessage());
         }
         results.stream().filter(one -> one.title() != null).forEach(one -> titles.add(one.title()));
         long unchanged = results.stream().filter(Result::unchanged).count();
@@ -203,13 +194,12 @@ final class PublishCommand extends OperatorCommand {
         return new Upload(destination, bar, inPlace);
     }
 
-    private Result report(Result result, List<String> entries) {
+    private void report(Result result, List<String> entries) {
         if (result.failure() != null) {
             warn((result.name() + ": " + result.failure().getMessage()).replaceAll("\\p{Cc}", "?"));
         } else if (!result.unchanged()) {
             printPaths(result.name(), entries);
         }
-        return result;
     }
 
     private void follow(ControlClient control, Destination destination, String title)

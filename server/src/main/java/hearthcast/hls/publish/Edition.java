@@ -1,6 +1,8 @@
 package hearthcast.hls.publish;
 
 import hearthcast.BadInput;
+import hearthcast.cluster.Json;
+import hearthcast.cluster.Sha256;
 import hearthcast.core.catalog.Track;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
@@ -43,6 +45,7 @@ public final class Edition {
     static final int FILLER_BYTES = 2 << 20;
 
     private static final int REQUESTS_AT_ONCE = 16;
+    private static final long COARSEST_CLOCK_MS = 2000;
 
     /**
      * One segment to send. Its content is read only when asked for.
@@ -131,6 +134,24 @@ public final class Edition {
     /** Null unless some of it is fetched over HTTP. */
     public @Nullable SourceAccess access() {
         return parts.stream().anyMatch(part -> part.location != null) ? access : null;
+    }
+
+    /**
+     * Text that stays the same until a file is touched, without reading the media. Null if that cannot be told: a server
+     * gives no version, or a file is so new that it could change again within its clock's tick.
+     */
+    public @Nullable String stamp() {
+        long recentMs = System.currentTimeMillis() - COARSEST_CLOCK_MS;
+        if (files.values().stream()
+                .anyMatch(file -> file.stat.version().isEmpty() || file.stat.modifiedMs() > recentMs)) {
+            return null;
+        }
+        StringBuilder all = new StringBuilder(Json.MAPPER.writeValueAsString(access));
+        parts.stream()
+                .filter(part -> part.track == Layout.INDEX_TRACK || part.track == Layout.KEY_TRACK)
+                .forEach(part -> all.append(Sha256.hex(part.content.get())));
+        files.values().forEach(file -> all.append(source.stamp(file.reference, file.stat)));
+        return Sha256.ofToken(all.toString());
     }
 
     /** How many it is cut into. */

@@ -93,7 +93,7 @@ final class LiveDash implements LiveManifest {
 
     @Override
     public boolean isReady(boolean partly) {
-        return periods.stream().anyMatch(LivePeriod::isReady);
+        return source != null && periods.stream().anyMatch(LivePeriod::isReady);
     }
 
     @Override

@@ -116,6 +116,11 @@ final class PackageFiles {
                         : web.request(url, (http, asked) -> http.read(asked, offset, length)));
     }
 
+    /** Text that is other once the file has been touched or has moved. */
+    String stamp(Reference file, Stat stat) {
+        return stat + " " + (file.url() != null ? url(file) : guarded(file, () -> local().changedAt(file.path())));
+    }
+
     /** The bytes that are referred to, in one request. */
     Content read(Reference file, int maxBytes) {
         URI remote = file.url();

@@ -82,6 +82,11 @@ final class PackageFolder {
                 file.lastModifiedTime().toMillis());
     }
 
+    /** Unlike its date, this moves whenever the file is written or replaced, and cannot be set back. */
+    String changedAt(String path) throws IOException {
+        return Files.readAttributes(inside(path), "unix:ctime,ino").toString();
+    }
+
     byte[] read(String path, long offset, int length) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(length);
         try (FileChannel file = FileChannel.open(inside(path))) {
