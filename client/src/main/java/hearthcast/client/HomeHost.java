@@ -7,7 +7,6 @@ import hearthcast.core.Tuning;
 import hearthcast.core.Witness;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
@@ -18,7 +17,6 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.directory.HomeDirectory;
 import hearthcast.directory.RoutedSocket;
-import hearthcast.media.Dialer;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
@@ -95,8 +93,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.enrolled = Enrolment.credentials(join, region, dataDir);
         this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir);
         this.socket = new RoutedSocket(socket, directory);
-        this.transfers = loop.call(() -> new HomeTransport(loop, socket));
-        this.transport = new VerifyingTransport(this::dial, directory.verifier());
+        this.transfers = loop.call(() -> new HomeTransport(loop, socket, this.socket::route));
+        this.transport = new VerifyingTransport(transfers, directory.verifier());
     }
 
     public void start(Extras with) {
@@ -223,10 +221,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             open.remove(pending);
         }
         return pending;
-    }
-
-    private Dialer.Call dial(long address, Ticket ticket, int first, int end, Dialer.Receiver receiver) {
-        return transfers.dial(socket.route(address), ticket, first, end, receiver);
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {

@@ -49,7 +49,8 @@ public final class Home implements Node, Viewer, Source {
         this.fetcher = new Fetcher(link, reach, transport);
         this.box = box == null
                 ? null
-                : new BoxAgent(link, reach, fetcher, box.offer(), box.cache(), box.history(), box.receipts());
+                : new BoxAgent(
+                        link, reach, fetcher, transport, box.offer(), box.cache(), box.history(), box.receipts());
     }
 
     @Override

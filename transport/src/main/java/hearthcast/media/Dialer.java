@@ -26,4 +26,7 @@ public interface Dialer {
 
     /** Asks for chunks {@code first} up to, not including, {@code end} of the ticket's segment. */
     Call dial(long address, Ticket ticket, int first, int end, Receiver receiver);
+
+    /** See {@link hearthcast.core.transfer.Transport#onLeased}. */
+    default void onLeased(Ticket ticket, int first, int end) {}
 }

@@ -1,5 +1,6 @@
 package hearthcast.media;
 
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Transport;
 
@@ -8,5 +9,10 @@ public record VerifyingTransport(Dialer dialer, Verifier verifier) implements Tr
     @Override
     public Assembly assemble(long segment) {
         return new VerifyingAssembly(segment, dialer, verifier);
+    }
+
+    @Override
+    public void onLeased(Ticket ticket, int first, int end) {
+        dialer.onLeased(ticket, first, end);
     }
 }

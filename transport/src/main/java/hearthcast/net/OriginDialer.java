@@ -6,6 +6,7 @@ import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.Proof;
+import hearthcast.net.seal.Salts;
 import io.netty.channel.ChannelException;
 import io.netty.channel.socket.SocketChannel;
 import java.nio.ByteBuffer;
@@ -32,8 +33,8 @@ public final class OriginDialer implements Dialer {
             Loop.Timer broken = loop.after(0, receiver::onBroken);
             return (_, _) -> broken.cancel();
         }
-        Download download = new Download(loop, channel, new HolderEnd(ticket), receiver);
-        download.connect(address, first, end);
+        Download download = new Download(loop, channel, new HolderEnd(ticket, first, end, new Salts()), receiver);
+        download.connect(address);
         return download;
     }
 
@@ -49,13 +50,13 @@ public final class OriginDialer implements Dialer {
             channel.config().setSoLinger(0).setConnectTimeoutMillis(0);
         }
 
-        void connect(long address, int first, int end) {
+        void connect(long address) {
             watch(Packet.MAX_BYTES);
             loop.netty().register(channel).addListener(registered -> {
                 if (registered.isSuccess()) {
                     channel.connect(Addresses.toSocket(address)).addListener(connected -> {
                         if (connected.isSuccess() && receiver != null) {
-                            write(keys.open(first, end));
+                            write(keys.open());
                         } else {
                             drop();
                         }

@@ -13,6 +13,7 @@ import hearthcast.media.TestSegments;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Proof;
+import hearthcast.net.seal.Salts;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.Socket;
@@ -96,7 +97,7 @@ final class Rig implements Source, AutoCloseable {
     }
 
     static byte[] request(long key) {
-        return PacketConnection.frame(new HolderEnd(ticket(key)).open(0, 32));
+        return PacketConnection.frame(new HolderEnd(ticket(key), 0, 32, new Salts()).open());
     }
 
     @Override

@@ -9,6 +9,7 @@ import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.reach.Reach;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Fetcher;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
@@ -38,6 +39,7 @@ public final class BoxAgent implements Source {
             HomeLink link,
             Reach reach,
             Fetcher fetcher,
+            Transport transport,
             Offer offer,
             Cache cache,
             UptimeHistory history,
@@ -50,7 +52,7 @@ public final class BoxAgent implements Source {
                 new Membership(link, reach, history, outbox.terms(), this::offerNow, this::busyShare, slots.openUs());
         shelves = new Shelves(link, membership, cache, () -> this.offer.cacheBytes());
         runs = new Runs(link, membership, outbox);
-        uploads = new Uploads(link, slots, runs, outbox, this::has, offer.uplinkBytesPerS());
+        uploads = new Uploads(link, transport, slots, runs, outbox, this::has, offer.uplinkBytesPerS());
         relays = new Relays(link, fetcher, cache, uploads::serve);
         filler = new Filler(link, fetcher, shelves, cache);
         fetcher.relayThrough(membership::shard);

@@ -11,6 +11,7 @@ import hearthcast.core.ledger.Outbox;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transport;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.Progress;
@@ -29,6 +30,7 @@ final class Uploads implements Source {
     private static final long RELAY_WAIT_US = 250_000;
 
     private final HomeLink link;
+    private final Transport transport;
     private final Slots slots;
     private final Runs runs;
     private final Outbox outbox;
@@ -38,12 +40,14 @@ final class Uploads implements Source {
 
     Uploads(
             HomeLink link,
+            Transport transport,
             Slots slots,
             Runs runs,
             Outbox outbox,
             Predicate<GrantedRun> hasChunks,
             long uplinkBytesPerS) {
         this.link = link;
+        this.transport = transport;
         this.slots = slots;
         this.runs = runs;
         this.outbox = outbox;
@@ -147,6 +151,7 @@ final class Uploads implements Source {
         slots.take(lease, nowUs);
         run.waiting = false;
         run.tell(lease);
+        transport.onLeased(lease.ticket, Chunks.first(lease.chunks), Chunks.rangeEnd(lease.chunks));
         repeatUs = Math.min(repeatUs, nowUs + REPEAT_US);
         link.env().wakeAt(repeatUs);
     }

@@ -16,7 +16,7 @@ final class FaultyUploads implements Source, SegmentStore {
     private final Session session;
     private final SegmentStore store;
 
-    /** That of the lease just opened, whose reader is asked for next. */
+    /** That of the last ticket shown, which is the one whose reader is asked for next. */
     private UploadFault fault = UploadFault.NONE;
 
     /** @param store must read a whole range at once */
@@ -27,13 +27,14 @@ final class FaultyUploads implements Source, SegmentStore {
 
     @Override
     public @Nullable Secret secret(Ticket presented) {
+        fault = faultOf(presented);
         return session.core().secret(presented);
     }
 
     /** A stalled upload stays silent even when its lease runs out. */
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        fault = session.lane().world().uploadFault(session.home(), ticket.mint() + ticket.number());
+        fault = faultOf(ticket);
         Upload upload =
                 session.core().open(ticket, first, end, fault.kind() == UploadFault.Kind.STALL ? () -> {} : cutOff);
         return upload == null ? null : (bytes, proof) -> session.whenRunning(() -> upload.end(bytes, proof));
@@ -48,6 +49,10 @@ final class FaultyUploads implements Source, SegmentStore {
     public Reader reader(long segment, int first, int end) {
         Reader real = store.reader(segment, first, end);
         return fault.kind() == UploadFault.Kind.NONE ? real : new Faulty(real, first, fault);
+    }
+
+    private UploadFault faultOf(Ticket ticket) {
+        return session.lane().world().uploadFault(session.home(), ticket.mint() + ticket.number());
     }
 
     private final class Faulty implements Reader {

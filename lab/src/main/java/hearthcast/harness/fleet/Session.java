@@ -6,6 +6,7 @@ import hearthcast.core.Tuning;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.ledger.Submitter;
 import hearthcast.core.transfer.Transport;
 import hearthcast.harness.rig.DelayLine;
@@ -73,7 +74,17 @@ final class Session implements Node {
                 whenRunning(path::onWake);
             }
         });
-        Dialer dialer = (address, ticket, first, end, to) -> new ShapedCall(this, address, ticket, first, end, to);
+        Dialer dialer = new Dialer() {
+            @Override
+            public Call dial(long address, Ticket ticket, int first, int end, Receiver to) {
+                return new ShapedCall(Session.this, address, ticket, first, end, to);
+            }
+
+            @Override
+            public void onLeased(Ticket ticket, int first, int end) {
+                path.onLeased(ticket, first, end);
+            }
+        };
         Transport transport =
                 watch.apply(new VerifyingTransport(dialer, lane.fleet().verifier()));
         core = new Home(env, credentials, lane.directory(), transport, Tuning.DEFAULT, new Watcher(), box);

@@ -1,7 +1,6 @@
 package hearthcast.net.peer;
 
 import hearthcast.core.Env;
-import hearthcast.core.auth.Ticket;
 import hearthcast.media.Dialer;
 import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Kind;
@@ -26,8 +25,6 @@ final class Download implements Dialer.Call {
 
     private final Env env;
     private final HolderEnd keys;
-    private final int first;
-    private final int end;
     private final Reassembly reassembly = new Reassembly();
     private long address;
     private long largestAtUs;
@@ -40,12 +37,10 @@ final class Download implements Dialer.Call {
 
     private Proof proof = Proof.NONE;
 
-    Download(Env env, long address, Ticket ticket, int first, int end, Dialer.Receiver receiver) {
+    Download(Env env, long address, HolderEnd keys, Dialer.Receiver receiver) {
         this.env = env;
         this.address = address;
-        this.keys = new HolderEnd(ticket);
-        this.first = first;
-        this.end = end;
+        this.keys = keys;
         this.receiver = receiver;
     }
 
@@ -63,7 +58,7 @@ final class Download implements Dialer.Call {
         if (receiver == null) {
             packet = keys.close(proof);
         } else if (keys.largest() < 0) {
-            packet = keys.open(first, end);
+            packet = keys.open();
         } else {
             packet = keys.pull(largestAtUs, Math.clamp(now - largestAtUs, 0, Integer.MAX_VALUE), reassembly.limit());
         }

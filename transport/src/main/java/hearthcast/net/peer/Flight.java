@@ -31,6 +31,7 @@ final class Flight {
     private long latestRoundTripUs;
     private int lastLost = -1;
     private long lastSentUs;
+    private int firstCounted;
     private int timeouts;
     private boolean probeDue;
 
@@ -67,6 +68,11 @@ final class Flight {
 
     boolean isProbeDue() {
         return probeDue;
+    }
+
+    /** Packets sent ahead may have come before the lease itself, which says nothing about the line. */
+    void excuseLossesBefore(int number) {
+        firstCounted = number;
     }
 
     void onSent(int number, Slice slice, long nowUs) {
@@ -115,7 +121,7 @@ final class Flight {
                 return lostAtUs;
             }
             lastLost = sent.getFirst().number;
-            route.onFate(true);
+            route.onFate(lastLost >= firstCounted);
             repeat(sent.removeFirst());
         }
         if (sent.isEmpty() || probeDue) {

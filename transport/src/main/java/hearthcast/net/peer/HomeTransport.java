@@ -7,15 +7,23 @@ import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
 import hearthcast.net.OriginDialer;
 import hearthcast.net.Sender;
+import java.util.function.LongUnaryOperator;
 
 /** Runs a home's transfers on a loop: with other homes through its one socket, and from origins over TCP. */
 public final class HomeTransport implements Dialer {
     private final Loop loop;
     private final PeerPath peers;
     private final OriginDialer origins;
+    private final LongUnaryOperator route;
 
     /** Call on the loop, as all else. */
     public HomeTransport(Loop loop, Sender socket) {
+        this(loop, socket, LongUnaryOperator.identity());
+    }
+
+    /** @param route gives the address at which this host reaches an origin */
+    public HomeTransport(Loop loop, Sender socket, LongUnaryOperator route) {
+        this.route = route;
         LoopEnv env = new LoopEnv(loop, socket);
         this.loop = loop;
         peers = new PeerPath(env);
@@ -41,6 +49,11 @@ public final class HomeTransport implements Dialer {
 
     @Override
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
-        return (ticket.isCentral() ? origins : peers).dial(address, ticket, first, end, receiver);
+        return (ticket.isCentral() ? origins : peers).dial(route.applyAsLong(address), ticket, first, end, receiver);
+    }
+
+    @Override
+    public void onLeased(Ticket ticket, int first, int end) {
+        peers.onLeased(ticket, first, end);
     }
 }

@@ -60,6 +60,11 @@ final class Uplink {
         this.budget = budget;
     }
 
+    @Nullable
+    Route knownRoute(long holder, long address) {
+        return routes.get(new Peer(holder, address));
+    }
+
     Route route(long holder, long address) {
         Peer peer = new Peer(holder, address);
         Route route = routes.get(peer);

@@ -1,7 +1,10 @@
 package hearthcast.net.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import hearthcast.core.Env;
 import hearthcast.core.transfer.Source;
+import hearthcast.media.SegmentStore;
 import hearthcast.media.Slice;
 import hearthcast.media.UploadBytes;
 import hearthcast.net.seal.Kind;
@@ -24,7 +27,9 @@ final class Upload implements UploadBytes.Listener {
     private final Env env;
     private final Supply supply;
     private final Uplink uplink;
-    private final UploadBytes bytes;
+    private final Executor thread;
+    private @Nullable UploadBytes bytes;
+    private boolean claimed;
     private Source.@Nullable Upload slot;
     private long address;
     private Route route;
@@ -40,21 +45,25 @@ final class Upload implements UploadBytes.Listener {
         this.uplink = uplink;
         this.keys = keys;
         this.address = address;
-        SourceEnd.Ask ask = keys.ask();
-        route = uplink.route(ask.ticket().holder(), address);
+        this.thread = thread;
+        route = uplink.route(keys.ask().ticket().holder(), address);
         heardUs = env.nowUs();
-        slot = supply.source().open(ask.ticket(), ask.first(), ask.end(), this::cutOff);
-        bytes = new UploadBytes(
-                slot == null ? _ -> {} : supply.store().reader(ask.ticket().segment(), ask.first(), ask.end()),
-                ask.end(),
-                thread,
-                this);
-        if (slot == null) {
-            end(Kind.REFUSED, Proof.NONE);
-        } else {
+    }
+
+    /** Starts reading and sending, unless it has. */
+    void start() {
+        if (bytes == null && isOpen()) {
+            SourceEnd.Ask ask = keys.ask();
+            SegmentStore.Reader reader = supply.store().reader(ask.ticket().segment(), ask.first(), ask.end());
+            bytes = new UploadBytes(reader, ask.end(), thread, this);
             uplink.add(this);
             bytes.start();
         }
+    }
+
+    /** Whether the holder has been heard from. */
+    boolean isClaimed() {
+        return claimed;
     }
 
     long address() {
@@ -73,8 +82,20 @@ final class Upload implements UploadBytes.Listener {
         return heardUs + IDLE_US;
     }
 
+    /** The first time, this takes the lease up with the core. */
     void onHeard() {
         heardUs = env.nowUs();
+        boolean isFirst = !claimed;
+        claimed = true;
+        if (isFirst && isOpen()) {
+            flight.excuseLossesBefore(keys.nextNumber());
+            SourceEnd.Ask ask = keys.ask();
+            slot = supply.source().open(ask.ticket(), ask.first(), ask.end(), this::cutOff);
+            if (slot == null) {
+                end(Kind.REFUSED, Proof.NONE);
+            }
+            start();
+        }
     }
 
     void moveTo(long proven) {
@@ -86,7 +107,7 @@ final class Upload implements UploadBytes.Listener {
         long now = env.nowUs();
         limit = Math.max(limit, pull.limit());
         Flight.Arrival arrival = flight.onPull(pull, route, now);
-        bytes.releaseBefore(flight.firstNeeded());
+        requireNonNull(bytes).releaseBefore(flight.firstNeeded());
         Flight.Sent newest = arrival.newest();
         if (newest != null) {
             long roundTripUs = now - newest.atUs();
@@ -106,7 +127,7 @@ final class Upload implements UploadBytes.Listener {
     /** Returns what the next burst costs. Only if it {@link #hasData}. */
     int prepareBurst(int packets, int packetBytes) {
         while (flight.waiting().size() < burst(packets) && mayTake()) {
-            flight.waiting().add(bytes.take(packetBytes));
+            flight.waiting().add(requireNonNull(bytes).take(packetBytes));
         }
         int cost = 0;
         int left = burst(packets);
@@ -133,7 +154,9 @@ final class Upload implements UploadBytes.Listener {
     void end(Kind word, Proof proof) {
         if (lastWord == null) {
             lastWord = word;
-            bytes.close();
+            if (bytes != null) {
+                bytes.close();
+            }
             flight.clear();
             uplink.remove(this);
         }
@@ -168,7 +191,7 @@ final class Upload implements UploadBytes.Listener {
     }
 
     private boolean mayTake() {
-        int next = bytes.nextPosition();
+        int next = bytes == null ? -1 : bytes.nextPosition();
         return next >= 0 && next < limit;
     }
 

@@ -3,6 +3,8 @@ package hearthcast.net.peer;
 import hearthcast.core.Env;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Source;
 import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.Proof;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes holders' packets in for a box, and decides who may be sent data.
@@ -46,8 +49,8 @@ final class Uploads {
 
     void onPacket(Packet packet, long from) {
         Upload upload = byTransfer.get(packet.transfer());
-        if (upload == null) {
-            onOpen(packet, from);
+        if (upload == null || (!upload.isClaimed() && packet.kind() == Kind.OPEN)) {
+            onOpen(packet, from, upload);
             return;
         }
         ByteBuffer body = upload.keys.read(packet);
@@ -72,6 +75,22 @@ final class Uploads {
         uplink.pump();
     }
 
+    /** Starts at once for a holder that is back at an address that it has proven, under the name that it gave last time. */
+    void onLeased(Ticket ticket, int first, int end) {
+        Source.Secret secret = supply.source().secret(ticket);
+        Route route = secret == null ? null : uplink.knownRoute(ticket.holder(), secret.provenAddress());
+        if (secret == null || route == null || !route.isInUse(env.nowUs())) {
+            return;
+        }
+        long transfer = route.nextTransfer;
+        route.nextTransfer = 0;
+        if (transfer != 0 && !byTransfer.containsKey(transfer)) {
+            var ask = new SourceEnd.Ask(ticket.withSecret(secret.key()), first, end, secret.provenAddress());
+            add(transfer, SourceEnd.ahead(ask, transfer), secret.provenAddress())
+                    .start();
+        }
+    }
+
     void onWake() {
         if (env.nowUs() >= sweepAtUs) {
             sweep();
@@ -80,7 +99,8 @@ final class Uploads {
         uplink.pump();
     }
 
-    private void onOpen(Packet packet, long from) {
+    /** @param ahead what was started under this transfer's name, perhaps for another lease than the holder used it for */
+    private void onOpen(Packet packet, long from, @Nullable Upload ahead) {
         SourceEnd keys = SourceEnd.accept(packet, supply.source());
         if (keys == null) {
             return;
@@ -89,12 +109,27 @@ final class Uploads {
             challenge(keys, packet, from);
             return;
         }
+        Upload upload = ahead;
+        if (upload == null || !upload.keys.ask().equals(keys.ask())) {
+            if (upload != null) {
+                upload.end(Kind.END, Proof.NONE);
+            }
+            upload = add(packet.transfer(), keys, from);
+        } else if (upload.keys.read(packet) == null) {
+            return;
+        }
+        upload.route().nextTransfer = keys.nextTransfer();
+        upload.onHeard();
+    }
+
+    private Upload add(long transfer, SourceEnd keys, long address) {
         if (byTransfer.size() >= MOST_KEPT) {
             byTransfer.values().removeIf(upload -> !upload.isOpen());
         }
-        Upload upload = new Upload(env, supply, uplink, thread, keys, from);
-        byTransfer.put(packet.transfer(), upload);
+        Upload upload = new Upload(env, supply, uplink, thread, keys, address);
+        byTransfer.put(transfer, upload);
         wakeToSweep(upload.idleAtUs());
+        return upload;
     }
 
     private boolean isProven(SourceEnd keys, Packet packet, long from) {

@@ -1,6 +1,7 @@
 package hearthcast.net.seal;
 
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Chunks;
 import java.nio.ByteBuffer;
 import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
@@ -10,15 +11,21 @@ import org.jspecify.annotations.Nullable;
 public final class HolderEnd {
     private final Ticket ticket;
     private final Sealer sealer;
+    private final int first;
+    private final int end;
+    private final long nextSalt;
     private Window seen = new Window();
     private long token;
 
     /** Null until a source has taken the transfer up. Until then it keeps no state, and each answer has a new salt. */
     private @Nullable SecretKey sourceKey;
 
-    public HolderEnd(Ticket ticket) {
+    public HolderEnd(Ticket ticket, int first, int end, Salts salts) {
+        this.first = first;
+        this.end = end;
         this.ticket = ticket;
-        this.sealer = new Sealer(ticket);
+        this.sealer = new Sealer(ticket, salts);
+        this.nextSalt = salts.peek();
     }
 
     public long transfer() {
@@ -37,7 +44,7 @@ public final class HolderEnd {
         } else if (sourceKey != null) {
             return packet.open(sourceKey, seen);
         }
-        SecretKey key = Keys.fromSource(ticket.secret(), transfer(), packet.saltOrToken());
+        SecretKey key = Keys.fromSource(ticket.secret(), transfer(), packet.saltOrToken(), Chunks.mask(first, end));
         Window window = new Window();
         ByteBuffer body = packet.open(key, window);
         if (body != null && packet.kind().isData()) {
@@ -54,8 +61,9 @@ public final class HolderEnd {
         return isNew;
     }
 
-    public DirectBuffer open(int first, int end) {
-        return sealer.seal(Kind.OPEN, token, body -> body.put((byte) first).put((byte) end));
+    public DirectBuffer open() {
+        return sealer.seal(
+                Kind.OPEN, token, body -> body.put((byte) first).put((byte) end).putLong(nextSalt));
     }
 
     /** See {@link Pull}. */

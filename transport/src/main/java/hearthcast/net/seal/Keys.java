@@ -27,11 +27,16 @@ final class Keys {
         return derive(secret, pair(holderSalt, 0), FROM_HOLDER);
     }
 
-    static SecretKey fromSource(Key secret, long holderSalt, long sourceSalt) {
-        return derive(secret, pair(holderSalt, sourceSalt), FROM_SOURCE);
+    /** The mask of chunks is bound in, since a source may start before it has heard what the holder asks for. */
+    static SecretKey fromSource(Key secret, long holderSalt, long sourceSalt, int chunks) {
+        byte[] info = ByteBuffer.allocate(FROM_SOURCE.length + Integer.BYTES)
+                .put(FROM_SOURCE)
+                .putInt(chunks)
+                .array();
+        return derive(secret, pair(holderSalt, sourceSalt), info);
     }
 
-    private static SecretKey derive(Key secret, byte[] salt, byte[] direction) {
+    private static SecretKey derive(Key secret, byte[] salt, byte[] info) {
         try {
             return KDF.getInstance("HKDF-SHA256")
                     .deriveKey(
@@ -39,7 +44,7 @@ final class Keys {
                             HKDFParameterSpec.ofExtract()
                                     .addIKM(pair(secret.k0(), secret.k1()))
                                     .addSalt(salt)
-                                    .thenExpand(direction, KEY_BYTES));
+                                    .thenExpand(info, KEY_BYTES));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has HKDF", e);
         }

@@ -4,8 +4,8 @@ import hearthcast.core.auth.Ticket;
 
 /** What a packet says. Its place in this list is its code on the wire. */
 public enum Kind {
-    /** The holder shows its ticket and asks for a range of chunks. */
-    OPEN(Ticket.BYTES, 2),
+    /** The holder shows its ticket, asks for a range of chunks, and names the salt of its next transfer. */
+    OPEN(Ticket.BYTES, 2 + Long.BYTES),
     /** The holder says what has arrived, and how far the source may go. */
     PULL(0, Pull.BYTES),
     /** The holder is done, and hands over its proof. */

@@ -9,8 +9,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Seals one direction of one transfer. Nothing else encrypts. An instance derives its key from a salt that it has just
- * drawn, and gives every packet, even a repeated one, the next number; so no nonce is used twice under a key.
+ * Seals one direction of one transfer. Nothing else encrypts. An instance derives its key from a random salt that no other
+ * has had, and gives every packet, even a repeated one, the next number; so no nonce is used twice under a key.
  */
 final class Sealer {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -23,24 +23,26 @@ final class Sealer {
         final Gcm gcm = new Gcm();
     }
 
-    private final long salt = Keys.newSalt();
+    private final long salt;
     private final Ticket ticket;
     private final long transfer;
     private final SecretKey key;
     private int next;
 
     /** The holder's. */
-    Sealer(Ticket ticket) {
+    Sealer(Ticket ticket, Salts salts) {
+        this.salt = salts.take();
         this.ticket = ticket;
         this.transfer = salt;
         this.key = Keys.fromHolder(ticket.secret(), salt);
     }
 
     /** The source's. */
-    Sealer(Ticket ticket, long transfer) {
+    Sealer(Ticket ticket, long transfer, int chunks) {
+        this.salt = Keys.newSalt();
         this.ticket = ticket;
         this.transfer = transfer;
-        this.key = Keys.fromSource(ticket.secret(), transfer, salt);
+        this.key = Keys.fromSource(ticket.secret(), transfer, salt, chunks);
     }
 
     long salt() {

@@ -58,7 +58,9 @@ class PacketFuzzTest {
             Forger forger = Forger.holder(liar.ticket(BYTES));
             street.box.hear(new Datagram(liar.address, BOX, forger.seal(Kind.OPEN, this::nonsense)));
             street.box.hear(new Datagram(
-                    liar.address, BOX, forger.seal(Kind.OPEN, body -> body.put(new byte[] {0, 32}))));
+                    liar.address,
+                    BOX,
+                    forger.seal(Kind.OPEN, body -> body.put(new byte[] {0, 32, 1, 2, 3, 4, 5, 6, 7, 8}))));
             for (int packet = 0; packet < 200; packet++) {
                 street.run(500);
                 byte[] bytes = random.nextInt(50) == 0

@@ -20,6 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerPathTest {
@@ -136,6 +137,49 @@ class PeerPathTest {
     }
 
     @Test
+    void aReturningHoldersDataTravelsWithItsLease() {
+        Fetch first = playOnce();
+        street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
+        street.run(viewer.oneWayUs);
+        Fetch second = viewer.fetch(BYTES);
+        street.run(viewer.oneWayUs - 1);
+        assertThat(second.transfer.receivedBytes()).isPositive();
+        assertThat(street.cutOffs).hasSize(1);
+
+        street.run(SECOND);
+        assertThat(second.assembly.segment().content())
+                .isEqualTo(first.assembly.segment().content());
+        assertThat(street.cutOffs).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300000, 0, 200000", "300000, 5, 0", "300001, 0, 0"})
+    void aLeaseStartedAheadMayComeLateOrBeForOtherChunksOrNeverBeUsed(int leased, int first, int lateUs) {
+        playOnce();
+        street.box.path.onLeased(viewer.ticket(leased), first, 32);
+        street.run(viewer.oneWayUs + lateUs);
+        Fetch fetch = viewer.fetch(BYTES);
+        street.run(SECOND);
+
+        assertThat(fetch.end).isEqualTo(End.COMPLETE);
+        assertThat(street.cutOffs).hasSize(2);
+    }
+
+    @Test
+    void nothingIsSentAheadToAnAddressThatHasNotAnsweredLately() {
+        street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
+        street.run(SECOND);
+        assertThat(tapped).isEmpty();
+
+        playOnce();
+        street.run(30 * SECOND);
+        tapped.clear();
+        street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
+        street.run(SECOND);
+        assertThat(tapped).isEmpty();
+    }
+
+    @Test
     void aTicketWithoutItsSecretGetsNoAnswer() {
         viewer.fetch(viewer.ticket(BYTES).withSecret(new Key(1, 2)), _ -> {});
         street.run(SECOND);
@@ -171,6 +215,12 @@ class PeerPathTest {
                             packet.transfer(), datagram.from() == BOX ? packet.saltOrToken() : 0, packet.number());
                 }))
                 .doesNotHaveDuplicates();
+    }
+
+    private Fetch playOnce() {
+        Fetch fetch = viewer.fetch(viewer.ticket(BYTES), done -> done.transfer.close(BYTES, 1));
+        street.run(4 * SECOND);
+        return fetch;
     }
 
     private static int bytes(List<Datagram> datagrams) {

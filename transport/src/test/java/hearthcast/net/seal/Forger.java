@@ -13,11 +13,11 @@ public final class Forger {
     }
 
     public static Forger holder(Ticket ticket) {
-        return new Forger(new Sealer(ticket));
+        return new Forger(new Sealer(ticket, new Salts()));
     }
 
     public static Forger source(Ticket ticket, long transfer) {
-        return new Forger(new Sealer(ticket, transfer));
+        return new Forger(new Sealer(ticket, transfer, -1));
     }
 
     public byte[] seal(Kind kind, Consumer<ByteBuffer> body) {
