@@ -89,7 +89,8 @@ public final class LedgerServer implements AutoCloseable {
 
     private void startFront(int number, Server me, Replica replica, Supplier<Keyring> keys, LedgerMetrics metrics) {
         Loop loop = own(new Loop("front-" + number));
-        DatagramSocket socket = own(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port()))));
+        DatagramSocket socket =
+                own(me.answering(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port())))));
         LoopEnv env = new LoopEnv(loop, socket);
         ReplicaLog log = new ReplicaLog(replica, loop);
         Front front = new Front(env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, log);

@@ -114,6 +114,7 @@ public final class OriginProcess implements AutoCloseable {
 
         Endpoint endpoint = Endpoint.bind(
                 loop, Addresses.of(me.listenAt(me.port())), MAX_CONNECTIONS, exchange -> uploads.accept(exchange));
+        me.answering(endpoint.socket());
         limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
         origin = loop.call(() -> {
             Origin core = Hosted.start(

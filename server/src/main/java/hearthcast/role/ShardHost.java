@@ -38,7 +38,7 @@ final class ShardHost implements AutoCloseable {
         this.wiring = wiring;
         loop = new Loop("shard-" + local);
         try {
-            socket = DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local)));
+            socket = me.answering(DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local))));
         } catch (RuntimeException e) {
             loop.close();
             throw e;

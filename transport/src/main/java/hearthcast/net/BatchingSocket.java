@@ -8,6 +8,8 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,16 @@ final class BatchingSocket implements DatagramSocket {
         } else if (!reading && !flushAsked) {
             flushAsked = true;
             loop.enqueue(flushAtEndOfTurn);
+        }
+    }
+
+    @Override
+    public void sendFrom(InetAddress source) {
+        if (udp.ipv6() && Addresses.isAny(address()) && OwnAddresses.local().anyMatch(source::equals)) {
+            loop.run(() -> {
+                out.sendFrom(Addresses.of(new InetSocketAddress(source, 0)));
+                side.sendFrom(source);
+            });
         }
     }
 

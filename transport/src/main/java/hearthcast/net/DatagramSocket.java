@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.core.Address;
 import hearthcast.core.Batch;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -58,6 +59,12 @@ public interface DatagramSocket extends Sender, AutoCloseable {
      * network card moderates its interrupts. The caller must close it, as the loop may not.
      */
     default void dedicate(int readEveryUs) {}
+
+    /**
+     * On Linux, makes a socket on all addresses send from this one, in its family, if the host has it. Otherwise the kernel
+     * picks by route, and a home's router drops an answer that comes from another address than it asked. From any thread.
+     */
+    default void sendFrom(InetAddress source) {}
 
     /** From any thread. */
     @Override

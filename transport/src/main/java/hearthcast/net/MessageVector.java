@@ -19,7 +19,17 @@ final class MessageVector {
     private static final int MSG_NAMELEN = 8;
     private static final int MSG_IOV = 16;
     private static final int MSG_IOVLEN = 24;
+    private static final int MSG_CONTROL = 32;
+    private static final int MSG_CONTROLLEN = 40;
     private static final int MSG_LEN = 56;
+
+    // A struct cmsghdr with a struct in6_pktinfo, in which an IPv4 address is mapped.
+    private static final int CMSG_LEVEL = 8;
+    private static final int CMSG_TYPE = 12;
+    private static final int CMSG_ADDRESS = 16;
+    private static final int CMSG_LENGTH = 36;
+    private static final int CMSG_BYTES = 40;
+    private static final int IPV6_PKTINFO = 50;
 
     private static final int IOV_BASE = 0;
     private static final int IOV_LEN = 8;
@@ -36,6 +46,7 @@ final class MessageVector {
 
     private final UnsafeBuffer memory =
             new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
+    private final UnsafeBuffer sources = new UnsafeBuffer(ByteBuffer.allocateDirect(2 * CMSG_BYTES));
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
     MessageVector() {
@@ -49,6 +60,16 @@ final class MessageVector {
             memory.putLong(slot(i) + IOV_BASE, base + slot(i) + PAYLOAD);
             memory.putLong(slot(i) + IOV_LEN, PAYLOAD_BYTES);
         }
+    }
+
+    /** Sets where datagrams of this address's family leave from. Only for an IPv6 socket. */
+    void sendFrom(long address) {
+        int at = source(address);
+        sources.putLong(at, CMSG_LENGTH);
+        sources.putInt(at + CMSG_LEVEL, NativeUdp.IPPROTO_IPV6);
+        sources.putInt(at + CMSG_TYPE, IPV6_PKTINFO);
+        sources.putLong(at + CMSG_ADDRESS, Address.high(address), ByteOrder.BIG_ENDIAN);
+        sources.putLong(at + CMSG_ADDRESS + Long.BYTES, Address.low(address), ByteOrder.BIG_ENDIAN);
     }
 
     /** Reads one batch from the socket, and returns its size. An instance reads sockets of one family. */
@@ -106,6 +127,8 @@ final class MessageVector {
         }
         int slot = slot(index);
         memory.putLong(slot + IOV_LEN, length);
+        memory.putLong(index * HEADER_BYTES + MSG_CONTROL, sources.addressOffset() + source(to));
+        memory.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, sources.getLong(source(to)));
         memory.putShort(slot + SIN_PORT, (short) Address.port(to), ByteOrder.BIG_ENDIAN);
         if (Address.isIpv6(to)) {
             memory.putShort(slot + SIN_FAMILY, Libc.AF_INET6);
@@ -117,6 +140,10 @@ final class MessageVector {
             memory.putInt(slot + SIN_ADDR, Address.ipv4(to), ByteOrder.BIG_ENDIAN);
         }
         memory.putBytes(slot + PAYLOAD, datagram, 0, length);
+    }
+
+    private static int source(long address) {
+        return Address.isIpv6(address) ? CMSG_BYTES : 0;
     }
 
     private static int slot(int index) {

@@ -79,7 +79,7 @@ public final class OwnAddresses implements Supplier<List<Long>> {
         }
     }
 
-    private static Stream<InetAddress> local() {
+    static Stream<InetAddress> local() {
         try {
             return NetworkInterface.networkInterfaces().flatMap(NetworkInterface::inetAddresses);
         } catch (SocketException noInterfaces) {

@@ -1,6 +1,9 @@
 package hearthcast.net;
 
 import hearthcast.core.Address;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SideSocket implements AutoCloseable {
     private final Loop loop;
     private final long beside;
+    private final List<InetAddress> sources = new ArrayList<>();
     private @Nullable DatagramSocket socket;
 
     SideSocket(Loop loop, long beside) {
@@ -15,9 +19,14 @@ final class SideSocket implements AutoCloseable {
         this.beside = beside;
     }
 
+    void sendFrom(InetAddress source) {
+        sources.add(source);
+    }
+
     void send(long to, DirectBuffer datagram, int length) {
         if (socket == null) {
             socket = DatagramSocket.bind(loop, Address.withPort(beside, 0));
+            sources.forEach(socket::sendFrom);
         }
         socket.send(to, datagram, length);
     }

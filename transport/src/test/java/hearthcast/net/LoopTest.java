@@ -18,6 +18,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,6 +98,26 @@ class LoopTest {
             }
         }
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aSocketOnAllAddressesCanAnswerFromAChosenOne() throws Exception {
+        MessageVector out = new MessageVector();
+        try (Loop loop = new Loop("test", failures::add)) {
+            NativeUdp server = NativeUdp.bind(Addresses.ANY, false);
+            assumeTrue(server.ipv6(), "this host has no IPv6");
+            DatagramSocket client = DatagramSocket.bind(loop, Addresses.LOOPBACK);
+            BlockingQueue<Long> senders = new LinkedBlockingQueue<>();
+            loop.run(() -> client.receive((_, _, from) -> senders.add(from)));
+            long chosen = Address.of(0x7f000009, Address.port(server.address()));
+
+            out.sendFrom(chosen);
+            out.put(0, client.address(), new UnsafeBuffer(new byte[1]), 1);
+            out.send(server.socket().intValue(), 1);
+            server.socket().close();
+            assertThat(Rig.next(senders)).isEqualTo(chosen);
+        }
     }
 
     @Test
