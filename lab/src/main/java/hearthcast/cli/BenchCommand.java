@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Measures one role under load from another process. Prints one JSON object as its last line.",
-        subcommands = {BenchLedgerCommand.class})
+        subcommands = {BenchPlacementCommand.class, BenchLedgerCommand.class})
 final class BenchCommand {
     static void checkRange(String option, long value, long least, long most) {
         if (value < least || value > most) {

@@ -1,6 +1,5 @@
 package hearthcast.cli;
 
-import hearthcast.BadInput;
 import hearthcast.harness.check.Checker;
 import hearthcast.harness.drill.Drill;
 import hearthcast.harness.drill.DrillFailed;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,20 +44,8 @@ final class DrillCommands {
         @Nullable
         Integer shrink;
 
-        @Option(
-                names = "--hosts",
-                split = ",",
-                paramLabel = "HOST",
-                description = "Every machine of the drill, in the same order on each. Servers run on the first ones.")
-        List<String> hosts = List.of();
-
-        @Option(names = "--host-index", paramLabel = "I", description = "This machine's place in --hosts, from 0.")
-        @Nullable
-        Integer hostIndex;
-
-        @Option(names = "--start-at", paramLabel = "EPOCH_S", description = "When viewers start: 90 s or more ahead.")
-        @Nullable
-        Double startAt;
+        @Mixin
+        HostOptions machines = new HostOptions();
 
         @Option(names = "--server-hosts", paramLabel = "N", description = "How many hosts run servers and no homes.")
         @Nullable
@@ -105,17 +93,14 @@ final class DrillCommands {
         }
 
         private DrillRequest request() {
-            if (hosts.isEmpty() != (hostIndex == null) || hosts.isEmpty() != (startAt == null)) {
-                throw new BadInput("--hosts, --host-index and --start-at go together");
-            }
+            List<String> hosts = machines.addresses();
             Options.requireWithin("--shrink", shrink, 1, LARGEST_SHRINK);
-            Options.requireWithin("--host-index", hostIndex, 0, hosts.size() - 1);
+
             Options.requireWithin("--base-port", basePort, 1_024, 65_535 - 2 * Plan.SERVER_PORTS);
             Options.requireWithin("--sample", sample, 1, 1_000_000);
-            double startAtS = startAt == null ? 0 : startAt;
-            List<String> addresses = HostList.resolve(hosts, startAtS);
-            int index = hostIndex == null ? 0 : hostIndex;
-            return new DrillRequest(scenario, out, shrink, addresses, index, startAtS, serverHosts, basePort, sample);
+
+            return new DrillRequest(
+                    scenario, out, shrink, hosts, machines.index(), machines.startAtS(), serverHosts, basePort, sample);
         }
     }
 

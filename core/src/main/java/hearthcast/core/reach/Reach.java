@@ -24,7 +24,7 @@ public final class Reach {
     private static final long AGAIN_US = 3_600_000_000L;
 
     private final HomeLink link;
-    private Router router = Router.PORT_RESTRICTED;
+    private Router router;
     private long dueUs;
     private long greetedUs = -1;
     private int attempts;
@@ -33,6 +33,12 @@ public final class Reach {
     private boolean openAside;
 
     public Reach(HomeLink link, long delayUs) {
+        this(link, delayUs, Router.PORT_RESTRICTED);
+    }
+
+    /** @param assumed stands until the home has learned better */
+    public Reach(HomeLink link, long delayUs, Router assumed) {
+        this.router = assumed;
         this.link = link;
         this.dueUs = link.nowUs() + delayUs;
     }

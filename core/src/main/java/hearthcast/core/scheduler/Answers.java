@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one answer at a time: books and signs each grant in it, and sends each box its notice. */
 final class Answers {
-    /** A grant is void unless its box hears of it within this time. */
-    private static final long START_US = 3_000_000;
 
     /** A run may begin and end so many segments later than planned. */
     private static final int SLACK_SEGMENTS = 4;
@@ -85,7 +83,7 @@ final class Answers {
                     SegmentKey.of(title.id(), number, first),
                     ask.sequence() - first + segments,
                     stripe,
-                    ask.nowUs + box.clockLeadUs + START_US,
+                    ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US,
                     lifeUs,
                     mac.mintRun(box.id, box.term, grantNumber, ask.home, worth, leases, !ask.isForViewer()));
             // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's

@@ -10,6 +10,9 @@ public final class Sizes {
     public static final int MAX_REVIEWS = 6;
     public static final int SHELVES_PER_PAGE = 160;
 
+    /** A grant is void unless its box hears of it within this time. */
+    public static final int GRANT_START_US = 3_000_000;
+
     /** A box forgets a request that waits if it has not been repeated for this long. */
     public static final int REQUEST_VALID_US = 2_500_000;
 

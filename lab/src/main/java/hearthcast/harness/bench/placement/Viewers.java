@@ -1,0 +1,183 @@
+package hearthcast.harness.bench.placement;
+
+import hearthcast.core.Scatter;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.harness.bench.placement.Tally.Time;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.Purpose;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One thread's viewers. Each requests its next segment once in every period, whatever came back, and their phases are
+ * spread evenly. A request that the run in hand answers sends nothing. Viewers start inside runs that were never granted,
+ * so asks come at their usual rate from the start, and the steady state is one run's length away.
+ */
+final class Viewers {
+    /** So many neighbours share a socket and a phase, which is the burst that the baselines' generator sends. */
+    private static final int BURST = 4;
+
+    /** The rest of the failed sources were only slow, which starts no roll call. */
+    private static final double SILENT_SHARE = 0.55;
+
+    /** In the bare mix's first period only some ask, so that cold code is not swamped. */
+    private static final int FIRST_PERIOD_ONE_IN = 4;
+
+    private final Fleet fleet;
+    private final Wire wire;
+    private final Asks asks;
+    private final Needs needs;
+    private final Errands errands;
+    private final List<Viewer> viewers = new ArrayList<>();
+
+    /** Bursts of viewers: how many there are, how far apart, and how many have had their turn. */
+    private int bursts = 1;
+
+    private double gapUs = 1;
+    private long turns;
+
+    Viewers(Fleet fleet, Wire wire, Asks asks, Needs needs, Errands errands) {
+        this.fleet = fleet;
+        this.wire = wire;
+        this.asks = asks;
+        this.needs = needs;
+        this.errands = errands;
+    }
+
+    /** Makes enough viewers for this thread's rate, if each requests about this often. Call between trials. */
+    void build(double perS, long periodUs, boolean cold) {
+        wire.window = Window.NONE;
+        gapUs = 1e6 * BURST / perS;
+        bursts = (int) Math.ceil((double) periodUs / gapUs);
+        while (viewers.size() < bursts * BURST) {
+            viewers.add(new Viewer(fleet.viewerId(wire.lane, viewers.size()), viewers.size() / BURST));
+        }
+        for (Viewer viewer : viewers) {
+            boolean live = wire.random().nextDouble() < fleet.mix().live;
+            viewer.segment = live
+                    ? fleet.library().liveEdge(wire.wallMs())
+                    : fleet.library().draw(wire.random());
+            int sequence = SegmentKey.sequence(viewer.segment);
+            viewer.left = live
+                    ? wire.random().nextInt(Shelf.RUN - 2)
+                    : Math.min(Shelf.runEnd(sequence), Library.SEGMENTS) - sequence - 1;
+            viewer.left = cold || fleet.mix() == Mix.BARE ? 0 : viewer.left;
+            viewer.served = false;
+            viewer.ending = Viewer.Ending.PLAYED;
+            viewer.grants = 0;
+        }
+    }
+
+    void offer(Window window) {
+        wire.window = window;
+        wire.tally = new Tally();
+        turns = 0;
+    }
+
+    /** Ends the trial. A request that was due counts, even if this thread never got round to it. */
+    Tally finish() {
+        Window window = wire.window;
+        Tally tally = wire.tally;
+        for (Time span : Window.SPANS) {
+            tally.expect(span, (turnsBefore(window.toUs(span)) - turnsBefore(window.fromUs(span))) * BURST);
+        }
+        offer(Window.NONE);
+        return tally;
+    }
+
+    /** Does a batch of requests, and returns whether more are due. */
+    boolean turn() {
+        long nowUs = wire.nowUs();
+        int batch = fleet.mix() == Mix.BARE ? Driver.BATCH : 4 * Driver.BATCH;
+        for (int left = batch; left > 0 && isDue(nowUs); left -= BURST, turns++) {
+            if (turns >= bursts || turns % FIRST_PERIOD_ONE_IN == 0 || fleet.mix() != Mix.BARE) {
+                wire.tick();
+                for (int member = 0; member < BURST; member++) {
+                    request(viewers.get((int) (turns % bursts) * BURST + member), dueUs(turns));
+                }
+            }
+        }
+        return isDue(nowUs);
+    }
+
+    private boolean isDue(long nowUs) {
+        return dueUs(turns) <= Math.min(nowUs, wire.window.toUs() - 1);
+    }
+
+    /** Lanes are staggered, so that their bursts do not reach a shard together. */
+    private long dueUs(long turn) {
+        return wire.window.startUs() + (long) (((double) turn + (double) wire.lane / fleet.lanes()) * gapUs);
+    }
+
+    private long turnsBefore(long atUs) {
+        long turn = Math.max(0, (long) ((double) (atUs - wire.window.startUs()) / gapUs) - 2);
+        while (dueUs(turn) < atUs) {
+            turn++;
+        }
+        return turn;
+    }
+
+    private void request(Viewer viewer, long dueUs) {
+        if (fleet.mix() == Mix.BARE) {
+            skip(viewer, dueUs);
+            return;
+        }
+        double excess = (wire.window.overload() - 1) * (double) wire.window.within(Time.OVERLOADED, dueUs);
+        errands.onRequest(excess);
+        viewer.segment++;
+        if (viewer.left == 0) {
+            renew(viewer, dueUs);
+        } else if (excess > 0 && wire.random().nextDouble() < excess * asksPerRequest()) {
+            viewer.ending = Viewer.Ending.PLAYED;
+            renew(viewer, dueUs);
+        } else {
+            viewer.left--;
+            wire.tally.onCovered(wire.window, dueUs, viewer.served ? 1 : 0);
+        }
+    }
+
+    /** As it was before the overload, among the requests that needed no ask. */
+    private double asksPerRequest() {
+        long asked = wire.tally.total(Time.BEFORE_OVERLOAD);
+        return (double) asked / (double) Math.max(1, wire.tally.decided(Time.BEFORE_OVERLOAD) - asked);
+    }
+
+    /** Ends the run in hand as was drawn, and asks for the next. */
+    private void renew(Viewer viewer, long dueUs) {
+        Library library = fleet.library();
+        boolean live = library.isLive(viewer.segment);
+        int chunks = viewer.whole;
+        viewer.purpose = Purpose.PLAY;
+        viewer.avoid = 0;
+        if (viewer.ending == Viewer.Ending.SOURCE_FAILED && viewer.grants > 0) {
+            asks.report(viewer, 0, wire.random().nextDouble() < SILENT_SHARE ? Outcome.SILENT : Outcome.SLOW);
+            chunks = viewer.firstBooked;
+            viewer.avoid = viewer.box(0);
+            viewer.grants = 0;
+        } else if (viewer.ending == Viewer.Ending.TITLE_CHANGED
+                || (!live && SegmentKey.sequence(viewer.segment) >= Library.SEGMENTS)) {
+            while (viewer.grants > 0) {
+                asks.report(viewer, --viewer.grants, Outcome.UNUSED);
+            }
+            viewer.purpose = Purpose.STARTUP;
+            viewer.segment = library.draw(wire.random());
+        }
+        viewer.segment = live ? library.liveEdge(wire.wallMs()) : viewer.segment;
+        needs.open(viewer, chunks, viewer.purpose == Purpose.STARTUP || viewer.avoid != 0, dueUs);
+    }
+
+    /** A viewer of the bare mix skips to a run of its own shard's, since each ask gives up that shard's last grant. */
+    private void skip(Viewer viewer, long dueUs) {
+        Region region = fleet.ownRegion();
+        viewer.ownShard = Math.floorMod(Scatter.mix(viewer.id), region.shards().size());
+        do {
+            int sequence = Shelf.runEnd(SegmentKey.sequence(viewer.segment));
+            viewer.segment = sequence < Library.SEGMENTS
+                    ? SegmentKey.withSequence(viewer.segment, sequence)
+                    : fleet.library().draw(wire.random());
+        } while (!region.keeps(Shelf.of(viewer.segment), viewer.ownShard));
+        needs.open(viewer, viewer.whole, false, dueUs);
+    }
+}
