@@ -1,14 +1,18 @@
 package hearthcast.harness.baseline;
 
 /** What the baselines count. */
-enum BaselineCounter {
+public enum BaselineCounter {
     PEER_BUSY,
     PEER_FAILED,
-    PEER_TIMED_OUT,
+    PEER_SILENT,
+    PEER_SLOW,
+    PREEMPTED,
+    INTRODUCED,
+    CONNECTED,
     CENTRAL_SERVED,
     CENTRAL_BUSY,
     STEPPED_DOWN,
     NEIGHBOUR_ASKED,
     EMPTY_LISTS,
-    LIVE_COPIES_ORDERED
+    RELAYS_ORDERED
 }

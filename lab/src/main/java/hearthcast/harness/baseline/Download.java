@@ -1,310 +1,306 @@
 package hearthcast.harness.baseline;
 
 import hearthcast.core.Env;
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transfer;
-import hearthcast.core.viewer.Refusal;
-import hearthcast.core.viewer.Requester;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request, with one source at a time. On each rung it tries the region's peers, then central, then a neighbouring
- * region's peers; when all fail it abandons the rung for one that should fit the time left, as hls.js does.
+ * One segment on one rung. Each peer is asked for the range that it should manage in time, and loses the end of it if it
+ * falls behind. What no peer takes is asked of central.
  */
-final class Download implements Transfer.Listener {
-    private static final int MARGIN_US = 20_000;
-    private static final int ASK_TIMEOUT_US = 100_000;
-    private static final int ASKS_PER_LIST = 3;
-    private static final int RETRY_US = 150_000;
-    private static final int POLLS_PER_SILENCE = 3;
+final class Download {
+    private static final int ALL = -1;
+    private static final int LONGEST_RANGE_US = 3_000_000;
+    private static final int RESERVE_US = 1_200_000;
+    private static final double RESERVE_SHARE = 0.3;
+    private static final int SHORT_AFTER_US = 400_000;
+    private static final int FAILED_REST_US = 8_000_000;
+    private static final int CORRUPT_REST_US = 60_000_000;
 
-    private enum Stage {
-        PEERS,
-        CENTRAL,
-        NEIGHBOURS,
-        RESTING
-    }
+    final Swarm swarm;
+    final long segment;
+    final long createdUs;
+    final Runnable onDone;
+    Claim.Need need;
+    long dueUs;
+    boolean mayUseCentral = true;
 
-    private final Player player;
+    private final Client client;
     private final Surroundings around;
     private final Env env;
     private final Tactics tactics;
-    private final Requester requester;
-    private final boolean mayDowngrade;
-    private final long startedUs;
-    private final long endUs;
-
-    private long segment;
-    private int rungsDown;
-    private boolean clean = true;
-    private boolean decided;
-    private Assembly assembly;
-    private int chunksKept;
-
-    private Stage stage = Stage.PEERS;
-    private long stageEndsUs;
-    private long timerUs;
-    private int asks;
-    private int ringPlace;
-    private long askNumber;
-    private long tracker;
-    private PeerList list = new PeerList();
+    private final Assembly assembly;
+    private final double chunkBytes;
+    private final boolean lowest;
+    private final List<Range> ranges = new ArrayList<>();
+    private int verified;
+    private int centralBytes;
     private int failures;
+    /** When every missing chunk last had a source that was sending. */
+    private long coveredUs;
 
-    private @Nullable Transfer transfer;
-    private long source;
-    private long dialledUs;
-    private long progressUs;
-    private int progressBytes;
+    private long centralRestsUntilUs;
+    private boolean turnedAway;
 
-    Download(Player player, long segment, int rungsDown, int timeUs, boolean mayDowngrade, Requester requester) {
-        this.player = player;
-        this.around = player.around;
+    Download(Client client, Swarm swarm, long segment, Claim.Need need, long dueUs, Runnable onDone) {
+        this.client = client;
+        this.around = client.around;
         this.env = around.env();
         this.tactics = around.tactics();
+        this.swarm = swarm;
         this.segment = segment;
-        this.rungsDown = rungsDown;
-        this.mayDowngrade = mayDowngrade;
-        this.requester = requester;
-        this.startedUs = env.nowUs();
-        this.endUs = env.nowUs() + timeUs - MARGIN_US;
-        this.assembly = player.transport.assemble(segment);
-        this.ringPlace = env.random().nextInt(2);
+        this.need = need;
+        this.dueUs = dueUs;
+        this.onDone = onDone;
+        assembly = client.transport.assemble(segment);
+        chunkBytes = Chunks.bytes(around.track(segment).segmentBytes(), 1);
+        lowest = segment == around.lowest(segment);
+        createdUs = env.nowUs();
+        coveredUs = createdUs;
     }
 
-    void start() {
-        seekPeers(Stage.PEERS);
+    boolean isDone() {
+        return verified == ALL;
     }
 
-    void onPeers(long from, long[] words) {
-        if (askNumber != 0 && words[0] == askNumber) {
-            askNumber = 0;
-            if (!decided) {
-                decided = true;
-                player.witness.decided(env.nowUs() - startedUs);
-            }
-            tracker = from;
-            list = new PeerList(words, tactics.fastestFirst(), env.random());
-            if (list.isEmpty() && asks == 1) {
-                // This tracker may have just restarted, or be cut off from its boxes.
-                askNumber = words[0] + 2;
-                ringPlace++;
-                ask();
-            } else {
-                nextPeer();
-            }
+    Segment content() {
+        return assembly.segment();
+    }
+
+    int centralBytes() {
+        return centralBytes;
+    }
+
+    /** Whether central has had no room for it. */
+    boolean wasTurnedAway() {
+        return turnedAway;
+    }
+
+    int holders() {
+        return swarm.holders(segment, lowest);
+    }
+
+    double heldBytes() {
+        double bytes = chunkBytes * Integer.bitCount(verified);
+        for (Range range : ranges) {
+            bytes += range.bytes;
         }
-    }
-
-    void onWake() {
-        long nowUs = env.nowUs();
-        if (nowUs >= endUs) {
-            refuse();
-        } else if (nowUs < timerUs) {
-            env.wakeAt(timerUs);
-        } else if (transfer != null) {
-            watch(transfer, nowUs);
-        } else if (stage == Stage.RESTING) {
-            seekPeers(Stage.PEERS);
-        } else if (asks < ASKS_PER_LIST) {
-            ringPlace++;
-            ask();
-        } else {
-            askNumber = 0;
-            nextStage();
-        }
-    }
-
-    @Override
-    public void onEnd(Transfer.End end) {
-        int bytes = hangUp();
-        if (end == Transfer.End.COMPLETE) {
-            report(bytes);
-            finish();
-            requester.onPlayed(segment, assembly.segment(), stage == Stage.CENTRAL ? bytes : 0);
-        } else if (stage == Stage.CENTRAL) {
-            nextStage();
-        } else if (end == Transfer.End.TURNED_AWAY) {
-            around.counters().increment(BaselineCounter.PEER_BUSY);
-            nextPeer();
-        } else {
-            onPeerFailed();
-        }
-    }
-
-    private void seekPeers(Stage where) {
-        stage = where;
-        stageEndsUs = env.nowUs() + (long) (tactics.peerShare() * (double) (endUs - env.nowUs()));
-        asks = 0;
-        failures = 0;
-        askNumber = env.random().nextLong() | 1;
-        ask();
-    }
-
-    private void ask() {
-        int regions = around.directory().topology().regions().size();
-        int region = HomeId.region(player.id);
-        if (stage == Stage.NEIGHBOURS) {
-            region = (region + env.random().nextInt(1, regions)) % regions;
-        }
-        List<Long> trackers = around.trackers(region);
-        int place = around.isLive(segment)
-                ? around.region(region).choice(player.id, asks)
-                : around.region(region).choice(Shelf.of(segment), ringPlace % 2);
-        long missingBytes = bytes(segment) * (Chunks.COUNT - chunksKept) / Chunks.COUNT;
-        long leastBytesPerS = missingBytes * 1_000_000 / Math.max(1, stageEndsUs - env.nowUs());
-        boolean first = asks++ == 0 && stage == Stage.PEERS;
-        player.witness.askSent(false);
-        Message.send(
-                env,
-                trackers.get(place % trackers.size()),
-                Message.Type.ASK,
-                askNumber,
-                segment,
-                leastBytesPerS,
-                first ? 1 : 0);
-        setTimer(env.nowUs() + ASK_TIMEOUT_US);
-    }
-
-    private void nextPeer() {
-        if (list.isEmpty() || failures > tactics.retries() || env.nowUs() >= stageEndsUs) {
-            nextStage();
-        } else {
-            dial(list.next());
-        }
-    }
-
-    private void nextStage() {
-        if (stage == Stage.PEERS) {
-            stage = Stage.CENTRAL;
-            stageEndsUs = endUs;
-            dial(around.origin());
-        } else if (stage == Stage.CENTRAL
-                && tactics.neighbours()
-                && around.directory().topology().regions().size() > 1) {
-            around.counters().increment(BaselineCounter.NEIGHBOUR_ASKED);
-            seekPeers(Stage.NEIGHBOURS);
-        } else if (mayDowngrade && player.lower(segment) != segment) {
-            stepDown();
-        } else {
-            clean = false;
-            stage = Stage.RESTING;
-            setTimer(env.nowUs() + env.random().nextInt(RETRY_US));
-        }
-    }
-
-    private void stepDown() {
-        double fitsBytes = (double) player.peerBytesPerS * tactics.peerShare() * (double) (endUs - env.nowUs()) / 1e6;
-        do {
-            segment = player.lower(segment);
-            rungsDown++;
-        } while (player.peerBytesPerS > 0 && (double) bytes(segment) > fitsBytes && player.lower(segment) != segment);
-        around.counters().increment(BaselineCounter.STEPPED_DOWN);
-        clean = false;
-        assembly = player.transport.assemble(segment);
-        chunksKept = 0;
-        seekPeers(Stage.PEERS);
-    }
-
-    private void dial(long address) {
-        source = address;
-        dialledUs = env.nowUs();
-        progressUs = dialledUs;
-        progressBytes = 0;
-        transfer = around.fetch(Surroundings.PLAYER, assembly, address, segment, chunksKept, this);
-        poll();
-    }
-
-    private void watch(Transfer running, long nowUs) {
-        if (running.receivedBytes() > progressBytes) {
-            progressBytes = running.receivedBytes();
-            progressUs = nowUs;
-        }
-        int queueUs = stage == Stage.CENTRAL ? tactics.originQueueUs() : 0;
-        if (nowUs - progressUs >= tactics.silenceUs() + queueUs) {
-            hangUp();
-            if (stage == Stage.CENTRAL) {
-                nextStage();
-            } else {
-                onPeerFailed();
-            }
-        } else if (nowUs >= stageEndsUs) {
-            around.counters().increment(BaselineCounter.PEER_TIMED_OUT);
-            int bytes = hangUp();
-            if (nowUs - dialledUs >= tactics.silenceUs()) {
-                report(bytes);
-            }
-            nextStage();
-        } else {
-            poll();
-        }
-    }
-
-    private void poll() {
-        setTimer(Math.min(stageEndsUs, env.nowUs() + Math.ceilDiv(tactics.silenceUs(), POLLS_PER_SILENCE)));
-    }
-
-    private void onPeerFailed() {
-        around.counters().increment(BaselineCounter.PEER_FAILED);
-        report(0);
-        failures++;
-        nextPeer();
-    }
-
-    /** Tells the tracker how a peer did. A neighbour's peer is not blamed for the link between the regions. */
-    private void report(int bytes) {
-        if (stage == Stage.PEERS) {
-            long bytesPerS = bytes * 1_000_000L / Math.max(1, env.nowUs() - dialledUs);
-            Message.send(env, tracker, Message.Type.REPORT, source, bytesPerS);
-            if (bytes > 0) {
-                player.peerBytesPerS = (player.peerBytesPerS + bytesPerS) / 2;
-            }
-        }
-    }
-
-    /** Closes the transfer, and returns how many verified bytes it brought. */
-    private int hangUp() {
-        Transfer ending = Objects.requireNonNull(transfer);
-        transfer = null;
-        int bytes = ending.verifiedBytes();
-        if (tactics.resumes()) {
-            // A hang-up can come between the last chunk and the news of it. Keep one chunk to ask for.
-            chunksKept = Math.min(Chunks.COUNT - 1, chunksKept + ending.verifiedChunks());
-        }
-        ending.close(0, 0);
         return bytes;
     }
 
-    private void refuse() {
-        boolean underWay = transfer != null;
-        if (underWay) {
-            hangUp();
+    double missingShare() {
+        return Math.max(0, 1 - heldBytes() / (chunkBytes * Chunks.COUNT));
+    }
+
+    double bytesPerS() {
+        double sum = 0;
+        for (Range range : ranges) {
+            sum += range.bytesPerS;
         }
-        clean = false;
-        rungsDown += player.lower(segment) == segment ? 0 : 1;
-        finish();
-        requester.onRefused(underWay ? Refusal.TOO_SLOW : decided ? Refusal.NO_CAPACITY : Refusal.NO_SCHEDULER, 0);
+        return sum;
     }
 
-    private void finish() {
-        if (!decided) {
-            player.witness.undecided();
+    /** Whether it would be whole by then, at its sources' present speeds. */
+    boolean arrivesBy(long atUs) {
+        for (Range range : ranges) {
+            if (range.link == null && range.bytesPerS == 0 && atUs - env.nowUs() > 1_000_000) {
+                return true;
+            }
         }
-        askNumber = 0;
-        player.onDone(this, rungsDown, clean);
+        return missingShare() * chunkBytes * Chunks.COUNT <= bytesPerS() * (double) (atUs - env.nowUs()) / 1e6;
     }
 
-    private void setTimer(long atUs) {
-        timerUs = Math.min(atUs, endUs);
-        env.wakeAt(timerUs);
+    void sample(long nowUs) {
+        for (Range range : ranges) {
+            range.sample(nowUs);
+        }
     }
 
-    private long bytes(long key) {
-        return Objects.requireNonNull(around.track(key)).segmentBytes();
+    /** Drops or relieves the sources that fall behind, and finds others if it may. */
+    void work(long nowUs, boolean mayDial) {
+        if (!mayDial) {
+            coveredUs = nowUs;
+        }
+        if (!mayDial && ranges.isEmpty()) {
+            return;
+        }
+        boolean lineFull = client.isLineFull(segment);
+        int sending = verified;
+        for (int i = ranges.size() - 1; i >= 0; i--) {
+            Range range = ranges.get(i);
+            if (range.review(nowUs, lineFull) && range.bytes > 0) {
+                sending |= Chunks.mask(range.first, range.end);
+            }
+        }
+        coveredUs = sending == ALL || lineFull ? nowUs : coveredUs;
+        if (mayDial && (!lineFull || ranges.isEmpty())) {
+            dial(nowUs);
+        }
+    }
+
+    void hangUp() {
+        while (!ranges.isEmpty()) {
+            ranges.getLast().close();
+        }
+        coveredUs = env.nowUs();
+    }
+
+    private void dial(long nowUs) {
+        long leftUs = dueUs - nowUs;
+        for (int free = free(); free != 0; free = free()) {
+            Link link = ranges.size() < tactics.sources() ? swarm.choose(segment, lowest, nowUs) : null;
+            if (turnsToCentral(nowUs, link != null)) {
+                ranges.add(new Range(null, Chunks.first(free), Chunks.rangeEnd(free)));
+            } else if (link != null) {
+                double forUs = Math.min(LONGEST_RANGE_US, tactics.peerShare() * (double) leftUs);
+                int chunks = (int) Math.clamp(link.bytesPerS * forUs / 1e6 / chunkBytes, 1, Chunks.COUNT);
+                int taken = Chunks.head(free, chunks);
+                ranges.add(new Range(link, Chunks.first(taken), Chunks.rangeEnd(taken)));
+            } else {
+                if (nowUs - coveredUs > Math.max(SHORT_AFTER_US, leftUs / 8) && ranges.size() < tactics.sources()) {
+                    swarm.onShort();
+                }
+                return;
+            }
+        }
+    }
+
+    private boolean turnsToCentral(long nowUs, boolean peerAtHand) {
+        if (!mayUseCentral || nowUs < centralRestsUntilUs) {
+            return false;
+        }
+        long leftUs = dueUs - nowUs;
+        double lineNeedsUs =
+                missingShare() * chunkBytes * Chunks.COUNT * 1e6 / client.lineBytesPerS(around.top(segment));
+        boolean late = (double) leftUs < lineNeedsUs + tactics.centralLeadUs();
+        long waitedUs = nowUs - coveredUs;
+        if (peerAtHand) {
+            return leftUs < Client.URGENT_US
+                    && (failures > tactics.retries() || (late && waitedUs > Math.min(SHORT_AFTER_US, leftUs / 4)));
+        }
+        return client.copies || (!swarm.isConnecting(nowUs) && (late || holders() == 0 || waitedUs > leftUs / 3));
+    }
+
+    private int free() {
+        int taken = verified;
+        for (Range range : ranges) {
+            taken |= Chunks.mask(range.first, range.end);
+        }
+        return ~taken;
+    }
+
+    /** How long a source that had no room is left alone. */
+    private long restUs() {
+        return around.jittered(Math.clamp((dueUs - env.nowUs()) / 8, 200_000, 2_500_000));
+    }
+
+    /** Some chunks on their way from a peer or, without a link, from central. */
+    private final class Range implements Transfer.Listener {
+        private final @Nullable Link link;
+        private final Transfer transfer;
+        private final int first;
+        private final long dialledUs = env.nowUs();
+        private int end;
+        private int bytes;
+        private long sampledUs = dialledUs;
+        private long progressUs = dialledUs;
+        private double bytesPerS;
+
+        Range(@Nullable Link link, int first, int end) {
+            this.link = link;
+            this.first = first;
+            this.end = end;
+            if (link != null) {
+                link.inUse = true;
+            }
+            long address = link == null ? around.origin() : link.address;
+            transfer = assembly.fetch(address, new Claim(need, dueUs - dialledUs).ticket(segment), first, end, this);
+        }
+
+        void sample(long nowUs) {
+            int more = transfer.receivedBytes() - bytes;
+            // The interval in which the first byte came shows only part of the speed.
+            if (bytes > 0 && nowUs > sampledUs) {
+                bytesPerS = more * 1e6 / (double) (nowUs - sampledUs);
+            }
+            bytes += more;
+            client.onReceived(more);
+            sampledUs = nowUs;
+            progressUs = more > 0 ? nowUs : progressUs;
+        }
+
+        /** Returns whether it goes on. */
+        boolean review(long nowUs, boolean lineFull) {
+            double queueUs = link == null && bytes == 0 ? PlainOrigin.LONGEST_QUEUE * tactics.originQueueUs() : 0;
+            if ((double) (sampledUs - progressUs) >= tactics.silenceUs() + queueUs) {
+                close();
+                if (link != null) {
+                    fail(link, BaselineCounter.PEER_SILENT, FAILED_REST_US / (bytes > 0 ? 8 : 2));
+                    swarm.onSilent(link);
+                }
+                return false;
+            }
+            if (link == null || bytesPerS == 0 || lineFull) {
+                return true;
+            }
+            link.bytesPerS = link.measured ? (link.bytesPerS + bytesPerS) / 2 : bytesPerS;
+            link.measured = true;
+            double leftUs = (double) (dueUs - nowUs);
+            double forUs = Math.min(leftUs - Math.min(RESERVE_US, RESERVE_SHARE * leftUs), (double)
+                    (dialledUs + Seeder.LONGEST_UPLOAD_US - RESERVE_US - sampledUs));
+            int reaches = first + (int) ((bytes + bytesPerS * Math.max(0, forUs) / 1e6) / chunkBytes);
+            int next = first + transfer.verifiedChunks() + 1;
+            if (reaches < next && next <= end && bytes + bytesPerS * 0.9 * leftUs / 1e6 < (next - first) * chunkBytes) {
+                close();
+                link.restsUntilUs = nowUs + FAILED_REST_US / 4;
+                return false;
+            }
+            if (Math.max(reaches, next) < end) {
+                around.counters().increment(BaselineCounter.PEER_SLOW);
+                end = Math.max(reaches, next);
+                transfer.shorten(end);
+            }
+            return true;
+        }
+
+        @Override
+        public void onEnd(Transfer.End how) {
+            close();
+            if (how == Transfer.End.COMPLETE) {
+                coveredUs = env.nowUs();
+            } else if (link == null) {
+                turnedAway = true;
+                centralRestsUntilUs = env.nowUs() + restUs();
+            } else if (how == Transfer.End.CORRUPT) {
+                fail(link, BaselineCounter.PEER_FAILED, CORRUPT_REST_US);
+            } else {
+                around.counters().increment(BaselineCounter.PEER_BUSY);
+                link.restsUntilUs = env.nowUs() + restUs();
+            }
+            client.work();
+        }
+
+        void close() {
+            ranges.remove(this);
+            verified |= Chunks.mask(first, first + transfer.verifiedChunks());
+            client.onReceived(transfer.receivedBytes() - bytes);
+            if (link == null) {
+                centralBytes += transfer.verifiedBytes();
+            } else {
+                link.inUse = false;
+            }
+            transfer.close(0, 0);
+        }
+
+        private void fail(Link failed, BaselineCounter how, int restUs) {
+            around.counters().increment(how);
+            failed.restsUntilUs = env.nowUs() + restUs;
+            failures++;
+        }
     }
 }

@@ -10,28 +10,44 @@ import org.agrona.concurrent.UnsafeBuffer;
 record Message(Type type, long[] words) {
     static final int MAX_WORDS = 170;
     private static final Type[] TYPES = Type.values();
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     enum Type {
-        /** Box to tracker: uplink, whether this is its home tracker, page number, then shelves above their masks. */
+        /** Box to tracker: id, speed, own IPv4 and IPv6 addresses, load in percent, pages of shelves, relayed swarms. */
         ANNOUNCE,
-        /** Client to tracker: a number to echo, the segment, the least speed that will do, whether it is a first ask. */
+        /** Tracker to box: send your shelves. */
+        WHICH_SHELVES,
+        /** Box to tracker: id, page number, then shelves above their masks. */
+        SHELVES,
+        /** Client to tracker: id, IPv6 address, swarm, how many peers it wants, and an {@link Swarm.Reason}. */
         ASK,
-        /** Tracker to client: the number, then address, advertised speed and measured speed of each peer. */
+        /** Tracker to client: the swarm, then id, address, advertised speed and measured speed of each peer. */
         PEERS,
-        /** Client to tracker: a peer's address and the speed that it gave, or 0 if it failed. */
+        /** Tracker to box: a swarm and a client's address, to which the box opens its router. */
+        INTRODUCE,
+        /** Client to box: a swarm. */
+        PING,
+        /** Box to client: id, swarm, and masks of the segments that it has on the top and lowest rungs. */
+        HAVE,
+        /** Client to tracker: pairs of a peer's id and the speed that it gave. */
         REPORT,
         /** Origin to tracker: a new live segment. */
         PUBLISHED,
-        /** Tracker to box: cache this segment from this address. */
-        FETCH,
-        /** Box to tracker: the segment, the address that it was to come from, and 1 if it did. */
-        FETCHED
+        /** Tracker to box: cache this swarm; the sequence number to reach; 1 if it may use the origin. */
+        RELAY,
+        /** Tracker to itself: the time, which shows how long its queues are. */
+        ECHO
     }
 
     static Message read(DirectBuffer datagram, int length) {
         long[] words = new long[length / Long.BYTES - 1];
         Arrays.setAll(words, word -> datagram.getLong((word + 1) * Long.BYTES, ByteOrder.LITTLE_ENDIAN));
         return new Message(TYPES[datagram.getByte(0)], words);
+    }
+
+    /** Keeps this home's router open to the address, without troubling it. */
+    static void keepOpen(Env env, long address) {
+        env.sendNear(address, NOTHING, 0);
     }
 
     static void send(Env env, long address, Type type, long... words) {

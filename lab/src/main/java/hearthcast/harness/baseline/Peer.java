@@ -2,47 +2,42 @@ package hearthcast.harness.baseline;
 
 /** What a tracker knows about one box. */
 final class Peer {
-    private static final int FORGOTTEN_AFTER_US = 2 * Seeder.ANNOUNCE_EVERY_US + 1_000_000;
-    private static final int BENCHED_US = 10_000_000;
-    private static final int MAX_STRIKES = 6;
+    private static final int FORGOTTEN_AFTER_US = Seeder.ANNOUNCE_EVERY_US + 1_000_000;
 
-    /** A box that nobody has tried for this long gets another chance at its advertised speed. */
-    private static final int SPEED_KEPT_US = 300_000_000;
-
-    final long address;
-    final long advertisedBytesPerS;
+    final long id;
+    long advertisedBytesPerS;
+    long measuredBytesPerS;
+    long address;
+    long ipv6;
+    boolean behindRouter;
+    int loadPercent;
     int pagesKnown;
     long heardUs;
+    long[] relayed = {};
 
-    private long measuredBytesPerS;
-    private long measuredUs;
-    private long benchedUntilUs;
-    private int strikes;
+    /** When it was last told to relay something. */
+    long orderedUs = Long.MIN_VALUE / 2;
 
-    Peer(long address, long advertisedBytesPerS) {
-        this.address = address;
+    Peer(long id, long advertisedBytesPerS) {
+        this.id = id;
         this.advertisedBytesPerS = advertisedBytesPerS;
-        this.measuredBytesPerS = advertisedBytesPerS;
+        this.measuredBytesPerS = advertisedBytesPerS * 3 / 4;
     }
 
-    /** How fast it has been seen to be, or 0 if it should be skipped. */
-    long speed(long nowUs) {
-        if (nowUs - heardUs > FORGOTTEN_AFTER_US || nowUs < benchedUntilUs) {
-            return 0;
-        }
-        return nowUs - measuredUs > SPEED_KEPT_US ? advertisedBytesPerS : measuredBytesPerS;
+    boolean isAlive(long nowUs) {
+        return nowUs - heardUs < FORGOTTEN_AFTER_US;
     }
 
-    /** Each failure in a row keeps it off the lists twice as long. */
-    void onReport(long bytesPerS, long nowUs) {
-        if (bytesPerS == 0) {
-            benchedUntilUs = nowUs + ((long) BENCHED_US << strikes);
-            strikes = Math.min(MAX_STRIKES, strikes + 1);
-        } else {
-            strikes = Math.max(0, strikes - 1);
-            // Slowness is believed at once, and speed by halves.
-            measuredBytesPerS = Math.min(bytesPerS, (measuredBytesPerS + bytesPerS) / 2);
-            measuredUs = nowUs;
+    boolean relays(long swarm) {
+        for (long each : relayed) {
+            if (each == swarm) {
+                return true;
+            }
         }
+        return false;
+    }
+
+    void onReport(long bytesPerS) {
+        measuredBytesPerS = (measuredBytesPerS + bytesPerS) / 2;
     }
 }

@@ -2,48 +2,54 @@ package hearthcast.harness.baseline;
 
 import hearthcast.core.Node;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.Region;
-import hearthcast.core.catalog.Track;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves first come, first served, and sheds load at once when its queue is long, so that no byte arrives too late. */
-final class PlainOrigin implements Node, Source {
-    /** Boxes that seed a live segment may wait longer than players, so that players cannot crowd them out. */
-    private static final int SEED_QUEUE_US = 1_000_000;
+/** Serves first come, first served. As its queue grows it sheds load, the least needed first. */
+public final class PlainOrigin implements Node, Source {
+    /** The longest that anything is queued, in units of {@link Tactics#originQueueUs}. */
+    static final double LONGEST_QUEUE = 3;
 
     private final Surroundings around;
     private final EgressLimiter limiter;
+    private final Map<Integer, Integer> newestOfTitle = new HashMap<>();
     private long busyUntilUs;
 
-    PlainOrigin(Surroundings around, EgressLimiter limiter) {
+    public PlainOrigin(Surroundings around, EgressLimiter limiter) {
         this.around = around;
         this.limiter = limiter;
     }
 
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        Track track = around.track(ticket.segment());
+        long segment = ticket.segment();
         long nowUs = around.env().nowUs();
-        int longestWaitUs = ticket.holder() == Surroundings.BOX
-                ? SEED_QUEUE_US
-                : around.tactics().originQueueUs();
-        if (track == null || busyUntilUs - nowUs > longestWaitUs) {
+        if (!has(segment)
+                || busyUntilUs - nowUs > patience(ticket) * around.tactics().originQueueUs()) {
             around.counters().increment(BaselineCounter.CENTRAL_BUSY);
             return null;
         }
-        long bytes = (long) track.segmentBytes() * (end - first) / Chunks.COUNT;
+        long bytes = (long) around.track(segment).segmentBytes() * (end - first) / Chunks.COUNT;
         busyUntilUs = Math.max(busyUntilUs, nowUs) + bytes * 1_000_000 / Math.max(1, limiter.bytesPerS());
         around.counters().increment(BaselineCounter.CENTRAL_SERVED);
         return (_, _) -> {};
     }
 
-    void onPublished(long segment) {
-        for (Region region : around.directory().topology().regions()) {
-            region.shards().forEach(tracker -> Message.send(around.env(), tracker, Message.Type.PUBLISHED, segment));
+    public void onPublished(long segment) {
+        if (segment == around.top(segment)) {
+            newestOfTitle.merge(SegmentKey.title(segment), SegmentKey.sequence(segment), Math::max);
+            for (int region = 0; region < around.regions().size(); region++) {
+                for (int rank = 0; rank < 2; rank++) {
+                    long tracker = around.tracker(region, around.swarm(segment), rank);
+                    Message.send(around.env(), tracker, Message.Type.PUBLISHED, segment);
+                }
+            }
         }
     }
 
@@ -52,4 +58,21 @@ final class PlainOrigin implements Node, Source {
 
     @Override
     public void onWake() {}
+
+    private boolean has(long segment) {
+        return around.knows(segment)
+                && (!around.isLive(segment)
+                        || SegmentKey.sequence(segment) <= newestOfTitle.getOrDefault(SegmentKey.title(segment), -1));
+    }
+
+    private double patience(Ticket ticket) {
+        boolean lowest = ticket.segment() == around.lowest(ticket.segment());
+        return switch (Claim.of(ticket).need()) {
+            case AHEAD -> 0.4;
+            case WANTED -> lowest ? 2 : 1;
+            case PROMISED -> lowest ? 2 : 1.6;
+            case COPY -> lowest ? LONGEST_QUEUE : 1.3;
+            case RELAYED -> lowest ? LONGEST_QUEUE : 2.5;
+        };
+    }
 }

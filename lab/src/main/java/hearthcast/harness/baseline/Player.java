@@ -1,81 +1,247 @@
 package hearthcast.harness.baseline;
 
+import hearthcast.core.Env;
 import hearthcast.core.Node;
-import hearthcast.core.Witness;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A viewer's adaptive player: it stays on the rung that a failure drove it to, and climbs back step by step. */
-final class Player implements Node, Viewer {
-    final Surroundings around;
-    final long id;
-    final Transport transport;
-    final Witness witness;
+/**
+ * A viewer. It reads ahead on the top rung, and when that will not come in time it drops straight to the lowest: in
+ * mid-request if the player allows, and otherwise by its advice.
+ */
+public final class Player implements Node, Viewer {
+    private static final int MARGIN_US = 5_000;
+    /** It joins the next swarm so many segments before it fetches from it. */
+    private static final int JOIN_AHEAD = 3;
+    /** With this little time left, it does not wait for central to say no. */
+    private static final int LAST_CHANCE_US = 1_000_000;
+    /** A segment this nearly whole is kept going beside its stand-in. */
+    private static final double NEARLY_WHOLE = 0.3;
 
-    /** The speed of its recent transfers from peers, or 0 before the first. */
-    long peerBytesPerS;
+    private static final int FEW_HOLDERS = 3;
+    private static final int WARY_US = 10_000_000;
 
-    private final List<Download> downloads = new ArrayList<>();
-    private int rungsDown;
-    private int cleanSegments;
+    private final Client client;
+    private final Surroundings around;
+    private final Env env;
+    private final List<Download> ahead = new ArrayList<>();
+    private final List<Request> requests = new ArrayList<>();
+    private long readAheadUs;
+    /** The last request, on the top rung. */
+    private long asked = -1;
 
-    Player(Surroundings around, long id, Transport transport, Witness witness) {
-        this.around = around;
-        this.id = id;
-        this.transport = transport;
-        this.witness = witness;
+    private long askedDueUs;
+    private boolean starting;
+    private int failuresInRow;
+    private int segmentsToStay;
+    private long waryUntilUs;
+
+    public Player(Client client) {
+        this.client = client;
+        this.around = client.around;
+        this.env = around.env();
+    }
+
+    @Override
+    public void readAhead(int durationUs) {
+        readAheadUs = durationUs;
+    }
+
+    @Override
+    public long unplayedBytes() {
+        return (long) ahead.stream().mapToDouble(Download::heldBytes).sum();
+    }
+
+    @Override
+    public int advise(long segment) {
+        if (!around.knows(segment)) {
+            return SegmentKey.track(segment);
+        }
+        if (segment != asked + 1) {
+            return SegmentKey.track(around.isLive(segment) || isWary() ? around.lowest(segment) : segment);
+        }
+        Download top = readAhead(segment);
+        long chosen = expects(segment, top) ? segment : around.lowest(segment);
+        if (top != null && chosen == segment) {
+            top.need = Claim.Need.PROMISED;
+            top.mayUseCentral = !around.isLive(segment);
+        } else if (top != null) {
+            around.counters().increment(BaselineCounter.STEPPED_DOWN);
+            client.stop(top);
+            ahead.set(ahead.indexOf(top), client.start(chosen, Claim.Need.PROMISED, top.dueUs, this::settle));
+            client.work();
+        }
+        return SegmentKey.track(chosen);
     }
 
     @Override
     public void request(long segment, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
-        if (around.track(segment) == null) {
+        if (!around.knows(segment)) {
             requester.onRefused(Refusal.UNKNOWN_TITLE, 0);
             return;
         }
-        long chosen = segment;
-        int down = 0;
-        for (; mayDowngrade && down < rungsDown && lower(chosen) != chosen; down++) {
-            chosen = lower(chosen);
+        starting = around.top(segment) != asked + 1;
+        asked = around.top(segment);
+        askedDueUs = env.nowUs() + timeUs - MARGIN_US;
+        Download download = readAhead(segment);
+        boolean stays = segmentsToStay > 0;
+        segmentsToStay = Math.max(0, segmentsToStay - 1);
+        if (download == null) {
+            long chosen = mayDowngrade && stays ? around.lowest(segment) : segment;
+            download = client.start(chosen, Claim.Need.WANTED, askedDueUs, this::settle);
         }
-        Download download = new Download(this, chosen, down, timeUs, mayDowngrade, requester);
-        downloads.add(download);
-        download.start();
+        ahead.remove(download);
+        download.need = mayDowngrade ? Claim.Need.WANTED : Claim.Need.PROMISED;
+        download.dueUs = askedDueUs;
+        download.mayUseCentral = true;
+        requests.add(new Request(download, mayDowngrade, requester));
+        plan();
+        onWake();
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        long[] words = Message.read(datagram, length).words();
-        List.copyOf(downloads).forEach(download -> download.onPeers(from, words));
+        client.onMessage(Message.read(datagram, length), from);
     }
 
     @Override
     public void onWake() {
-        List.copyOf(downloads).forEach(Download::onWake);
+        client.work();
+        settle();
     }
 
-    /** The same segment a rung down, or itself on the lowest. */
-    long lower(long segment) {
-        Track track = around.track(segment);
-        return track == null || track.lower() == Track.NONE ? segment : SegmentKey.onTrack(segment, track.lower());
-    }
-
-    /** The download ended this many rungs down, with or without a failure on the way. */
-    void onDone(Download download, int down, boolean clean) {
-        downloads.remove(download);
-        cleanSegments = clean ? cleanSegments + 1 : 0;
-        if (!clean) {
-            rungsDown = down;
+    private void settle() {
+        for (int i = requests.size() - 1; i >= 0; i--) {
+            if (requests.get(i).settle()) {
+                requests.remove(i);
+            }
         }
-        if (cleanSegments >= around.tactics().climbAfter()) {
-            rungsDown = Math.max(0, rungsDown - 1);
-            cleanSegments = 0;
+    }
+
+    /** Forgets what the player has left behind, and wants what follows its request. */
+    private void plan() {
+        long durationUs = around.durationUs(asked);
+        boolean live = around.isLive(asked);
+        int left = live ? Integer.MAX_VALUE : around.track(asked).segments() - 1 - SegmentKey.sequence(asked);
+        int count = (int) Math.min(left, readAheadUs / durationUs);
+        for (int i = ahead.size() - 1; i >= 0; i--) {
+            long distance = around.top(ahead.get(i).segment) - asked;
+            if (distance < 1 || distance > count) {
+                client.stop(ahead.remove(i));
+            }
+        }
+        for (int next = 1; next <= (live ? Math.min(2, count) : count); next++) {
+            if (readAhead(asked + next) == null) {
+                Download download =
+                        client.start(asked + next, Claim.Need.AHEAD, askedDueUs + next * durationUs, this::settle);
+                download.mayUseCentral = !live;
+                ahead.add(download);
+            }
+        }
+        long current = around.swarm(asked);
+        long coming = client.join(around.swarm(asked + Math.min(left, count + JOIN_AHEAD))).key;
+        client.leave(key -> key < current || key > coming);
+    }
+
+    /** Whether the next segment can be promised on the top rung. */
+    private boolean expects(long segment, @Nullable Download top) {
+        if (top == null) {
+            return segmentsToStay == 0 && !(starting && around.isLive(segment));
+        }
+        if (top.isDone() || top.arrivesBy(askedDueUs)) {
+            return true;
+        }
+        if (starting) {
+            return !isWary() && !around.isLive(segment);
+        }
+        boolean behind = !requests.isEmpty() && env.nowUs() - requests.getLast().download.createdUs > Client.URGENT_US;
+        boolean alone = top.holders() < FEW_HOLDERS && (top.wasTurnedAway() || around.isLive(segment));
+        return !behind && !alone && !isWary();
+    }
+
+    private boolean isWary() {
+        return env.nowUs() < waryUntilUs;
+    }
+
+    private @Nullable Download readAhead(long segment) {
+        for (Download download : ahead) {
+            if (download.segment == segment) {
+                return download;
+            }
+        }
+        return null;
+    }
+
+    private void onTopRungFailed() {
+        waryUntilUs = env.nowUs() + around.jittered(WARY_US);
+        segmentsToStay = env.random().nextInt(Math.min(around.tactics().longestStay(), failuresInRow++) + 1);
+    }
+
+    private final class Request {
+        private final Download download;
+        private final boolean mayDowngrade;
+        private final Requester requester;
+        private final long lowest;
+        private @Nullable Download standIn;
+        private boolean abandoned;
+
+        Request(Download download, boolean mayDowngrade, Requester requester) {
+            this.download = download;
+            this.mayDowngrade = mayDowngrade;
+            this.requester = requester;
+            lowest = around.lowest(download.segment);
+        }
+
+        /** Returns whether it has ended. */
+        boolean settle() {
+            long leftUs = download.dueUs - env.nowUs();
+            Download played = download.isDone()
+                    ? download
+                    : standIn != null && standIn.isDone() && (abandoned || leftUs <= 0) ? standIn : null;
+            if (played == null && leftUs > 0) {
+                if (mayDowngrade && standIn == null && download.segment != lowest && isFailing(leftUs)) {
+                    stepDown();
+                }
+                env.wakeAt(download.dueUs);
+                return false;
+            }
+            client.stop(download);
+            if (standIn != null) {
+                client.stop(standIn);
+            }
+            if (download.segment != lowest && played == download && (mayDowngrade || !download.wasTurnedAway())) {
+                failuresInRow = Math.max(0, failuresInRow - 1);
+            } else if (download.segment != lowest || played == null) {
+                onTopRungFailed();
+            }
+            if (played == null) {
+                requester.onRefused(download.heldBytes() > 0 ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY, 0);
+            } else {
+                requester.onPlayed(played.segment, played.content(), played.centralBytes());
+            }
+            return true;
+        }
+
+        private boolean isFailing(long leftUs) {
+            boolean hopeless = download.wasTurnedAway()
+                    && (leftUs < around.tactics().dropUs() || (download.holders() == 0 && failuresInRow > 0));
+            return (hopeless || leftUs < LAST_CHANCE_US) && !download.arrivesBy(download.dueUs);
+        }
+
+        private void stepDown() {
+            around.counters().increment(BaselineCounter.STEPPED_DOWN);
+            abandoned = download.missingShare() > NEARLY_WHOLE;
+            if (abandoned) {
+                client.stop(download);
+            }
+            standIn = client.start(lowest, Claim.Need.PROMISED, download.dueUs - 1, Player.this::settle);
+            env.wakeAt(env.nowUs());
         }
     }
 }

@@ -3,175 +3,231 @@ package hearthcast.harness.baseline;
 import hearthcast.core.Env;
 import hearthcast.core.Home;
 import hearthcast.core.Node;
-import hearthcast.core.Witness;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.transfer.Assembly;
-import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
-import hearthcast.core.transfer.Transfer;
-import hearthcast.core.transfer.Transport;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A box: announces what it holds, uploads to whoever comes while it has a free slot, and caches live segments. */
-final class Seeder implements Node, Source {
-    static final int ANNOUNCE_EVERY_US = 5_000_000;
-    static final int LONGEST_COPY_US = 3_000_000;
-    private static final int LONGEST_UPLOAD_US = 6_000_000;
-    private static final int SHELVES_PER_PAGE = Message.MAX_WORDS - 3;
-    private static final int MAX_LIVE_SEGMENTS = 64;
+/**
+ * A box: announces what it holds, relays what a tracker asks it to, and uploads to whoever comes while it has a free
+ * slot. An urgent client takes the slot of one that has time.
+ */
+public final class Seeder implements Node, Source {
+    static final int ANNOUNCE_EVERY_US = 8_000_000;
+    static final int LONGEST_UPLOAD_US = 6_000_000;
+    /** A client takes the slot of one whose deadline is this much later. */
+    private static final int PREEMPT_BY_US = 3_000_000;
 
+    private static final int SHELVES_PER_PAGE = Message.MAX_WORDS - 2;
+    private static final int MOST_RELAYS = 8;
+    private static final int IDLE_RELAY_US = 60_000_000;
+
+    private final Client client;
     private final Surroundings around;
     private final Env env;
-    private final long id;
-    private final Transport transport;
-    private final Witness witness;
     private final Home.Box box;
     private final long[] shelves;
-    private final List<Timed> uploads = new ArrayList<>();
-    private final List<Timed> copies = new ArrayList<>();
-    private final ArrayDeque<Long> liveSegments = new ArrayDeque<>();
+    private final List<Slot> uploads = new ArrayList<>();
+    private final List<Follower> followers = new ArrayList<>();
+    private final List<Relay> relays = new ArrayList<>();
     private long announceAtUs;
+    private long busyUs;
 
-    private record Timed(long untilUs, Runnable abort) {}
+    private record Slot(long sinceUs, long dueUs, Runnable cutOff) {}
 
-    Seeder(Surroundings around, long id, Transport transport, Witness witness, Home.Box box) {
-        this.around = around;
+    private record Follower(long address, long swarm, long sinceUs) {}
+
+    public Seeder(Client client, Home.Box box) {
+        this.client = client;
+        this.around = client.around;
         this.env = around.env();
-        this.id = id;
-        this.transport = transport;
-        this.witness = witness;
         this.box = box;
         this.shelves = box.cache().shelves().entrySet().stream()
-                .mapToLong(Seeder::pack)
+                .mapToLong(shelf -> (long) shelf.getKey() << Integer.SIZE | Integer.toUnsignedLong(shelf.getValue()))
                 .sorted()
                 .toArray();
     }
 
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        if (uploads.size() >= box.offer().slots() || !holds(ticket.segment())) {
+        long nowUs = env.nowUs();
+        long segment = ticket.segment();
+        Relay relay = relays.isEmpty() ? null : relay(around.swarm(segment));
+        if (relay != null) {
+            relay.usedUs = nowUs;
+        }
+        Slot slot = new Slot(nowUs, nowUs + Claim.of(ticket).leftUs(), cutOff);
+        if (!((relay != null && relay.holds(segment)) || shelved(segment)) || !makeRoom(slot)) {
             return null;
         }
-        Timed upload = new Timed(env.nowUs() + LONGEST_UPLOAD_US, cutOff);
-        uploads.add(upload);
-        return (_, _) -> uploads.remove(upload);
+        uploads.add(slot);
+        return (_, _) -> free(slot);
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         Message message = Message.read(datagram, length);
-        if (message.type() == Message.Type.FETCH) {
-            new Copy(from, message.words()[0], message.words()[1]).start();
+        long[] words = message.words();
+        switch (message.type()) {
+            case WHICH_SHELVES -> sendShelves(from);
+            case INTRODUCE -> greet(words[1], words[0]);
+            case PING -> greet(from, words[0]);
+            case RELAY -> onOrder(words[0], (int) words[1], words[2] == 1);
+            case HAVE -> {
+                Relay relay = relay(words[1]);
+                if (relay != null) {
+                    relay.onHave(words[2] | words[3]);
+                }
+                client.onMessage(message, from);
+            }
+            default -> client.onMessage(message, from);
         }
     }
 
     @Override
     public void onWake() {
-        if (env.nowUs() >= announceAtUs) {
-            announceAtUs = env.nowUs() + ANNOUNCE_EVERY_US;
+        long nowUs = env.nowUs();
+        if (nowUs >= announceAtUs) {
+            announceAtUs = nowUs + ANNOUNCE_EVERY_US;
+            followers.removeIf(follower -> nowUs - follower.sinceUs() > Link.LIFE_US);
+            followers.forEach(follower -> Message.keepOpen(env, follower.address()));
+            List.copyOf(relays).stream()
+                    .filter(relay -> relay.live && nowUs - relay.usedUs > IDLE_RELAY_US)
+                    .forEach(this::drop);
+            client.leave(swarm -> relays.stream().noneMatch(relay -> relay.swarm == swarm && relay.isFetching()));
             announce();
         }
-        abortOverdue(uploads);
-        abortOverdue(copies);
-        env.wakeAt(
-                copies.isEmpty()
-                        ? announceAtUs
-                        : Math.min(announceAtUs, copies.getFirst().untilUs()));
+        relays.forEach(Relay::postpone);
+        client.work();
+        env.wakeAt(announceAtUs);
     }
 
-    private void abortOverdue(List<Timed> oldestFirst) {
-        while (!oldestFirst.isEmpty() && oldestFirst.getFirst().untilUs() <= env.nowUs()) {
-            oldestFirst.removeFirst().abort().run();
+    private boolean makeRoom(Slot wanted) {
+        if (uploads.size() < box.offer().slots()) {
+            return true;
+        }
+        for (Slot slot : uploads) {
+            boolean overdue = wanted.sinceUs() - slot.sinceUs() > LONGEST_UPLOAD_US;
+            boolean pressing = wanted.dueUs() - wanted.sinceUs() < 2L * Client.URGENT_US;
+            if (overdue || (pressing && slot.dueUs() - wanted.dueUs() > PREEMPT_BY_US)) {
+                around.counters().increment(BaselineCounter.PREEMPTED);
+                free(slot);
+                slot.cutOff().run();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void free(Slot slot) {
+        busyUs += uploads.remove(slot) ? env.nowUs() - slot.sinceUs() : 0;
+    }
+
+    private void announce() {
+        long load = Math.min(
+                100, 100 * busyUs / ANNOUNCE_EVERY_US / Math.max(1, box.offer().slots()));
+        busyUs = 0;
+        long[] words = LongStream.concat(
+                        LongStream.of(
+                                client.id,
+                                box.offer().uplinkBytesPerS(),
+                                around.ownAddress(false),
+                                client.ipv6,
+                                load,
+                                Math.ceilDiv(shelves.length, SHELVES_PER_PAGE)),
+                        relays.stream().mapToLong(relay -> relay.swarm))
+                .toArray();
+        for (long tracker : around.region(HomeId.region(client.id)).shards()) {
+            Message.send(env, tracker, Message.Type.ANNOUNCE, words);
         }
     }
 
-    /** Each shelf is tracked by two neighbours in the ring, and a box's shelves all have its home among them. */
-    private void announce() {
-        List<Long> trackers = around.trackers(HomeId.region(id));
-        int home = around.region(HomeId.region(id)).choice(id, 0);
-        IntStream.of(home - 1, home, home + 1)
-                .map(index -> Math.floorMod(index, trackers.size()))
-                .distinct()
-                .forEach(index -> {
-                    for (int page = 0; page == 0 || page * SHELVES_PER_PAGE < shelves.length; page++) {
-                        LongStream head = LongStream.of(box.offer().uplinkBytesPerS(), index == home ? 1 : 0, page);
-                        LongStream body = Arrays.stream(
-                                shelves,
-                                page * SHELVES_PER_PAGE,
-                                Math.min(shelves.length, (page + 1) * SHELVES_PER_PAGE));
-                        Message.send(
-                                env,
-                                trackers.get(index),
-                                Message.Type.ANNOUNCE,
-                                LongStream.concat(head, body).toArray());
-                    }
-                });
+    private void sendShelves(long tracker) {
+        for (int first = 0; first < shelves.length; first += SHELVES_PER_PAGE) {
+            LongStream page = LongStream.concat(
+                    LongStream.of(client.id, first / SHELVES_PER_PAGE),
+                    Arrays.stream(shelves, first, Math.min(shelves.length, first + SHELVES_PER_PAGE)));
+            Message.send(env, tracker, Message.Type.SHELVES, page.toArray());
+        }
     }
 
-    private boolean holds(long segment) {
+    private void greet(long address, long swarm) {
+        followers.removeIf(follower -> follower.address() == address && follower.swarm() == swarm);
+        followers.add(new Follower(address, swarm, env.nowUs()));
+        sendHave(address, swarm);
+    }
+
+    private void sendHave(long address, long swarm) {
+        Relay relay = relay(swarm);
+        long whole = shelved(swarm) ? -1 : 0;
+        Message.send(
+                env,
+                address,
+                Message.Type.HAVE,
+                client.id,
+                swarm,
+                relay == null ? whole : whole | relay.mask(swarm),
+                relay == null ? whole : whole | relay.mask(around.lowest(swarm)));
+    }
+
+    /** Relays share the room that shelves leave, and the oldest makes way. */
+    private void onOrder(long swarm, int published, boolean seed) {
+        double room = (1 - Shelf.CACHE_SHARE) * (double) box.offer().cacheBytes() - (double) Relay.bytes(around, swarm);
+        Relay relay = relay(swarm);
+        if (relay == null && room >= 0 && !shelved(swarm)) {
+            while (relays.size() >= MOST_RELAYS
+                    || relays.stream()
+                                    .mapToDouble(each -> (double) Relay.bytes(around, each.swarm))
+                                    .sum()
+                            > room) {
+                drop(relays.getFirst());
+            }
+            relay = new Relay(client, box.cache(), swarm, () -> tellFollowers(swarm));
+            relays.add(relay);
+        }
+        if (relay != null) {
+            relay.onOrder(published, seed);
+            client.work();
+        }
+    }
+
+    private void tellFollowers(long swarm) {
+        for (Follower follower : followers) {
+            if (follower.swarm() == swarm) {
+                sendHave(follower.address(), swarm);
+            }
+        }
+    }
+
+    private void drop(Relay relay) {
+        relay.drop();
+        relays.remove(relay);
+        tellFollowers(relay.swarm);
+    }
+
+    private @Nullable Relay relay(long swarm) {
+        for (Relay relay : relays) {
+            if (relay.swarm == swarm) {
+                return relay;
+            }
+        }
+        return null;
+    }
+
+    private boolean shelved(long segment) {
         if (around.isLive(segment)) {
-            return liveSegments.contains(segment);
+            return false;
         }
         int found = Arrays.binarySearch(shelves, (long) Shelf.of(segment) << Integer.SIZE);
         int place = found >= 0 ? found : -found - 1;
         return place < shelves.length
                 && shelves[place] >>> Integer.SIZE == Shelf.of(segment)
                 && ((int) shelves[place] & around.cell(segment)) != 0;
-    }
-
-    private static long pack(Map.Entry<Integer, Integer> shelf) {
-        return (long) shelf.getKey() << Integer.SIZE | Integer.toUnsignedLong(shelf.getValue());
-    }
-
-    /** One live segment on its way into the cache. */
-    private final class Copy implements Transfer.Listener {
-        private final long tracker;
-        private final long segment;
-        private final long source;
-        private final Assembly assembly;
-        private final Timed timer = new Timed(env.nowUs() + LONGEST_COPY_US, () -> onEnd(Transfer.End.BROKEN));
-        private @Nullable Transfer transfer;
-
-        Copy(long tracker, long segment, long source) {
-            this.tracker = tracker;
-            this.segment = segment;
-            this.source = source;
-            this.assembly = transport.assemble(segment);
-        }
-
-        void start() {
-            transfer = around.fetch(Surroundings.BOX, assembly, source, segment, 0, this);
-            copies.add(timer);
-            env.wakeAt(timer.untilUs());
-        }
-
-        @Override
-        public void onEnd(Transfer.End end) {
-            copies.remove(timer);
-            if (transfer != null) {
-                transfer.close(0, 0);
-            }
-            boolean whole = end == Transfer.End.COMPLETE;
-            if (whole && !liveSegments.contains(segment)) {
-                Segment content = assembly.segment();
-                box.cache().put(segment, content);
-                witness.copyStored(segment, content.content().length);
-                liveSegments.add(segment);
-                if (liveSegments.size() > MAX_LIVE_SEGMENTS) {
-                    box.cache().remove(liveSegments.removeFirst());
-                }
-            }
-            Message.send(env, tracker, Message.Type.FETCHED, segment, source, whole ? 1 : 0);
-        }
     }
 }

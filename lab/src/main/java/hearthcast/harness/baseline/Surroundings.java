@@ -1,59 +1,91 @@
 package hearthcast.harness.baseline;
 
+import hearthcast.core.Address;
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Assembly;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Transfer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /** What every node of a baseline has. */
-record Surroundings(Env env, Directory directory, Tactics tactics, Counters<BaselineCounter> counters) {
-    /** Holders, as a ticket names them. */
-    static final long PLAYER = 0;
+public record Surroundings(Env env, Directory directory, Tactics tactics, Counters<BaselineCounter> counters) {
+    List<Region> regions() {
+        return directory.topology().regions();
+    }
 
-    static final long BOX = 1;
-
-    List<Long> trackers(int region) {
-        return directory.topology().regions().get(region).shards();
+    Region region(int number) {
+        return regions().get(number);
     }
 
     long origin() {
         return directory.topology().origins().getFirst();
     }
 
-    @Nullable
+    boolean knows(long segment) {
+        return directory.catalog().title(SegmentKey.title(segment)) != null;
+    }
+
+    Title title(long segment) {
+        return Objects.requireNonNull(directory.catalog().title(SegmentKey.title(segment)));
+    }
+
     Track track(long segment) {
-        Title title = directory.catalog().title(SegmentKey.title(segment));
-        return title == null ? null : title.tracks().get(SegmentKey.track(segment));
+        return title(segment).tracks().get(SegmentKey.track(segment));
+    }
+
+    long durationUs(long segment) {
+        return track(segment).segmentMs() * 1_000L;
+    }
+
+    double bytesPerS(long segment) {
+        return track(segment).kbps() * 125.0;
     }
 
     boolean isLive(long segment) {
-        Title title = directory.catalog().title(SegmentKey.title(segment));
-        return title != null && title.live();
+        return title(segment).live();
     }
 
-    /** Fetches the chunks from {@code first} on. The transport wants a ticket, which here only says who wants what. */
-    Transfer fetch(long holder, Assembly assembly, long address, long segment, int first, Transfer.Listener listener) {
-        Ticket blank = new Ticket(
-                0, 0, 0, holder, segment, 0, Chunks.COUNT, 0, env.random().nextLong(), 0);
-        return assembly.fetch(address, blank, first, Chunks.COUNT, listener);
+    long top(long segment) {
+        return SegmentKey.onTrack(segment, title(segment).top(SegmentKey.track(segment)));
     }
 
-    Region region(int number) {
-        return directory.topology().regions().get(number);
+    long lowest(long segment) {
+        return SegmentKey.onTrack(segment, title(segment).lowest(SegmentKey.track(segment)));
+    }
+
+    /** A swarm shares a live stream, or a run of an on-demand title. It is named by a key on the top rung. */
+    long swarm(long segment) {
+        return isLive(segment)
+                ? SegmentKey.whole(top(segment))
+                : SegmentKey.withSequence(top(segment), Shelf.runEnd(SegmentKey.sequence(segment)) - Shelf.RUN);
+    }
+
+    /** The first or second of the trackers that know a swarm. */
+    long tracker(int region, long swarm, int rank) {
+        return region(region).shards().get(region(region).choice(isLive(swarm) ? swarm : Shelf.of(swarm), rank));
     }
 
     int cell(long segment) {
-        Title title = directory.catalog().title(SegmentKey.title(segment));
-        return title == null ? 0 : Shelf.cell(title, SegmentKey.track(segment));
+        return Shelf.cell(title(segment), SegmentKey.track(segment));
+    }
+
+    /** This host's own address of that family, or 0. */
+    long ownAddress(boolean ipv6) {
+        for (long address : env.ownAddresses()) {
+            if (Address.isIpv6(address) == ipv6) {
+                return address;
+            }
+        }
+        return 0;
+    }
+
+    /** Between half and one and a half times as long. */
+    long jittered(long us) {
+        return us / 2 + env.random().nextLong(us + 1);
     }
 }

@@ -4,29 +4,37 @@ package hearthcast.harness.baseline;
  * Where the two baselines differ, and the figures that each was tuned to. {@code sim --tune} can change any of them.
  *
  * @param fastestFirst whether a client tries peers by advertised uplink, or at random weighted by measured speed
- * @param retries how many more peers it tries after one has failed; a busy peer does not count
- * @param resumes whether it keeps what a failed source sent, or starts the segment again
- * @param silenceUs it gives up on a source that sends nothing for this long
- * @param peerShare the share of a request's remaining time that peers get, before it goes to central
+ * @param retries how many peers may fail a request before it turns to central; a busy peer does not count
+ * @param silenceUs a client gives up on a source that sends nothing for this long
+ * @param peerShare a peer is asked for what it can send in this share of the time left
  * @param listSize the most peers that a tracker names
- * @param neighbours whether it asks another region's tracker when its own region and central have nothing
- * @param climbAfter after stepping down, a player climbs one rung for this many segments without a failure
- * @param originQueueUs the origin turns a client away rather than make it wait longer than this
- * @param copiesPerViewer how many boxes cache a live segment for each viewer of it
+ * @param sources the most peers that send one segment at once
+ * @param neighbours whether a client that is short of peers asks other regions' trackers
+ * @param centralLeadUs a late download turns to central when it has this much more time than its line needs
+ * @param dropUs a player that central turned away drops to the lowest rung with this much time left
+ * @param longestStay after failures in a row, a player stays on the lowest rung for up to so many segments
+ * @param originQueueUs the origin turns a player away rather than queue it for longer; twice this on the lowest rung
+ * @param relaySupply the uplink that a live stream's relays have for viewers, over what those need
+ * @param seedShare the share of a live stream's relays that fetch from the origin
  */
 public record Tactics(
         boolean fastestFirst,
         int retries,
-        boolean resumes,
         int silenceUs,
         double peerShare,
         int listSize,
+        int sources,
         boolean neighbours,
-        int climbAfter,
+        int centralLeadUs,
+        int dropUs,
+        int longestStay,
         int originQueueUs,
-        double copiesPerViewer) {
-    public static final Tactics FASTEST_FIRST = new Tactics(true, 0, false, 300_000, 0.75, 15, false, 2, 200_000, 1);
+        double relaySupply,
+        double seedShare) {
+    public static final Tactics FASTEST_FIRST =
+            new Tactics(true, 0, 240_000, 0.6, 16, 6, true, 1_500_000, 1_500_000, 4, 200_000, 2, 0.03);
 
     /** After p2p-media-loader, whose own 2 s of silence is too long for a deadline of 4 s. */
-    public static final Tactics TRACKER = new Tactics(false, 3, true, 300_000, 0.75, 55, true, 2, 200_000, 1);
+    public static final Tactics TRACKER =
+            new Tactics(false, 3, 240_000, 0.6, 16, 6, true, 1_500_000, 1_500_000, 4, 200_000, 2, 0.03);
 }

@@ -11,24 +11,32 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Names a random sample of a segment's holders that are alive and fast enough. It does not know who is busy. */
-final class Tracker implements Node {
-    private static final int TICK_US = 200_000;
-    private static final int MAX_EXAMINED = 500;
+/**
+ * Names a random sample of a swarm's boxes, and introduces the client to those behind routers. It knows neither who is
+ * busy now nor which pairs can connect. Its lists shrink while its own queues are long.
+ */
+public final class Tracker implements Node {
+    private static final int TICK_US = 100_000;
+    private static final int MAX_EXAMINED = 600;
+    private static final int LONGEST_ECHO_US = 30_000;
+    private static final double LEAST_LIST_SHARE = 0.1;
 
     private final Surroundings around;
     private final Env env;
+    private final long address;
     private final Long2ObjectHashMap<Peer> peers = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<Holding>> shelves = new Int2ObjectHashMap<>();
-    private final LiveCache live;
+    private final Crowds crowds;
+    private double listShare = 1;
+    private boolean keepingUp = true;
 
-    /** A peer, and the mask of the titles that it has. */
-    record Holding(Peer peer, int titles) {}
+    private record Holding(Peer peer, int cells) {}
 
-    Tracker(Surroundings around) {
+    public Tracker(Surroundings around, long address) {
         this.around = around;
         this.env = around.env();
-        this.live = new LiveCache(around);
+        this.address = address;
+        this.crowds = new Crowds(around);
     }
 
     @Override
@@ -37,65 +45,113 @@ final class Tracker implements Node {
         long[] words = message.words();
         switch (message.type()) {
             case ANNOUNCE -> onAnnounce(from, words);
-            case ASK -> onAsk(from, words[0], words[1], words[2], words[3] == 1);
+            case SHELVES -> onShelves(words);
+            case ASK -> onAsk(from, words);
             case REPORT -> {
-                Peer peer = peers.get(words[0]);
-                if (peer != null) {
-                    peer.onReport(words[1], env.nowUs());
+                for (int word = 0; word < words.length; word += 2) {
+                    Peer peer = peers.get(words[word]);
+                    if (peer != null) {
+                        peer.onReport(words[word + 1]);
+                    }
                 }
             }
-            case PUBLISHED -> live.onPublished(words[0]);
-            case FETCHED -> live.onFetched(from, words[0], words[2] == 1);
-            case PEERS, FETCH -> throw new IllegalStateException(message.type() + " is not for a tracker");
+            case PUBLISHED -> crowds.onPublished(words[0]);
+            case ECHO -> keepingUp = env.nowUs() - words[0] < LONGEST_ECHO_US;
+            default -> throw new IllegalStateException(message.type() + " is not for a tracker");
         }
     }
 
     @Override
     public void onWake() {
-        live.onTick();
+        listShare = Math.clamp(keepingUp ? listShare + 0.03 : listShare * 0.8, LEAST_LIST_SHARE, 1);
+        keepingUp = false;
+        Message.send(env, address, Message.Type.ECHO, env.nowUs());
         env.wakeAt(env.nowUs() + TICK_US);
     }
 
     private void onAnnounce(long from, long[] words) {
-        Peer peer = peers.get(from);
+        Peer peer = peers.get(words[0]);
         if (peer == null) {
-            peer = new Peer(from, words[0]);
-            peers.put(from, peer);
-            if (words[1] == 1) {
-                live.enlist(peer);
-            }
+            peer = new Peer(words[0], words[1]);
+            peers.put(peer.id, peer);
+            crowds.enlist(peer);
         }
         peer.heardUs = env.nowUs();
-        if (words[2] == peer.pagesKnown) {
+        peer.address = from;
+        peer.behindRouter = words[2] != from;
+        peer.ipv6 = words[3];
+        peer.loadPercent = (int) words[4];
+        crowds.onAnnounce(peer, Arrays.copyOfRange(words, 6, words.length));
+        if (peer.pagesKnown < words[5]) {
+            Message.send(env, from, Message.Type.WHICH_SHELVES);
+        }
+    }
+
+    private void onShelves(long[] words) {
+        Peer peer = peers.get(words[0]);
+        if (peer != null && words[1] == peer.pagesKnown) {
             peer.pagesKnown++;
-            for (int word = 3; word < words.length; word++) {
+            for (int word = 2; word < words.length; word++) {
                 shelves.computeIfAbsent((int) (words[word] >>> Integer.SIZE), (int _) -> new ArrayList<>())
                         .add(new Holding(peer, (int) words[word]));
             }
         }
     }
 
-    private void onAsk(long from, long number, long segment, long leastBytesPerS, boolean firstAsk) {
-        List<Holding> holders = around.isLive(segment)
-                ? live.onAsk(segment, firstAsk)
-                : shelves.getOrDefault(Shelf.of(segment), List.of());
-        int title = around.cell(segment);
-        long[] reply = new long[Math.min(1 + 3 * around.tactics().listSize(), Message.MAX_WORDS)];
-        int words = 0;
-        reply[words++] = number;
-        for (int i = 0; i < Math.min(holders.size(), MAX_EXAMINED) && words + 3 <= reply.length; i++) {
-            Collections.swap(holders, i, env.random().nextInt(i, holders.size()));
-            Peer peer = holders.get(i).peer();
-            long speed = peer.speed(env.nowUs());
-            if ((holders.get(i).titles() & title) != 0 && speed > leastBytesPerS) {
-                reply[words++] = peer.address;
-                reply[words++] = peer.advertisedBytesPerS;
-                reply[words++] = speed;
+    private void onAsk(long from, long[] words) {
+        long client = words[0];
+        long ipv6 = words[1];
+        long swarm = words[2];
+        int wanted = (int) Math.ceil(listShare * (double) Math.min(words[3], Message.MAX_WORDS / 4));
+        List<Peer> named = holders(swarm, wanted);
+        Swarm.Reason reason = Swarm.Reason.values()[(int) words[4]];
+        List<Peer> relays = crowds.onAsk(swarm, client, reason, !named.isEmpty());
+        // Relays have more to spare than the holders whose shortage called for them.
+        int relaysWanted = Math.min(relays.size(), Math.max(wanted - named.size(), wanted / 2));
+        named.subList(Math.min(named.size(), wanted - relaysWanted), named.size())
+                .clear();
+        for (int i = 0; i < Math.min(relays.size(), MAX_EXAMINED) && named.size() < wanted; i++) {
+            Peer relay = draw(relays, i);
+            if (relay.isAlive(env.nowUs()) && relay.id != client) {
+                named.add(relay);
             }
         }
-        if (words == 1) {
+        long[] reply = new long[1 + 4 * named.size()];
+        int word = 0;
+        reply[word++] = swarm;
+        for (Peer peer : named) {
+            boolean overIpv6 = ipv6 != 0 && peer.ipv6 != 0 && peer.behindRouter;
+            reply[word++] = peer.id;
+            reply[word++] = overIpv6 ? peer.ipv6 : peer.address;
+            reply[word++] = peer.advertisedBytesPerS;
+            reply[word++] = peer.measuredBytesPerS;
+            if (peer.behindRouter) {
+                around.counters().increment(BaselineCounter.INTRODUCED);
+                Message.send(env, peer.address, Message.Type.INTRODUCE, swarm, overIpv6 ? ipv6 : from);
+            }
+        }
+        if (named.isEmpty()) {
             around.counters().increment(BaselineCounter.EMPTY_LISTS);
         }
-        Message.send(env, from, Message.Type.PEERS, Arrays.copyOf(reply, words));
+        Message.send(env, from, Message.Type.PEERS, reply);
+    }
+
+    private List<Peer> holders(long swarm, int wanted) {
+        List<Holding> all = around.isLive(swarm) ? List.of() : shelves.getOrDefault(Shelf.of(swarm), List.of());
+        int cell = around.cell(swarm);
+        List<Peer> named = new ArrayList<>();
+        for (int i = 0; i < Math.min(all.size(), MAX_EXAMINED) && named.size() < wanted; i++) {
+            Holding holding = draw(all, i);
+            if ((holding.cells() & cell) != 0 && holding.peer().isAlive(env.nowUs())) {
+                named.add(holding.peer());
+            }
+        }
+        return named;
+    }
+
+    /** One step of a shuffle. */
+    private <T> T draw(List<T> items, int drawn) {
+        Collections.swap(items, drawn, env.random().nextInt(drawn, items.size()));
+        return items.get(drawn);
     }
 }

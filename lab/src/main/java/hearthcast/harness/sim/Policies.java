@@ -2,7 +2,6 @@ package hearthcast.harness.sim;
 
 import hearthcast.BadInput;
 import hearthcast.core.Tuning;
-import hearthcast.harness.baseline.BaselinePolicy;
 import hearthcast.harness.baseline.Tactics;
 import java.util.LinkedHashMap;
 import java.util.Map;

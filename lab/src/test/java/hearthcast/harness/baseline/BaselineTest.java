@@ -35,15 +35,14 @@ class BaselineTest {
     }
 
     @Test
-    void boxesThatBoastAreSoonSkipped() {
+    void boxesThatBoastCostNoRequest() {
         Score score = run(parse(edited(
                         "uplink_mbps = 8",
                         "uplink_mbps = 40\nreal_uplink_share = 0.05",
                         "duration_s = 40",
                         "duration_s = 80")))
                 .score();
-        assertThat(score.downgraded(0, 20)).isPositive();
-        assertThat(score.refused(60, 80) + score.downgraded(60, 80)).isLessThan(score.requests(60, 80) / 50);
+        assertThat(score.refused(0, 80) + score.downgraded(0, 80)).isZero();
     }
 
     @Test
@@ -65,6 +64,20 @@ class BaselineTest {
         assertThat(score.downgraded(25, 38)).isGreaterThan(score.requests(25, 38) / 2);
         assertThat(score.refused(25, 38)).isLessThan(score.requests(25, 38) / 10);
         assertThat(score.refused(85, 100) + score.downgraded(85, 100)).isZero();
+    }
+
+    @Test
+    void hlsPlayersBehindRoutersReadAheadFromPeersWhileEveryTrackerIsAway() {
+        String away = "at_s=25;kind='kill';role='scheduler';index='all';back_after_s=8;region=";
+        String homes = edited(
+                "mean_watch_s = 600",
+                "mean_watch_s = 600\nplayer = 'hls'\nread_ahead_s = 24",
+                "cross_region_rtt_ms = 40",
+                "cross_region_rtt_ms = 40\nipv6_share = 0.4\n[network.nat]\nrestricted = 0.3\nport_restricted = 0.5\nsymmetric = 0.2");
+        Score score = run(parse(homes, away + "'east'", away + "'west'")).score();
+        assertThat(score.refused(20, 40)).isZero();
+        assertThat(score.downgraded(20, 40)).isLessThan(score.requests(20, 40) / 50);
+        assertThat(score.total(Measure.FETCHES_NOT_ALLOWED)).isZero();
     }
 
     @Test

@@ -1,4 +1,4 @@
-package hearthcast.harness.baseline;
+package hearthcast.harness.sim;
 
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
@@ -9,11 +9,18 @@ import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Transport;
-import hearthcast.harness.sim.Policy;
+import hearthcast.harness.baseline.BaselineCounter;
+import hearthcast.harness.baseline.Client;
+import hearthcast.harness.baseline.PlainOrigin;
+import hearthcast.harness.baseline.Player;
+import hearthcast.harness.baseline.Seeder;
+import hearthcast.harness.baseline.Surroundings;
+import hearthcast.harness.baseline.Tactics;
+import hearthcast.harness.baseline.Tracker;
 import org.jspecify.annotations.Nullable;
 
 /** A rival design, on the same world, warm caches and origin limiter as Hearthcast. */
-public record BaselinePolicy(String name, Tactics tactics) implements Policy {
+record BaselinePolicy(String name, Tactics tactics) implements Policy {
     @Override
     public boolean leased() {
         return false;
@@ -28,18 +35,22 @@ public record BaselinePolicy(String name, Tactics tactics) implements Policy {
             Witness witness,
             Home.@Nullable Box box) {
         Surroundings around = surroundings(env, directory);
-        Player player = new Player(around, me.id(), transport, witness);
+        Player player = new Player(new Client(around, me.id(), transport, witness, false));
         if (box == null) {
             return new HomeCore(player, player, (_, _, _, _) -> null, around.counters());
         }
-        Seeder seeder = new Seeder(around, me.id(), transport, witness, box);
+        Seeder seeder = new Seeder(new Client(around, me.id(), transport, witness, true), box);
         return new HomeCore(seeder, player, seeder, around.counters());
     }
 
     @Override
     public ShardCore shard(Env env, int region, int index, Directory directory, Keyring keys) {
         Surroundings around = surroundings(env, directory);
-        return new ShardCore(new Tracker(around), around.counters());
+        return new ShardCore(
+                new Tracker(
+                        around,
+                        directory.topology().regions().get(region).shards().get(index)),
+                around.counters());
     }
 
     @Override

@@ -1,0 +1,31 @@
+package hearthcast.harness.baseline;
+
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Chunks;
+
+/** What a client tells a source about its need. It travels in the transport's ticket, and reserves nothing. */
+record Claim(Need need, long leftUs) {
+    private static final Need[] NEEDS = Need.values();
+
+    enum Need {
+        /** Read ahead, and not yet promised to the player. */
+        AHEAD,
+        /** A box's copy of an on-demand segment. */
+        COPY,
+        /** Asked for by a player that can step down. */
+        WANTED,
+        /** The player gets this or nothing. */
+        PROMISED,
+        /** A box's copy of a live segment. */
+        RELAYED
+    }
+
+    static Claim of(Ticket ticket) {
+        return new Claim(NEEDS[(int) (ticket.holder() % NEEDS.length)], ticket.holder() / NEEDS.length);
+    }
+
+    Ticket ticket(long segment) {
+        long holder = Math.max(0, leftUs) * NEEDS.length + need.ordinal();
+        return new Ticket(0, 0, 0, holder, segment, 0, Chunks.COUNT, 0, 0, 0);
+    }
+}

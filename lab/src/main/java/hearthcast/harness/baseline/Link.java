@@ -1,0 +1,42 @@
+package hearthcast.harness.baseline;
+
+import hearthcast.core.catalog.SegmentKey;
+
+/** What a client knows about one peer of a swarm. */
+final class Link {
+    /** A box keeps its router open to a client for this long after an introduction or a ping. */
+    static final int LIFE_US = 130_000_000;
+
+    final long id;
+    final boolean far;
+    final long advertisedBytesPerS;
+    long address;
+    double bytesPerS;
+    boolean measured;
+    /** It has answered since it was last doubted. */
+    boolean connected;
+
+    boolean everConnected;
+    boolean inUse;
+    long pingedUs;
+    long restsUntilUs;
+    /** Bit n stands for the recent segment whose number is n modulo 64. */
+    long topSegments;
+
+    long lowestSegments;
+
+    Link(long id, boolean far, long advertisedBytesPerS, long measuredBytesPerS) {
+        this.id = id;
+        this.far = far;
+        this.advertisedBytesPerS = advertisedBytesPerS;
+        this.bytesPerS = (double) measuredBytesPerS;
+    }
+
+    static long bit(long segment) {
+        return 1L << SegmentKey.sequence(segment);
+    }
+
+    boolean has(long segment, boolean lowest) {
+        return connected && ((lowest ? lowestSegments : topSegments) & bit(segment)) != 0;
+    }
+}

@@ -1,0 +1,149 @@
+package hearthcast.harness.baseline;
+
+import hearthcast.core.Env;
+import hearthcast.core.box.Cache;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.transfer.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A box's copy of one swarm, on the top and lowest rungs: a whole run, or the newest segments of a live stream. */
+final class Relay {
+    /** How many live segments are kept, and how many of the newest are fetched. */
+    private static final int LIVE_KEPT = 16;
+
+    private static final int LIVE_FETCHED = 4;
+    /** A live copy claims to be this urgent, since viewers will depend on it. */
+    private static final int LIVE_DUE_US = 2_500_000;
+
+    private static final int COPY_DUE_US = 20_000_000;
+
+    final long swarm;
+    final boolean live;
+    long usedUs;
+
+    private final Client client;
+    private final Surroundings around;
+    private final Env env;
+    private final Cache cache;
+    private final Runnable onStored;
+    private final TreeSet<Long> held = new TreeSet<>();
+    private final TreeMap<Long, Download> coming = new TreeMap<>();
+    private int newest = -1;
+
+    Relay(Client client, Cache cache, long swarm, Runnable onStored) {
+        this.client = client;
+        this.around = client.around;
+        this.env = around.env();
+        this.cache = cache;
+        this.swarm = swarm;
+        this.onStored = onStored;
+        live = around.isLive(swarm);
+        usedUs = env.nowUs();
+    }
+
+    /** The most room that it takes. */
+    static long bytes(Surroundings around, long swarm) {
+        return (long) Math.max(LIVE_KEPT, Shelf.RUN)
+                * (around.track(swarm).segmentBytes()
+                        + around.track(around.lowest(swarm)).segmentBytes());
+    }
+
+    boolean holds(long segment) {
+        return held.contains(segment);
+    }
+
+    /** As in {@link Link#topSegments}, for the rendition of this key. */
+    long mask(long key) {
+        long mask = 0;
+        for (long segment : held.subSet(SegmentKey.withSequence(key, 0), SegmentKey.whole(key))) {
+            mask |= Link.bit(segment);
+        }
+        return mask;
+    }
+
+    /** The tracker's order. A seed may fetch from the origin: a whole run, or the newest of a stream. */
+    void onOrder(int published, boolean seed) {
+        boolean fresh = newest < 0;
+        if (live) {
+            advance(published);
+        } else {
+            int end = Math.min(around.track(swarm).segments(), Shelf.runEnd(SegmentKey.sequence(swarm)));
+            for (int sequence = SegmentKey.sequence(swarm); sequence < end; sequence++) {
+                want(sequence);
+            }
+        }
+        coming.forEach((segment, download) ->
+                download.mayUseCentral |= seed && (fresh || SegmentKey.sequence(segment) == published));
+    }
+
+    /** A neighbour's holdings show how far a live stream has got. */
+    void onHave(long segments) {
+        for (int sequence = newest + LIVE_KEPT; live && newest >= 0 && sequence > newest; sequence--) {
+            if ((segments & 1L << sequence) != 0) {
+                advance(sequence);
+            }
+        }
+    }
+
+    /** A copy has no deadline, so each keeps the same distance from one. */
+    void postpone() {
+        coming.forEach((segment, download) -> download.dueUs = dueUs(segment));
+    }
+
+    boolean isFetching() {
+        return live || !coming.isEmpty();
+    }
+
+    void drop() {
+        coming.values().forEach(client::stop);
+        held.forEach(cache::remove);
+    }
+
+    private void advance(int published) {
+        newest = Math.max(newest, published);
+        for (long segment : List.copyOf(coming.keySet())) {
+            if (SegmentKey.sequence(segment) <= newest - LIVE_FETCHED) {
+                client.stop(coming.remove(segment));
+            }
+        }
+        for (long segment : new ArrayList<>(held)) {
+            if (SegmentKey.sequence(segment) <= newest - LIVE_KEPT) {
+                held.remove(segment);
+                cache.remove(segment);
+            }
+        }
+        for (int sequence = Math.max(0, newest - LIVE_FETCHED + 1); sequence <= newest; sequence++) {
+            want(sequence);
+        }
+    }
+
+    private void want(int sequence) {
+        long top = SegmentKey.withSequence(swarm, sequence);
+        for (long segment : new long[] {around.lowest(top), top}) {
+            if (!holds(segment) && !coming.containsKey(segment)) {
+                Claim.Need need = live ? Claim.Need.RELAYED : Claim.Need.COPY;
+                Download download = client.start(segment, need, dueUs(segment), () -> store(segment));
+                download.mayUseCentral = false;
+                coming.put(segment, download);
+            }
+        }
+    }
+
+    /** The lowest rung comes first. */
+    private long dueUs(long segment) {
+        int top = SegmentKey.track(segment) == SegmentKey.track(swarm) ? Shelf.RUN : 0;
+        return env.nowUs() + (live ? LIVE_DUE_US : COPY_DUE_US) + top + SegmentKey.sequence(segment) % Shelf.RUN;
+    }
+
+    private void store(long segment) {
+        Segment content = coming.remove(segment).content();
+        cache.put(segment, content);
+        client.witness.copyStored(segment, content.content().length);
+        held.add(segment);
+        onStored.run();
+    }
+}

@@ -1,0 +1,242 @@
+package hearthcast.harness.baseline;
+
+import hearthcast.core.Env;
+import hearthcast.core.auth.HomeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A client's peers for one run or live stream. It keeps them between segments, and asks for more when it is short. */
+final class Swarm {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final int ASK_TIMEOUT_US = 150_000;
+    /** Peers that can connect have done so this long after a list. */
+    private static final int CONNECTING_US = 100_000;
+
+    private static final int LONGEST_BACKOFF_US = 8_000_000;
+    private static final int KEEP_OPEN_US = 9_000_000;
+    private static final int DOUBT_EVERY_US = 3_000_000;
+    private static final int MOST_LINKS = 48;
+    private static final double FAR_WEIGHT = 0.05;
+
+    /** Why a client asks. */
+    enum Reason {
+        PLAYING,
+        /** Its peers are all busy. */
+        SHORT,
+        COPYING
+    }
+
+    final long key;
+    private final Client client;
+    private final Surroundings around;
+    private final Env env;
+    private final List<Link> links = new ArrayList<>();
+    private int asks;
+    private int rank;
+    private long tracker;
+    private long undecidedSinceUs = NEVER;
+    private long askedUs = NEVER;
+    private boolean askedFar;
+    private long answeredUs = NEVER;
+    private long askAgainUs = NEVER;
+    private long doubtedUs = NEVER;
+    private long silentUs = NEVER;
+    private long keptOpenUs;
+    private long renewUs;
+
+    Swarm(Client client, long key) {
+        this.client = client;
+        this.around = client.around;
+        this.env = around.env();
+        this.key = key;
+        rank = around.isLive(key) ? 0 : env.random().nextInt(2);
+    }
+
+    /** Keeps enough peers, and returns when to call again. */
+    long tend(long nowUs) {
+        if (nowUs - keptOpenUs > KEEP_OPEN_US) {
+            keptOpenUs = nowUs;
+            links.removeIf(link -> !link.connected && !link.inUse && nowUs - link.pingedUs > DOUBT_EVERY_US);
+            for (Link link : links) {
+                if (nowUs - link.pingedUs > Link.LIFE_US - 3 * KEEP_OPEN_US) {
+                    ping(link);
+                } else {
+                    Message.keepOpen(env, link.address);
+                }
+            }
+        }
+        if (connected() >= around.tactics().listSize() / 2 && nowUs < renewUs) {
+            return keptOpenUs + KEEP_OPEN_US + 1;
+        }
+        if (nowUs >= askAgainUs) {
+            ask(Reason.PLAYING);
+        }
+        return askAgainUs;
+    }
+
+    /** A download has waited for a peer for too long. */
+    void onShort() {
+        if (env.nowUs() >= askAgainUs) {
+            ask(Reason.SHORT);
+        }
+    }
+
+    void onPeers(long from, long[] words) {
+        long nowUs = env.nowUs();
+        if (undecidedSinceUs != NEVER && !client.copies) {
+            client.witness.decided(nowUs - undecidedSinceUs);
+        }
+        undecidedSinceUs = NEVER;
+        answeredUs = nowUs;
+        renewUs = nowUs + Link.LIFE_US * 2L / 3 + env.random().nextInt(Link.LIFE_US / 4);
+        boolean far = !around.region(HomeId.region(client.id)).shards().contains(from);
+        tracker = far ? tracker : from;
+        for (int word = 1; word < words.length; word += 4) {
+            Link link = find(words[word]);
+            if (link == null) {
+                link = new Link(words[word], far, words[word + 2], words[word + 3]);
+                links.add(link);
+            }
+            if (!link.connected) {
+                link.address = words[word + 1];
+                ping(link);
+            }
+        }
+    }
+
+    void onHave(long from, long[] words) {
+        Link link = find(words[0]);
+        if (link != null) {
+            if (!link.everConnected) {
+                around.counters().increment(BaselineCounter.CONNECTED);
+            }
+            link.address = from;
+            link.connected = true;
+            link.everConnected = true;
+            link.topSegments = words[2];
+            link.lowestSegments = words[3];
+        }
+    }
+
+    /** One silent peer is doubted. A second may mean that many have gone, so all must answer again. */
+    void onSilent(Link silent) {
+        long nowUs = env.nowUs();
+        boolean many = nowUs - silentUs < DOUBT_EVERY_US && nowUs - doubtedUs > DOUBT_EVERY_US;
+        silentUs = nowUs;
+        doubtedUs = many ? nowUs : doubtedUs;
+        for (Link link : links) {
+            if (link == silent || (many && link.connected)) {
+                link.connected = false;
+                ping(link);
+            }
+        }
+    }
+
+    /** The best peer that has the segment and is not known to be busy. */
+    @Nullable
+    Link choose(long segment, boolean lowest, long nowUs) {
+        Link best = null;
+        double bestRank = 0;
+        for (Link link : links) {
+            if (!link.inUse && nowUs >= link.restsUntilUs && link.has(segment, lowest)) {
+                // The greatest speed over an exponential draw is a draw weighted by speed.
+                double rank = around.tactics().fastestFirst()
+                        ? (double) link.advertisedBytesPerS + env.random().nextDouble()
+                        : link.bytesPerS / env.random().nextExponential();
+                rank *= link.far ? FAR_WEIGHT : 1;
+                if (rank > bestRank) {
+                    best = link;
+                    bestRank = rank;
+                }
+            }
+        }
+        return best;
+    }
+
+    int holders(long segment, boolean lowest) {
+        int count = 0;
+        for (Link link : links) {
+            count += link.has(segment, lowest) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Whether peers may be about to answer. */
+    boolean isConnecting(long nowUs) {
+        return asks == 0 || nowUs - doubtedUs < CONNECTING_US || (asks == 1 && nowUs - askedUs < CONNECTING_US);
+    }
+
+    /** Tells the tracker how fast its peers were. */
+    void leave() {
+        if (undecidedSinceUs != NEVER && !client.copies) {
+            client.witness.undecided();
+        }
+        long[] words = links.stream()
+                .filter(link -> link.measured && !link.far)
+                .limit(Message.MAX_WORDS / 2)
+                .flatMapToLong(link -> LongStream.of(link.id, (long) link.bytesPerS))
+                .toArray();
+        if (words.length > 0 && tracker != 0) {
+            Message.send(env, tracker, Message.Type.REPORT, words);
+        }
+    }
+
+    private void ask(Reason reason) {
+        long nowUs = env.nowUs();
+        boolean unanswered = answeredUs < askedUs;
+        boolean live = around.isLive(key);
+        asks = nowUs - askedUs > 2L * LONGEST_BACKOFF_US ? Math.min(1, asks) : asks;
+        // Two trackers that both supplied a live stream would seed it twice.
+        rank += (unanswered && !askedFar) || (asks > 0 && !live && !askedFar) ? 1 : 0;
+        int regions = around.regions().size();
+        int region = HomeId.region(client.id);
+        askedFar = around.tactics().neighbours() && regions > 1 && asks >= 2 && !askedFar;
+        if (askedFar) {
+            around.counters().increment(BaselineCounter.NEIGHBOUR_ASKED);
+            region = (region + env.random().nextInt(1, regions)) % regions;
+        }
+        for (int i = 0; i < links.size() && connected() > MOST_LINKS; i++) {
+            if (!links.get(i).inUse) {
+                links.remove(i);
+            }
+        }
+        undecidedSinceUs = undecidedSinceUs == NEVER ? nowUs : undecidedSinceUs;
+        askedUs = nowUs;
+        askAgainUs = nowUs + around.jittered(Math.min(LONGEST_BACKOFF_US, (long) ASK_TIMEOUT_US << Math.min(asks, 8)));
+        asks++;
+        client.witness.askSent(client.copies);
+        Message.send(
+                env,
+                around.tracker(region, key, askedFar && live ? 0 : rank % 2),
+                Message.Type.ASK,
+                client.id,
+                client.ipv6,
+                key,
+                around.tactics().listSize(),
+                (client.copies ? Reason.COPYING : reason).ordinal());
+    }
+
+    private void ping(Link link) {
+        link.pingedUs = env.nowUs();
+        Message.send(env, link.address, Message.Type.PING, key);
+    }
+
+    private int connected() {
+        int count = 0;
+        for (Link link : links) {
+            count += link.connected ? 1 : 0;
+        }
+        return count;
+    }
+
+    private @Nullable Link find(long id) {
+        for (Link link : links) {
+            if (link.id == id) {
+                return link;
+            }
+        }
+        return null;
+    }
+}
