@@ -1,6 +1,5 @@
 package hearthcast.role;
 
-import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.Catalog;
@@ -42,8 +41,8 @@ record LocalFirst(
     }
 
     @Override
-    public CompletableFuture<Advice> advise(long segment) {
-        return network.advise(segment);
+    public CompletableFuture<Integer> outlook(long segment) {
+        return network.outlook(segment);
     }
 
     @Override

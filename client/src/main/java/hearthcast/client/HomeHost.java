@@ -163,9 +163,9 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Advice> advise(long segment) {
-        Pending<Advice> pending = track();
-        loop.execute(() -> pending.complete(new Advice(home().advise(segment), home().outlook(segment))));
+    public CompletableFuture<Integer> outlook(long segment) {
+        Pending<Integer> pending = track();
+        loop.execute(() -> pending.complete(home().outlook(segment)));
         return pending.result;
     }
 

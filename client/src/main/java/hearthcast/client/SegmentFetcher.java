@@ -19,14 +19,9 @@ public interface SegmentFetcher {
      */
     CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade);
 
-    /**
-     * The track to ask for a coming segment on, which the viewer then prepares.
-     *
-     * @param segment on the highest track that the player could take
-     */
-    default CompletableFuture<Advice> advise(long segment) {
-        int track = SegmentKey.track(segment);
-        return CompletableFuture.completedFuture(new Advice(track, track));
+    /** The track, at or below this segment's, that supply can sustain now, whatever has been read ahead. */
+    default CompletableFuture<Integer> outlook(long segment) {
+        return CompletableFuture.completedFuture(SegmentKey.track(segment));
     }
 
     /** Lets the viewer fetch and hold this much of what follows the last request in a title. It starts with none. */

@@ -57,8 +57,8 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Advice> advise(long segment) {
-        return host.advise(segment);
+    public CompletableFuture<Integer> outlook(long segment) {
+        return host.outlook(segment);
     }
 
     @Override

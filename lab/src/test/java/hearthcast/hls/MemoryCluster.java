@@ -1,7 +1,6 @@
 package hearthcast.hls;
 
 import hearthcast.BadInput;
-import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -166,10 +165,10 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
-    public CompletableFuture<Advice> advise(long segment) {
+    public CompletableFuture<Integer> outlook(long segment) {
         int top = SegmentKey.track(segment);
         return CompletableFuture.completedFuture(
-                new Advice(top, editions.get(SegmentKey.title(segment)).descend(top, rungsDown)));
+                editions.get(SegmentKey.title(segment)).descend(top, rungsDown));
     }
 
     @Override

@@ -118,29 +118,37 @@ final class FileSender {
             if (isHead()) {
                 return end;
             }
-            Playback.Pace pace = mayPace && isFirst
-                    ? playback.pace(piece, end - first, request.player().isBrowser())
-                    : Playback.Pace.NONE;
-            long spreadNs = verified.isAwaited()
-                    ? 0
-                    : patience.startNs()
-                            + pace.time().minus(request.target().waited()).toNanos()
-                            - System.nanoTime();
-            counters.accept(GatewayCounter.STEERED_DOWN, spreadNs > 0 && pace.isShort() ? 1 : 0);
-            return write(verified.fetched().content(), first, end, spreadNs);
+            return write(
+                    verified.fetched().content(),
+                    first,
+                    end,
+                    mayPace && isFirst && !verified.isAwaited() ? piece : null);
         }
     }
 
-    /** Spreads the bytes evenly over this time. Stops early if the player has kept them waiting too long. */
-    private int write(byte[] content, int first, int end, long spreadNs) throws IOException, InterruptedException {
-        long startNs = System.nanoTime();
-        int sliceBytes =
-                spreadNs > 0 ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES) : Reply.SLICE_BYTES;
+    /**
+     * Stops early if the player has kept the bytes waiting too long.
+     *
+     * @param paced the piece, if its bytes may be spread over time
+     */
+    private int write(byte[] content, int first, int end, @Nullable Piece paced)
+            throws IOException, InterruptedException {
+        Playback.Pace pace = paced == null ? Playback.Pace.NONE : pace(paced, end - first);
+        counters.accept(GatewayCounter.STEERED_DOWN, pace.isShort() ? 1 : 0);
+        int sliceBytes = pace.time().isPositive()
+                ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES)
+                : Reply.SLICE_BYTES;
         long waitedNs = 0;
         for (int at = first; at < end; ) {
             int length = Math.min(end - at, sliceBytes);
-            long dueNs = at == first ? 0 : (long) ((double) spreadNs * (at + length - first) / (end - first));
-            TimeUnit.NANOSECONDS.sleep(startNs + dueNs - System.nanoTime());
+            if (at > first && paced != null) {
+                // A shortage may end in mid-segment, and the sooner the player sees that, the sooner it climbs.
+                pace = pace.isShort() ? pace(paced, end - first) : pace;
+                long leftNs = request.patience().startNs()
+                        + pace.time().minus(request.target().waited()).toNanos()
+                        - System.nanoTime();
+                TimeUnit.NANOSECONDS.sleep((long) ((double) leftNs * length / (end - at)));
+            }
             reply.write(content, at, length);
             counters.accept(GatewayCounter.BYTES_SENT, length);
             at += length;
@@ -154,6 +162,10 @@ final class FileSender {
             }
         }
         return end;
+    }
+
+    private Playback.Pace pace(Piece piece, int bytes) throws InterruptedException {
+        return playback.pace(piece, bytes, request.player().isBrowser());
     }
 
     private Memory.Share roomFor(Piece piece, Patience patience) throws Unavailable, InterruptedException {

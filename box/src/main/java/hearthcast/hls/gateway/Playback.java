@@ -1,6 +1,5 @@
 package hearthcast.hls.gateway;
 
-import hearthcast.client.Advice;
 import hearthcast.client.Fetched;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.SegmentKey;
@@ -22,6 +21,9 @@ final class Playback {
     private static final int MOST_STEP = 2;
 
     private static final Duration SHORT_BUFFER = Duration.ofSeconds(20);
+
+    /** One segment may use one part in this many of what a buffer has beyond that. */
+    private static final int SPARE_PARTS = 8;
 
     private final int id;
     private final SegmentFetcher fetcher;
@@ -72,7 +74,8 @@ final class Playback {
 
     /**
      * How long after the request these bytes of the piece should have been handed over, for the player to take the rung
-     * that is advised for the next segment.
+     * that supply can sustain. The viewer is not asked to prepare that rung: a real player takes several segments to
+     * follow, and reading ahead is of most use on the rung that it is really on.
      */
     Pace pace(Piece piece, int bytes, boolean isBrowser) throws InterruptedException {
         Title title = fetcher.catalog().title(id);
@@ -81,16 +84,17 @@ final class Playback {
         if (title == null || top == Track.NONE || title.rungsBelow(top) == 0) {
             return Pace.NONE;
         }
-        Advice advice = Segments.await(fetcher.advise(SegmentKey.of(id, top, piece.sequence() + 1)));
-        int advised = title.rungsBelow(advice.track()) < title.rungsBelow(advice.sustainable())
-                ? advice.track()
-                : advice.sustainable();
+        int advised = Segments.await(fetcher.outlook(SegmentKey.of(id, top, piece.sequence() + 1)));
         if (advised != top) {
             segments.onShortage();
         }
-        long wholeUs = HandOver.delayUs(title, track, advised, piece.length(), Integer.MAX_VALUE);
         Position position = positions.get(top);
-        if (isBrowser && position != null && position.playsUntilNs - System.nanoTime() < SHORT_BUFFER.toNanos()) {
+        long beyondShortUs = !isBrowser || position == null
+                ? 0
+                : TimeUnit.NANOSECONDS.toMicros(position.playsUntilNs - System.nanoTime() - SHORT_BUFFER.toNanos());
+        long wholeUs = HandOver.delayUs(
+                title, track, advised, piece.length(), Integer.MAX_VALUE, Math.max(0, beyondShortUs / SPARE_PARTS));
+        if (beyondShortUs < 0) {
             wholeUs = Math.max(wholeUs, HandOver.briskUs(title.tracks().get(top).kbps(), piece.length()));
         }
         return new Pace(

@@ -29,6 +29,14 @@ public final class HandOver {
      * @param advised the one for the next segment
      */
     public static int delayUs(Title title, int track, int advised, int bytes, int deadlineUs) {
+        return delayUs(title, track, advised, bytes, deadlineUs, 0);
+    }
+
+    /**
+     * The same for a player whose buffer can afford more than the playing time. It then steps down sooner, and lives on
+     * its buffer while others need the supply.
+     */
+    public static int delayUs(Title title, int track, int advised, int bytes, int deadlineUs, long spareUs) {
         int above = above(title, advised);
         if (above == Track.NONE) {
             return 0;
@@ -37,7 +45,11 @@ public final class HandOver {
                 * (title.rungsBelow(track) > title.rungsBelow(advised) ? 1 : SHORT_OF_CLIMBING);
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
-        return (int) Math.max(0, Math.min(pacedUs, Math.min(MOST_OF_PLAYING_TIME * playingUs, deadlineUs)));
+        return (int) Math.max(
+                0,
+                Math.min(
+                        pacedUs,
+                        Math.min(MOST_OF_PLAYING_TIME * playingUs + Math.min(spareUs, playingUs), deadlineUs)));
     }
 
     /**

@@ -41,6 +41,14 @@ class HandOverTest {
     }
 
     @Test
+    void aLongBufferIsSpentAtUpToTwiceThePlayingTime() {
+        assertThat(HandOver.delayUs(FILM, TOP, LOWEST, 2_000_000, LONG_US, 1_000_000))
+                .isBetween(4_800_000, 5_000_000);
+        assertThat(HandOver.delayUs(FILM, TOP, LOWEST, 4_000_000, 60_000_000, 60_000_000))
+                .isBetween(7_800_000, 8_000_000);
+    }
+
+    @Test
     void everyRungLeadsToItsOwnLaddersTop() {
         assertThat(HandOver.top(FILM, LOWEST)).isEqualTo(TOP);
         assertThat(HandOver.top(FILM, SOUND)).isEqualTo(SOUND);
