@@ -67,7 +67,7 @@ final class Playback {
                 || piece.track() == Layout.KEY_TRACK) {
             return new Verified(segments.fetch(segment, LEAST_ATTEMPT, patience.left(), true, room), true);
         }
-        boolean isAwaited = moveTo(HandOver.top(title, piece.track()), piece.sequence(), track.segmentMs());
+        boolean isAwaited = moveTo(title.top(piece.track()), piece.sequence(), track.segmentMs());
         Duration attempt = Duration.ofMillis(Math.max(LEAST_ATTEMPT.toMillis(), track.segmentMs()));
         return new Verified(segments.fetch(segment, attempt, patience.left(), isAwaited, room), isAwaited);
     }
@@ -80,7 +80,7 @@ final class Playback {
     Pace pace(Piece piece, int bytes, boolean isBrowser) throws InterruptedException {
         Title title = fetcher.catalog().title(id);
         int track = piece.track();
-        int top = title == null || track >= title.tracks().size() ? Track.NONE : HandOver.top(title, track);
+        int top = title == null || track >= title.tracks().size() ? Track.NONE : title.top(track);
         if (title == null || top == Track.NONE || title.rungsBelow(top) == 0) {
             return Pace.NONE;
         }

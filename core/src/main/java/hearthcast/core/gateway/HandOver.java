@@ -60,15 +60,6 @@ public final class HandOver {
         return (int) Math.min(Integer.MAX_VALUE, bytes * 8_000L / BRISK_TIMES_TOP / Math.max(1, topKbps));
     }
 
-    /** The highest rung of this track's ladder. */
-    public static int top(Title title, int track) {
-        int top = track;
-        for (int left = title.tracks().size(); left > 0 && above(title, top) != Track.NONE; left--) {
-            top = above(title, top);
-        }
-        return top;
-    }
-
     private static int above(Title title, int track) {
         for (int other = 0; other < title.tracks().size(); other++) {
             if (title.tracks().get(other).lower() == track) {

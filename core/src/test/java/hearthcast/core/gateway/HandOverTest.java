@@ -48,12 +48,6 @@ class HandOverTest {
                 .isBetween(7_800_000, 8_000_000);
     }
 
-    @Test
-    void everyRungLeadsToItsOwnLaddersTop() {
-        assertThat(HandOver.top(FILM, LOWEST)).isEqualTo(TOP);
-        assertThat(HandOver.top(FILM, SOUND)).isEqualTo(SOUND);
-    }
-
     private static int delayUs(int track, int advised, int deadlineUs) {
         return HandOver.delayUs(FILM, track, advised, FILM.tracks().get(track).segmentBytes(), deadlineUs);
     }
