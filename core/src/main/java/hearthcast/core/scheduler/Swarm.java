@@ -16,6 +16,7 @@ final class Swarm {
     private static final int FAN_OUT = 4;
     private static final int RELAYS_PER_ROOT = 20;
     private static final int SAMPLES = 24;
+    private static final int PARENT_SAMPLES = 64;
 
     /** Viewers leave the rest of a relay's time to the relays that it feeds. */
     private static final double VIEWER_LOAD = 0.55;
@@ -43,6 +44,7 @@ final class Swarm {
 
     final int stripe;
     private final Roster roster;
+    private final RandomGenerator random;
 
     /** Oldest first. */
     private final List<Relay> relays = new ArrayList<>();
@@ -50,7 +52,8 @@ final class Swarm {
     private final Long2ObjectHashMap<Relay> byBox = new Long2ObjectHashMap<>();
     private int roots;
 
-    Swarm(Roster roster, int stripe) {
+    Swarm(Roster roster, RandomGenerator random, int stripe) {
+        this.random = random;
         this.roster = roster;
         this.stripe = stripe;
     }
@@ -65,12 +68,15 @@ final class Swarm {
 
     /** The oldest of a sample that has time for one more viewer, so that the youngest fall idle as the crowd thins. */
     @Nullable
-    Member forViewer(Question ask, Track track, boolean overbook, Predicate<Member> eligible, RandomGenerator random) {
+    Member forViewer(Question ask, Track track, boolean overbook, Predicate<Member> eligible) {
         int size = relays.size();
         Member best = null;
         double bestRank = Double.MAX_VALUE;
         for (int sample = 0; sample < Math.min(size, SAMPLES); sample++) {
             int at = size <= SAMPLES || sample < SAMPLES / 3 ? size - 1 - sample : random.nextInt(size);
+            if (!overbook && at >= bestRank) {
+                continue;
+            }
             Member box = relays.get(at).box;
             double load = box.load() + Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
             double rank = overbook ? load : at;
@@ -137,7 +143,9 @@ final class Swarm {
     private @Nullable Relay bestParent(Question ask, Track track, Predicate<Member> eligible, boolean picky) {
         Relay best = null;
         double bestRank = Double.MAX_VALUE;
-        for (Relay relay : relays) {
+        int size = relays.size();
+        for (int sample = 0; sample < Math.min(size, PARENT_SAMPLES); sample++) {
+            Relay relay = relays.get(size <= PARENT_SAMPLES ? sample : random.nextInt(size));
             Member box = relay.box;
             double share = Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
             if (picky && (relay.children >= FAN_OUT || box.load() + share > MOST_LOAD || ask.avoids(box.id))) {

@@ -69,9 +69,9 @@ final class Swarms {
         plan.clear();
         for (Swarm swarm : stripes) {
             if (((unbooked | ask.missingOn(number)) & swarm.stripe) != 0) {
-                Member relay = swarm.forViewer(ask, track, false, eligible, random);
+                Member relay = swarm.forViewer(ask, track, false, eligible);
                 relay = relay == null ? recruit(swarm, plan, ask, track, eligible) : relay;
-                relay = relay == null && overbook ? swarm.forViewer(ask, track, true, eligible, random) : relay;
+                relay = relay == null && overbook ? swarm.forViewer(ask, track, true, eligible) : relay;
                 if (relay == null) {
                     plan.clear();
                     return false;
@@ -135,8 +135,8 @@ final class Swarms {
             long bits = (long) track.kbps() * track.segmentMs();
             int count = bits <= STRIPE_BITS ? 1 : bits <= 2 * STRIPE_BITS ? 2 : Sizes.MAX_GRANTS;
             stripes = IntStream.range(0, count)
-                    .mapToObj(at ->
-                            new Swarm(roster, Chunks.mask(at * Chunks.COUNT / count, (at + 1) * Chunks.COUNT / count)))
+                    .mapToObj(at -> new Swarm(
+                            roster, random, Chunks.mask(at * Chunks.COUNT / count, (at + 1) * Chunks.COUNT / count)))
                     .toList();
             byKey.put(key(segment, live), stripes);
         }
