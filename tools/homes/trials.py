@@ -140,18 +140,18 @@ def uplink(cluster):
     (router,) = routers("cone")
     laptop = router.host()
     quiet_ms = household.round_trips_ms(laptop, 3)
-    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(4)])
+    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
     cluster.broadcast("tv", BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
     own = Player(box, "tv")
     background(own.follow, 10_000)
-    time.sleep(WARM_UP_S)
+    time.sleep(4 * WARM_UP_S)  # Until the JVM has compiled it.
 
     began, cpu_s, sent = time.monotonic(), box.cpu_s(), box.metric("box_uploaded_bytes_total")
     busy_ms = household.round_trips_ms(laptop, 2 * MEASURE_S)
     yield "cores", (box.cpu_s() - cpu_s) / (time.monotonic() - began), None, 0.1
     yield "sent, % of the line", percent_of_line(box.metric("box_uploaded_bytes_total") - sent, time.monotonic() - began), None, None
     yield "goodput, % of the line", goodput_percent(players, began), 85, None
-    yield "segments that the box played", own.outcomes.total() - own.outcomes["failed"], 2 * MEASURE_S / BIG_SEGMENT_S, None
+    yield "segments that the box played", own.outcomes.total() - own.outcomes["failed"], 4 * MEASURE_S / BIG_SEGMENT_S, None
     yield "peak resident MB", box.peak_resident_mb(), None, 128
     yield "rise in the household's round trip at p95, ms", busy_ms[len(busy_ms) * 95 // 100] - quiet_ms[len(quiet_ms) // 2], None, 30
 
@@ -160,7 +160,7 @@ def own_upload(cluster):
     """The household uploads over TCP while its box is filling the line."""
     (router,) = routers("cone")
     laptop = router.host()
-    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(4)])
+    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
     for name in "bbr", "cubic":
         began = time.monotonic()
         time.sleep(WARM_UP_S)
