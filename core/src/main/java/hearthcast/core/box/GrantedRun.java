@@ -11,7 +11,8 @@ import hearthcast.wire.StatusEncoder;
 
 /** A grant that the box has heard of: the way to its holder, and the holder's latest request. */
 final class GrantedRun {
-    private static final int PUNCHES = 4;
+    /** With the answer, four boxes' punches stay within three times the ask, as QUIC requires (RFC 9000, 8.1). */
+    private static final int PUNCHES = 3;
 
     final Grant grant;
     final Key key;
@@ -57,7 +58,7 @@ final class GrantedRun {
     long onWake(long nowUs) {
         if (punches < PUNCHES && nowUs >= punchUs) {
             punch(false);
-            punchUs = nowUs + (Punching.OPENING_US << (2 + punches++));
+            punchUs = nowUs + (Punching.OPENING_US << (2 + 2 * punches++));
         }
         return punches < PUNCHES ? punchUs : Long.MAX_VALUE;
     }

@@ -4,6 +4,7 @@ import hearthcast.core.Address;
 import hearthcast.core.reach.Punching;
 import hearthcast.core.wire.Fields;
 import hearthcast.wire.CandidatesDecoder;
+import hearthcast.wire.EndpointDecoder;
 import hearthcast.wire.EndpointEncoder;
 import hearthcast.wire.Router;
 
@@ -29,13 +30,20 @@ final class Candidates {
         return (kind & HAS_IPV6) != 0;
     }
 
-    /** IPv6 addresses are kept as numbers, since the table of handles is for those that this process talks to. */
+    /**
+     * IPv6 addresses are kept as numbers, since the table of handles is for those that this process talks to. Other homes
+     * will send to what is claimed here, so an IPv6 address counts only within 2000::/3.
+     */
     void read(CandidatesDecoder message, long sender) {
+        if (message.router() == Router.NULL_VAL) {
+            throw new IllegalArgumentException("no kind of router");
+        }
         address = sender;
         router = message.router();
-        lan = message.lan().high() == 0 ? Fields.address(message.lan()) : 0;
-        ipv6High = message.ipv6().high();
-        ipv6Low = message.ipv6().low();
+        lan = lan(message.lan(), sender);
+        boolean isGlobal = message.ipv6().high() >>> (Long.SIZE - 3) == 1;
+        ipv6High = isGlobal ? message.ipv6().high() : 0;
+        ipv6Low = isGlobal ? message.ipv6().low() : 0;
         ipv6Port = message.ipv6().port();
         if (Address.isIpv6(sender)) {
             // Its public IPv4 address is unknown, so only a box that needs no punch can be reached that way.
@@ -44,6 +52,17 @@ final class Candidates {
             ipv6Low = Address.low(sender);
             ipv6Port = Address.port(sender);
         }
+    }
+
+    /** 0 unless it is the sender's own, or in a private range (RFC 1918, RFC 6598). */
+    private static long lan(EndpointDecoder claimed, long sender) {
+        if (claimed.high() != 0 || claimed.low() >>> Integer.SIZE != 0xffff) {
+            return 0;
+        }
+        long lan = Fields.address(claimed);
+        int ip = Address.ipv4(lan);
+        boolean isPrivate = ip >>> 24 == 10 || ip >>> 20 == 0xac1 || ip >>> 16 == 0xc0a8 || ip >>> 22 == 0x191;
+        return isPrivate || lan == sender ? lan : 0;
     }
 
     /** The router's kind, and whether the home has IPv6. */

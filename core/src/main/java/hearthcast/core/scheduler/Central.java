@@ -22,6 +22,9 @@ final class Central {
 
     private static final long HOME_WINDOW_US = 8_000_000;
 
+    /** The same for a home that says it is a relay, whose leases are for small stripes: more than it could pass on. */
+    private static final double MOST_BYTES_PER_RELAY = 16e6;
+
     /** The part of the share that seeding gets while caches are cold. */
     private static final double SEEDING_SHARE = 0.9;
 
@@ -123,7 +126,9 @@ final class Central {
 
     @Nullable
     Lease forRelay(Question ask, long segment, int chunks, double bytes) {
-        return bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs) ? take(ask, segment, chunks, bytes) : null;
+        boolean allowed = bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs)
+                && !(bucket.isContended() && leasesByHome.count(~ask.home, ask.nowUs) * bytes > MOST_BYTES_PER_RELAY);
+        return allowed ? take(ask, segment, chunks, bytes) : null;
     }
 
     /** A first copy for a shelf gets what viewers leave, or a reserved part of the share while caches are cold. */

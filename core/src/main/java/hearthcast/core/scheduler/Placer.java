@@ -225,8 +225,9 @@ final class Placer {
     }
 
     private void grant(Question ask, Title title, Abroad.@Nullable Link link, boolean inFull) {
-        int runs = ask.isForViewer() && !supply.isStriped() ? runsByHome.count(ask.home, ask.nowUs) : 0;
-        if (runs > MOST_RUNS) {
+        // A household's copies are counted apart from its player. From the old layout they come a segment at a time.
+        int runs = runsByHome.count(ask.isForViewer() ? ask.home : ~ask.home, ask.nowUs);
+        if (runs > MOST_RUNS && !(ask.isForShelf() && supply.isStriped())) {
             covered = false;
             overLimit = true;
             return;

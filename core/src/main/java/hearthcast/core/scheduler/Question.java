@@ -9,6 +9,9 @@ import hearthcast.wire.Purpose;
 
 /** An ask, read out of its datagram. The placement path reuses one. The fields are described in the wire schema. */
 final class Question {
+    /** A slower line plays nothing, and believing in one would book a box without bound. */
+    private static final float LEAST_LINE_BYTES_PER_S = 16_000;
+
     final Candidates candidates = new Candidates();
     final long[] avoid = new long[Sizes.MAX_AVOIDED];
     int avoided;
@@ -45,8 +48,12 @@ final class Question {
         missing = ask.missing() & whole;
         slackUs = Math.max(1, ask.slackUs());
         spares = ask.spares();
-        lineBytesPerS = ask.lineBytesPerS() > 0 ? ask.lineBytesPerS() : Float.MAX_VALUE;
+        lineBytesPerS =
+                ask.lineBytesPerS() > 0 ? Math.max(LEAST_LINE_BYTES_PER_S, ask.lineBytesPerS()) : Float.MAX_VALUE;
         purpose = ask.purpose();
+        if (purpose == Purpose.NULL_VAL) {
+            throw new IllegalArgumentException("no purpose");
+        }
         candidates.read(ask.candidates(), link.sender());
         AskFlagsDecoder flags = ask.flags();
         first = flags.first();

@@ -30,6 +30,7 @@ final class Registry {
     private static final long REMEMBER_US = 600_000_000;
 
     private static final long COOKIE_VALID_US = 20_000_000;
+    private static final long MOST_BEAT_AGE_US = 4_000_000;
 
     /** About how long the runs that another shard granted go on. */
     private static final long INHERITED_US = 25_000_000;
@@ -86,7 +87,7 @@ final class Registry {
             strangerRejoinedUs = join.again() != 0 ? nowUs : strangerRejoinedUs;
         }
         // A copy of an earlier join must not put back a term that has ended.
-        if (box != null && box.term != join.term() && join.stampUs() >= box.joinStampUs) {
+        if (box != null && box.term != join.term() && join.stampUs() > box.joinStampUs) {
             open(box, join, nowUs);
         }
         if (box == null || box.term != join.term()) {
@@ -100,7 +101,8 @@ final class Registry {
 
     void onBeat(BeatDecoder beat, long nowUs) {
         Member box = member(beat.term());
-        if (box == null) {
+        // A box whose clock has stood still, as in sleep, seems late for good. A new term sets that right.
+        if (box == null || (beat.wantsAck() != 0 && nowUs + box.clockLeadUs - beat.clockUs() > MOST_BEAT_AGE_US)) {
             replyUnknown(beat.term());
             return;
         }
@@ -179,7 +181,7 @@ final class Registry {
         // A beat that was delayed makes the box's clock look slow, by more than drift can explain.
         long elapsedUs = nowUs - box.heardUs;
         box.clockLeadUs = Math.max(clockUs - nowUs, box.clockLeadUs - (elapsedUs - Tuning.discountDrift(elapsedUs)));
-        box.heardUs = nowUs;
+        box.heardUs = Math.clamp(clockUs - box.clockLeadUs, box.heardUs, nowUs);
         box.beatUs = Math.max(box.beatUs, beatUs());
         RollCall.onHeard(box);
         if (box.sampledUs < 0 || nowUs - box.sampledUs >= STAY_HORIZON_S * 1_000_000L) {

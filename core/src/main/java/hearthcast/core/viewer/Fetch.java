@@ -168,6 +168,8 @@ final class Fetch {
         long pauseUs = Long.MAX_VALUE / 2;
         for (RangeTransfer transfer : open) {
             long patienceUs = home.hedges() ? silenceUs(transfer, nowUs) - transfer.silentUs(nowUs) : READING_US;
+            // A proof that leaves after the lease's end finds the upload cut off.
+            patienceUs = Math.min(patienceUs, transfer.expiresUs() - nowUs);
             pauseUs = Math.min(pauseUs, Math.clamp(patienceUs, 1, isUrgent() ? READING_US : 3 * READING_US));
         }
         return nowUs + pauseUs;

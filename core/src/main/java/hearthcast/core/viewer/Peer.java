@@ -119,9 +119,9 @@ final class Peer {
         transfer = wanted;
         segment = wanted.fetch.segment();
         request++;
+        sendUs = connected || unanswered > 0 || sendUs == NEVER ? link.nowUs() : sendUs;
         unanswered = 0;
         queuedUntilUs = 0;
-        sendUs = connected ? link.nowUs() : sendUs == NEVER ? link.nowUs() : sendUs;
     }
 
     /** Its transfer is over. Unless bytes came, the box may still have the request queued or a slot kept for it. */
@@ -197,7 +197,7 @@ final class Peer {
             unanswered = 0;
         }
         if (isEcho && status.stampUs() == sentUs) {
-            home.downlink().toPeers().sample(Math.max(0, now - sentUs - status.heldUs()));
+            home.downlink().toPeers().sample(Math.max(0, now - sentUs - Math.max(0, status.heldUs())));
         }
         failed &= !timedOut;
         timedOut = false;
@@ -220,7 +220,10 @@ final class Peer {
             return;
         } else if (status.progressRaw() == Progress.QUEUED.value()) {
             queuedUntilUs = nowUs + status.waitUs();
-            sendUs = nowUs + Math.min(POLL_US, status.waitUs() + home.downlink().silenceUs());
+            sendUs = nowUs
+                    + Math.min(
+                            POLL_US,
+                            Math.max(0, status.waitUs()) + home.downlink().silenceUs());
         } else if (status.progressRaw() == Progress.LEASED.value()) {
             leases++;
             queuedUntilUs = 0;

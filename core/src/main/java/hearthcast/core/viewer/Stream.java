@@ -189,7 +189,7 @@ final class Stream {
                     needy = true;
                     askFor(fetch, missing, now);
                 }
-                wakeUs = Math.min(wakeUs, Math.min(fetch.timing.endUs(), fetch.nextReadingUs(now)));
+                wakeUs = Math.min(wakeUs, fetch.nextReadingUs(now));
             }
         }
         if (now - positionUs >= idleUs() && !released && openRequests() == 0) {
@@ -203,6 +203,9 @@ final class Stream {
             wakeUs = Math.min(wakeUs, peer.onWake(now));
         }
         wakeUs = Math.max(wakeUs, now + 1_000);
+        for (Fetch fetch : fetches) {
+            wakeUs = Math.min(wakeUs, fetch.timing.endUs());
+        }
         home.asker().flush();
         wish();
         // A requester may make another request from its callback.
