@@ -1,0 +1,129 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.StripedShelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.wire.FillDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How boxes' caches follow the catalogue. */
+class CachesTest {
+    private static final int SEGMENT_BYTES = 200_000;
+    private static final int SEGMENTS = 32;
+    private static final long TITLE_BYTES = (long) SEGMENTS * SEGMENT_BYTES;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final List<MemoryCache> caches = new ArrayList<>();
+
+    CachesTest() {
+        stage.catalog = titles(1);
+        stage.shard(SHARD_A);
+        stage.transport.script = Scripted::flow;
+    }
+
+    @Test
+    void aCacheInTheStripedLayoutIsServedAndThenReshelvedWithoutTheOrigin() {
+        for (int serial = 1; serial <= 4; serial++) {
+            MemoryCache cache = new MemoryCache();
+            segments(0).forEach(segment -> cache.saveShelf(StripedShelf.of(segment), StripedShelf.titleBit(0)));
+            lend(serial, cache, 4 * TITLE_BYTES);
+        }
+        stage.lost = datagram -> datagram.type() == FillDecoder.TEMPLATE_ID;
+        stage.runMs(13_000);
+        playsFromBoxes(0);
+
+        stage.lost = _ -> false;
+        stage.runMs(300_000);
+        for (MemoryCache cache : caches) {
+            cache.saved.keySet().removeIf(Shelf::isStriped);
+        }
+        assertThat(segments(0)).allMatch(segment -> copies(segment) >= 3);
+    }
+
+    @Test
+    void fullCachesInTheStripedLayoutMakeRoomWithoutLosingASegment() {
+        for (int serial = 1; serial <= 12; serial++) {
+            MemoryCache cache = new MemoryCache();
+            segments(0).forEach(segment -> cache.saveShelf(StripedShelf.of(segment), StripedShelf.titleBit(0)));
+            lend(serial, cache, TITLE_BYTES * 11 / 10);
+        }
+        for (int second = 0; second < 300; second++) {
+            stage.runMs(1_000);
+            assertThat(segments(0)).allMatch(segment -> copies(segment) > 0);
+            assertThat(caches).allMatch(cache -> cache.bytes(stage.catalog) <= TITLE_BYTES * 11 / 10);
+        }
+        assertThat(caches).anyMatch(cache -> cache.saved.containsKey(Shelf.of(SEGMENT)));
+        playsFromBoxes(0);
+    }
+
+    @Test
+    void fullCachesTakeOnANewTitleAndKeepTheOld() {
+        stage.origin(5_000_000);
+        long cacheBytes = TITLE_BYTES * 11 / 10;
+        for (int serial = 1; serial <= 12; serial++) {
+            lend(serial, MemoryCache.full(stage.catalog), cacheBytes);
+        }
+        stage.runMs(20_000);
+        stage.catalog = titles(Shelf.TITLES + 1);
+        stage.runMs(120_000);
+
+        assertThat(caches).allMatch(cache -> cache.bytes(stage.catalog) <= cacheBytes);
+        assertThat(segments(0)).allMatch(segment -> copies(segment) >= 3);
+        assertThat(segments(Shelf.TITLES)).allMatch(segment -> copies(segment) >= 3);
+        for (MemoryCache cache : caches) {
+            assertThat(cache.put)
+                    .containsAll(segments(Shelf.TITLES).stream()
+                            .filter(segment -> cache.covers(segment, stage.catalog))
+                            .toList());
+        }
+        playsFromBoxes(Shelf.TITLES);
+    }
+
+    private void lend(int serial, MemoryCache cache, long cacheBytes) {
+        caches.add(cache);
+        stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, cacheBytes), cache);
+    }
+
+    private void playsFromBoxes(int title) {
+        Home viewer = stage.viewer(50);
+        for (long segment : segments(title)) {
+            Ending ending = Ending.request(viewer, segment);
+            stage.runMs(4_000);
+            assertThat(ending.played).isEqualTo(segment);
+        }
+        assertThat(stage.leases).noneMatch(lease -> lease.holder() == Stage.id(50) && lease.isCentral());
+    }
+
+    private long copies(long segment) {
+        return caches.stream()
+                .filter(cache -> cache.covers(segment, stage.catalog))
+                .count();
+    }
+
+    private static List<Long> segments(int title) {
+        return IntStream.range(0, SEGMENTS)
+                .mapToObj(sequence -> SegmentKey.of(title, 0, sequence))
+                .toList();
+    }
+
+    /** The first and the last of so many. */
+    private static Catalog titles(int count) {
+        List<Track> tracks = List.of(new Track(400, SEGMENT_BYTES, 4_000, SEGMENTS, Track.NONE));
+        return Catalog.of(IntStream.of(0, count - 1)
+                .distinct()
+                .mapToObj(id -> new Title(id, "t" + id, tracks, false, id == 0 ? 1 : 0, 0))
+                .toList());
+    }
+}

@@ -1,0 +1,148 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.AskDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What one viewer takes for congestion, and what it does not. */
+class CongestionTest {
+    private static final int TOP = 0;
+    private static final int LOWEST = 1;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final List<Scripted> transfers = stage.transport.transfers;
+    private Shard shard;
+    private Home viewer;
+
+    @BeforeEach
+    void lend() {
+        Track top = new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 1, LOWEST);
+        Track lowest = new Track(400, Stage.SEGMENT_BYTES / 10, 4_000, 1, Track.NONE);
+        stage.catalog = Catalog.of(List.of(new Title(0, "film", List.of(top, lowest), false, 1, 0)));
+        shard = stage.shard(SHARD_A);
+        for (int serial = 1; serial <= 30; serial++) {
+            stage.box(serial, 2);
+        }
+        stage.runMs(13_000);
+        viewer = stage.viewer(50);
+    }
+
+    @Test
+    void aLongPathIsNotAQueue() {
+        roundTripMs(500);
+        assertThat(List.of(play(), play(), play())).containsOnly(TOP);
+    }
+
+    @Test
+    void oneSlowAnswerLowersNothing() {
+        play();
+        roundTripMs(350);
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void aQueueThatDoesNoHarmLowersNothing() {
+        play();
+        roundTripMs(200);
+        assertThat(List.of(play(), play(), play(), play())).containsOnly(TOP);
+    }
+
+    @Test
+    void nothingIsGivenUpWhileTheLowestRungArrivesInGoodTime() {
+        play();
+        roundTripMs(500);
+        for (int request = 0; request < 20; request++) {
+            play();
+        }
+        assertThat(viewer.counters().get(HomeCounter.REFUSED)).isZero();
+    }
+
+    @Test
+    void oneStallThatDelaysSeveralAnswersLowersNothing() {
+        play();
+        roundTripMs(200);
+        Ending.request(viewer);
+        stage.runMs(600);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(2);
+        assertThat(transfers).allMatch(transfer -> track(transfer) == TOP);
+    }
+
+    @Test
+    void aRepeatedAskThatAPausedShardAnswersMuchLaterLowersNothing() {
+        play();
+        roundTripMs(20);
+        Ending.request(viewer);
+        List<Runnable> held = new ArrayList<>();
+        stage.runMs(11);
+        stage.path = held::add;
+        stage.runMs(5);
+        roundTripMs(8);
+        stage.runMs(10);
+        transfers.getLast().complete();
+        stage.runMs(3_000);
+        assertThat(held).isNotEmpty();
+        held.forEach(Runnable::run);
+        stage.runMs(100);
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void aHomeThatWasIdleStartsAfresh() {
+        play();
+        roundTripMs(500);
+        play();
+        play();
+        roundTripMs(8);
+        stage.runMs(60_000);
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void sourcesThatFallSilentOnAClearPathAreBlamedAndLowerNothing() {
+        play();
+        Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isPositive();
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void asksThatNobodyAnswersComeEverMoreSlowly() {
+        stage.lost = _ -> true;
+        Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(8, 24);
+    }
+
+    private void roundTripMs(long ms) {
+        stage.path = arrival -> stage.after(ms * 500, arrival);
+    }
+
+    /** Makes a request whose sources deliver at once, and returns the track that it got. */
+    private int play() {
+        Ending ending = Ending.request(viewer);
+        for (int step = 0; step < 400; step++) {
+            stage.runMs(10);
+            List.copyOf(transfers).stream().filter(open -> open.provenBytes < 0).forEach(Scripted::complete);
+        }
+        assertThat(ending.ends).containsExactly("PLAYED");
+        return track(transfers.getLast());
+    }
+
+    private static int track(Scripted transfer) {
+        return SegmentKey.track(transfer.ticket.segment());
+    }
+}

@@ -1,0 +1,34 @@
+package hearthcast.core;
+
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.core.viewer.Requester;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Asks for a segment and notes every way in which the request ends. */
+final class Ending implements Requester {
+    final List<String> ends = new ArrayList<>();
+    long played = -1;
+
+    static Ending request(Home viewer) {
+        return request(viewer, Stage.SEGMENT);
+    }
+
+    static Ending request(Home viewer, long segment) {
+        Ending ending = new Ending();
+        viewer.request(segment, 4_000_000, false, true, ending);
+        return ending;
+    }
+
+    @Override
+    public void onPlayed(long segment, Segment content, int centralBytes) {
+        played = segment;
+        ends.add("PLAYED");
+    }
+
+    @Override
+    public void onRefused(Refusal reason, int retryAfterMs) {
+        ends.add(reason.name());
+    }
+}

@@ -1,0 +1,88 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.transfer.Chunks;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HedgingTest {
+    private final Stage stage = new Stage(SHARD_A);
+    private final List<Scripted> transfers = stage.transport.transfers;
+
+    @BeforeEach
+    void lend() {
+        stage.shard(SHARD_A);
+        stage.box(1, 1);
+        stage.box(2, 1);
+        stage.runMs(13_000);
+    }
+
+    @Test
+    void aRequestEndsOnceAndInTimeWithNoSchedulerAtAll() {
+        stage.lost = _ -> true;
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(3_900);
+        assertThat(ending.ends).containsExactly("NO_SCHEDULER");
+        stage.runMs(10_000);
+        assertThat(ending.ends).hasSize(1);
+    }
+
+    @Test
+    void aStalledSourceIsPaidForWhatItSentAndAnotherSendsOnlyTheRest() {
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(100);
+        transfers.getFirst().chunks = 10;
+        stage.runMs(400);
+        assertThat(transfers).hasSize(2);
+        assertThat(transfers.getFirst().provenBytes).isEqualTo(Chunks.offset(Stage.SEGMENT_BYTES, 10));
+        assertThat(transfers.getLast().first).isEqualTo(10);
+        assertThat(transfers.getLast().ticket.box())
+                .isNotEqualTo(transfers.getFirst().ticket.box());
+        transfers.getLast().complete();
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void aCrawlingSourceKeepsTheHeadAndAnotherTakesTheTail() {
+        Ending ending = Ending.request(stage.viewer(50));
+        for (int step = 0; step < 3; step++) {
+            stage.runMs(step == 0 ? 100 : 150);
+            transfers.getFirst().chunks++;
+        }
+        assertThat(transfers).hasSize(2);
+        assertThat(transfers.getFirst().provenBytes).as("still open").isNegative();
+        assertThat(transfers.getFirst().end)
+                .isEqualTo(transfers.getLast().first)
+                .isBetween(12, 26);
+        assertThat(transfers.getLast().end).isEqualTo(Chunks.COUNT);
+        transfers.getLast().complete();
+        assertThat(ending.ends).isEmpty();
+        transfers.getFirst().complete();
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void aViewerWhoseTimersAreLateStillRacesACrawlingSource() {
+        stage.lateUs.put(Stage.address(50), 40_000L);
+        Ending.request(stage.viewer(50));
+        for (int step = 0; step < 6; step++) {
+            stage.runMs(190);
+            transfers.getFirst().chunks++;
+        }
+        assertThat(transfers).hasSize(2);
+    }
+
+    @Test
+    void aSourceOnScheduleIsLeftAlone() {
+        Ending.request(stage.viewer(50));
+        for (int step = 0; step < 30; step++) {
+            stage.runMs(75);
+            transfers.getFirst().chunks++;
+        }
+        assertThat(transfers).hasSize(1);
+    }
+}

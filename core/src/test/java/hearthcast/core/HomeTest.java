@@ -1,0 +1,195 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.LEASE_MS;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.ledger.Accounts;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Transfer;
+import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.wire.AskDecoder;
+import hearthcast.wire.RecallDecoder;
+import hearthcast.wire.RecalledEncoder;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A home among peers that lie and shards that err. */
+class HomeTest {
+    private final Stage stage = new Stage(SHARD_A);
+
+    private Ticket lease() {
+        Ending.request(stage.viewer(50));
+        stage.runMs(LEASE_MS);
+        return stage.leases.getLast();
+    }
+
+    private long termOfANewBox() {
+        stage.box(1, 1);
+        stage.runMs(13_000);
+        long term = lease().term();
+        stage.runMs(5_000);
+        return term;
+    }
+
+    /** Each start earns one receipt, on a disk that the next start does not have. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noCalendarThatIsWrongOrUnsetCostsALaterStartItsCredit(boolean ledgerAnswersInTime) {
+        stage.shard(SHARD_A);
+        Accounts accounts = stage.ledger();
+        stage.transport.script = Scripted::flow;
+        long yearMs = Duration.ofDays(365).toMillis();
+        for (long wrong : new long[] {SHARD_A, Stage.address(1)}) {
+            for (long aheadMs : new long[] {yearMs, 0, -1_800_000_000_000L, -600_000, 0}) {
+                long credited = accounts.receipts();
+                stage.aheadMs.put(wrong, aheadMs);
+                stage.lost = datagram -> !ledgerAnswersInTime && datagram.to() == Stage.LEDGER;
+                termOfANewBox();
+                stage.lost = _ -> false;
+                stage.runMs(60_000);
+                assertThat(accounts.receipts()).isEqualTo(credited + 1);
+            }
+        }
+    }
+
+    @Test
+    void aBoxLeavesItsTermForAHigherOneWhenTheLedgerKnowsBetter() {
+        stage.shard(SHARD_A);
+        long highest = termOfANewBox() + (1L << 50);
+        Stage.Datagram recall = stage.sent(RecallDecoder.TEMPLATE_ID).getLast();
+        ServerLink ledger = new ServerLink(stage.env(recall.to()), () -> Stage.KEYS);
+        long id = recall.read(new RecallDecoder()).batch();
+        ledger.send(
+                recall.from(),
+                Stage.id(1),
+                0,
+                ledger.begin(new RecalledEncoder()).batch(id).term(highest));
+        stage.runMs(15_000);
+        assertThat(lease().term()).isGreaterThan(highest);
+    }
+
+    @Test
+    void aSourceThatTricklesItsLastBytesIsReplacedInTime() {
+        stage.shard(SHARD_A);
+        stage.box(1, 1);
+        stage.box(2, 1);
+        stage.runMs(13_000);
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(LEASE_MS);
+        Scripted trickler = stage.transport.transfers.getFirst();
+        stage.transport.script = Scripted::flow;
+        while (trickler.chunks < Chunks.COUNT - 1) {
+            stage.runMs(25);
+            trickler.chunks++;
+        }
+        trickler.unverifiedBytes = Stage.SEGMENT_BYTES / Chunks.COUNT - 40;
+        for (int step = 0; step < 10; step++) {
+            stage.runMs(100);
+            trickler.unverifiedBytes++;
+        }
+        assertThat(stage.transport.transfers).hasSize(2);
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void oneVeryLateAnswerDoesNotStopLostAsksFromBeingRepeated() {
+        stage.shard(SHARD_A);
+        Home viewer = stage.viewer(50);
+        stage.lost = _ -> true;
+        Ending.request(viewer);
+        stage.runMs(10_000);
+        stage.lost = _ -> false;
+        stage.deliver(stage.sent(AskDecoder.TEMPLATE_ID).getLast());
+        stage.runMs(10);
+        stage.lost = _ -> true;
+        stage.sent.clear();
+        Ending.request(viewer);
+        stage.runMs(1_500);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void aViewerWhoseTimersAreLateStillEndsInTime() {
+        for (int lateMs = 100; lateMs <= 500; lateMs += 20) {
+            stage.lateUs.put(Stage.address(lateMs), lateMs * 1_000L);
+            Ending ending = Ending.request(stage.viewer(lateMs));
+            stage.runMs(3_999);
+            assertThat(ending.ends).as("%d ms late", lateMs).hasSize(1);
+        }
+    }
+
+    @Test
+    void aViewerDoesNotBlameOthersForItsOwnLateness() {
+        stage.shard(SHARD_A);
+        stage.box(1, 1);
+        stage.runMs(13_000);
+        stage.lateUs.put(Stage.address(50), 300_000L);
+        Home viewer = stage.viewer(50);
+        Ending ending = Ending.request(viewer);
+        for (int turn = 0; turn < 3; turn++) {
+            stage.runMs(500);
+            stage.transport.transfers.getFirst().chunks += 10;
+        }
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isZero();
+        stage.transport.transfers.getFirst().complete();
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void workInARequestsLastMillisecondNeitherDelaysItsEndNorMakesTheViewerSpin() {
+        Home viewer = stage.viewer(50);
+        for (int timeUs = 100; timeUs <= 20_000; timeUs += 100) {
+            Ending ending = new Ending();
+            viewer.request(Stage.SEGMENT, timeUs, false, true, ending);
+            stage.after(timeUs, () -> assertThat(ending.ends).hasSize(1));
+            stage.runMs(21);
+        }
+    }
+
+    @Test
+    void aSourceThatUsesUpItsLeaseIsPaidAndNotBlamed() {
+        stage.shard(SHARD_A);
+        stage.lend(1, 1);
+        Home viewer = stage.viewer(50);
+        stage.transport.script = transfer -> transfer.flow(Stage.SEGMENT_BYTES / 5);
+        Ending ending = new Ending();
+        viewer.request(Stage.SEGMENT, 12_000_000, false, false, ending);
+        stage.runMs(12_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(stage.receipts.stream().mapToInt(Receipt::bytes).sum()).isEqualTo(Stage.SEGMENT_BYTES);
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_BROKEN)).isZero();
+    }
+
+    @Test
+    void aSegmentThatNoOriginHasEndsQuicklyAsUnavailable() {
+        stage.shard(SHARD_A);
+        stage.origin(50_000_000);
+        stage.runMs(2_000);
+        stage.transport.script = transfer -> stage.after(8_000, () -> transfer.finish(Transfer.End.TURNED_AWAY));
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(500);
+        assertThat(ending.ends).containsExactly("UNAVAILABLE");
+        assertThat(stage.transport.transfers).hasSizeLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void copiesLeaveRoomForTheHouseholdsOwnRequests() {
+        HomeLink link = stage.link(1);
+        Fetcher fetcher = new Fetcher(link, new Reach(link, 0), stage.transport);
+        for (int copy = 0; copy < Fetcher.MAX_OPEN; copy++) {
+            fetcher.stock(Stage.SEGMENT, false, 15_000_000, new Ending());
+        }
+        Ending ending = new Ending();
+        fetcher.request(Stage.SEGMENT, 4_000_000, false, true, ending);
+        assertThat(ending.ends).isEmpty();
+    }
+}

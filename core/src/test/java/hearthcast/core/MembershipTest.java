@@ -1,0 +1,186 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SHARD_A;
+import static hearthcast.core.Stage.SHARD_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Stage.Datagram;
+import hearthcast.core.box.Offer;
+import hearthcast.core.scheduler.BoxReport;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.wire.AckDecoder;
+import hearthcast.wire.BeatDecoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.JoinDecoder;
+import hearthcast.wire.WelcomeDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How boxes join shards, stay on their rosters and move between them. */
+class MembershipTest {
+    private static final long BOX = Stage.id(1);
+    private static final int MANY = 2_200;
+
+    private final Stage stage = new Stage(SHARD_A, SHARD_B);
+    private final List<Long> addresses = List.of(SHARD_A, SHARD_B);
+    private final List<Shard> shards = new ArrayList<>(List.of(stage.shard(SHARD_A), stage.shard(SHARD_B)));
+    private final int home = stage.homeShard(1);
+
+    @Test
+    void aBoxThatHasJustStartedWaitsOutTheLeasesThatItMayHaveIssued() {
+        stage.box(1, 1);
+        stage.runMs(Tuning.DEFAULT.maxLeaseUs() / 1_000);
+        assertThat(stage.sent(JoinDecoder.TEMPLATE_ID)).isEmpty();
+        stage.runMs(2_000);
+        assertThat(report(home).lending()).isTrue();
+        assertThat(report(home).shelves()).isOne();
+    }
+
+    @Test
+    void beatsAndJoinsThatWaitedInABufferDoNotKeepABoxThatHasGone() {
+        stage.lend(1, 1);
+        stage.lost = _ -> true;
+        stage.runMs(40_000);
+        assertThat(stage.sent(BeatDecoder.TEMPLATE_ID)).isNotEmpty();
+        stage.sent(BeatDecoder.TEMPLATE_ID).forEach(stage::deliver);
+        stage.sent(JoinDecoder.TEMPLATE_ID).forEach(stage::deliver);
+        assertThat(report(home).lending()).isFalse();
+    }
+
+    @Test
+    void aRestartedShardTakesNoJoinMeantForItsPredecessorAndSoonHasTheBoxBack() {
+        stage.lend(1, 1);
+        shards.set(home, stage.shard(addresses.get(home)));
+        stage.lost = _ -> true;
+        stage.sent(JoinDecoder.TEMPLATE_ID).forEach(stage::deliver);
+        assertThat(report(home).known()).isFalse();
+        stage.lost = _ -> false;
+        stage.runMs(19_500);
+        assertThat(report(home).lending()).isTrue();
+    }
+
+    @Test
+    void aLateCopyOfAJoinNeverReopensATerm() {
+        Home box = stage.box(1, 1);
+        while (!report(home).lending()) {
+            stage.runMs(10);
+        }
+        Datagram join = stage.sent(JoinDecoder.TEMPLATE_ID).getLast();
+        stage.runMs(10);
+        stage.lost = datagram -> datagram.type() == HelloDecoder.TEMPLATE_ID;
+        box.advertise(new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40));
+        stage.runMs(1);
+        long stampUs = join.read(new JoinDecoder()).stampUs();
+        stage.sent(WelcomeDecoder.TEMPLATE_ID).stream()
+                .filter(welcome -> welcome.read(new WelcomeDecoder()).stampUs() == stampUs)
+                .forEach(stage::deliver);
+        stage.runMs(10);
+        long terms = shards.get(home).counters().get(ShardCounter.TERMS);
+        stage.deliver(join);
+        assertThat(shards.get(home).counters().get(ShardCounter.TERMS)).isEqualTo(terms);
+    }
+
+    @Test
+    void aBoxThatCannotHearItsShardMovesOnAndComesHomeAfterwards() {
+        stage.lend(1, 1);
+        stage.lost = datagram -> datagram.from() == addresses.get(home);
+        stage.runMs(30_000);
+        assertThat(report(1 - home).lending()).isTrue();
+        stage.lost = _ -> false;
+        stage.runMs(60_000);
+        assertThat(report(home).lending()).isTrue();
+        assertThat(report(1 - home).lending()).isFalse();
+    }
+
+    @Test
+    void aBoxThatHasLeftStopsCountingAsAHolderWithinAMinuteAndCountsAgainOnItsReturn() {
+        stage.lend(1, 1);
+        assertThat(shards.get(home).explainTitle(0).leastCopies()).isOne();
+        stage.lost = _ -> true;
+        stage.runMs(60_000);
+        assertThat(shards.get(home).explainTitle(0).leastCopies()).isZero();
+        stage.lost = _ -> false;
+        stage.runMs(6_000);
+        assertThat(shards.stream()
+                        .mapToInt(shard -> shard.explainTitle(0).leastCopies())
+                        .sum())
+                .isOne();
+    }
+
+    @Test
+    void aBoxWhoseClockStoodStillWhileItSleptIsSoonAtWorkAgain() {
+        stage.lend(1, 1);
+        stage.sleep(Stage.address(1), 20_000_000);
+        stage.runMs(35_000);
+        for (int second = 0; second < 30; second++) {
+            assertThat(report(home).lending()).isTrue();
+            stage.runMs(1_000);
+        }
+    }
+
+    @Test
+    void aChangedOfferReachesTheShardAtOnce() {
+        Home box = stage.box(1, 2);
+        stage.runMs(13_000);
+        box.advertise(new Offer(1, 2_500_000, 1L << 30));
+        stage.runMs(1_000);
+        assertThat(report(home).slots()).isOne();
+        assertThat(report(home).lending()).isTrue();
+    }
+
+    @Test
+    void aDrainingShardsBoxesMoveOn() {
+        stage.lend(1, 1);
+        shards.get(home).drain(true);
+        stage.runMs(45_000);
+        assertThat(report(home).lending()).isFalse();
+        assertThat(report(1 - home).lending()).isTrue();
+    }
+
+    @Test
+    void aLargeShardSpendsLittleOnIdleBoxesAndKeepsThemThroughout() {
+        startMany();
+        for (int second = 0; second < 110; second++) {
+            stage.runMs(1_000);
+            assertThat(lendingTo(0) + lendingTo(1)).isEqualTo(MANY);
+        }
+        long datagrams = stage.sent(BeatDecoder.TEMPLATE_ID).size()
+                + stage.sent(AckDecoder.TEMPLATE_ID).size();
+        assertThat((double) datagrams / MANY / 110).as("a second for each box").isLessThan(1.27 / 7);
+    }
+
+    @Test
+    void manyBoxesThatCannotHearTheirShardAllLeaveIt() {
+        startMany();
+        stage.lost = datagram -> datagram.from() == SHARD_A;
+        stage.runMs(42_000);
+        assertThat(lendingTo(1)).isEqualTo(MANY);
+    }
+
+    @Test
+    void manyBoxesReturnToARestartedShardInTime() {
+        startMany();
+        shards.set(0, stage.shard(SHARD_A));
+        stage.runMs(19_500);
+        assertThat(lendingTo(0) + lendingTo(1)).isEqualTo(MANY);
+    }
+
+    private void startMany() {
+        stage.lend(MANY, 1);
+        stage.runMs(17_000);
+        stage.sent.clear();
+    }
+
+    private BoxReport report(int shard) {
+        return shards.get(shard).explainBox(BOX);
+    }
+
+    private long lendingTo(int shard) {
+        return IntStream.rangeClosed(1, MANY)
+                .filter(serial -> shards.get(shard).explainBox(Stage.id(serial)).lending())
+                .count();
+    }
+}

@@ -1,0 +1,279 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.Stage.Datagram;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Mac;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.origin.Origin;
+import hearthcast.core.origin.OriginCounter;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Outbound;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AskDecoder;
+import hearthcast.wire.BeatDecoder;
+import hearthcast.wire.EnvelopeDecoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.HelloEncoder;
+import hearthcast.wire.JoinDecoder;
+import hearthcast.wire.JoinEncoder;
+import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.ReportDecoder;
+import hearthcast.wire.Router;
+import hearthcast.wire.StatusDecoder;
+import hearthcast.wire.StockDecoder;
+import hearthcast.wire.StockEncoder;
+import hearthcast.wire.WelcomeDecoder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * An enrolled home can seal anything, for a server or under a grant's key. Whatever it seals, the cores run on and serve the
+ * others.
+ */
+class NonsenseTest {
+    private static final long[] EXTREMES = {
+        0, -1, 1, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE, 0x7fc00000, 0x7f800000
+    };
+
+    private static final int ROUNDS = 2_000;
+
+    private Random random;
+    private Stage stage;
+    private Shard shard;
+    private Origin origin;
+
+    @Property(seed = "4", tries = 40)
+    void serversSurviveSealedNonsense(@ForAll long seed) {
+        begin(seed);
+        for (long segment : new long[] {SEGMENT, Stage.LIVE + 5}) {
+            Ending.request(stage.viewer(50), segment);
+            stage.runMs(600);
+        }
+        Puppet puppet = new Puppet(stage, 52);
+        puppet.review(puppet.run(SEGMENT), Outcome.SLOW, 1e6f);
+        Map<Integer, List<Datagram>> honest = stage.sent.stream()
+                .filter(datagram -> datagram.to() == SHARD_A && datagram.from() != Stage.ORIGIN)
+                .collect(Collectors.groupingBy(Datagram::type, TreeMap::new, Collectors.toList()));
+        assertThat(honest.keySet())
+                .contains(
+                        HelloDecoder.TEMPLATE_ID,
+                        JoinDecoder.TEMPLATE_ID,
+                        BeatDecoder.TEMPLATE_ID,
+                        StockDecoder.TEMPLATE_ID,
+                        AskDecoder.TEMPLATE_ID,
+                        ReportDecoder.TEMPLATE_ID);
+        stage.box(2, 2);
+        babble(honest.values(), (model, _) -> model.bytes());
+        assertThat(shard.counters().get(ShardCounter.DATAGRAMS_MALFORMED)).isPositive();
+        assertThat(origin.counters().get(OriginCounter.DATAGRAMS_REFUSED)).isPositive();
+        playedBy(51);
+
+        // Now they come from many homes, whose bookings are as good as anyone's until they end.
+        babble(honest.values(), this::freshened);
+        stage.runMs(70_000);
+        assertThat(playedBy(53)).isEqualTo(SEGMENT);
+    }
+
+    @Property(seed = "6", tries = 40)
+    void aBoxSurvivesAHoldersNonsense(@ForAll long seed) {
+        begin(seed);
+        Puppet holder = new Puppet(stage, 50);
+        List<Puppet.Run> runs = List.of(holder.run(SEGMENT), holder.run(Stage.LIVE + 5));
+        stage.lost = datagram -> datagram.from() == Stage.address(50);
+        for (int round = 0; round < ROUNDS; round++) {
+            Puppet.Run run = any(runs);
+            holder.request(
+                    run,
+                    run.grant().segment() + random.nextInt(8),
+                    Chunks.first(run.grant().chunks()),
+                    Chunks.rangeEnd(run.grant().chunks()));
+            Datagram model = stage.sent.getLast();
+            stage.deliver(new Datagram(model.from(), model.to(), mutateAndSeal(model.bytes(), run.key())));
+            stage.runMs(round % 10 == 0 ? 70 : 0);
+        }
+        stage.runMs(5_000);
+        stage.transport.script = Scripted::flow;
+        Ending ending = Ending.request(stage.viewer(51));
+        stage.runMs(4_000);
+        assertThat(ending.played).isEqualTo(SEGMENT);
+        assertThat(stage.leases).anyMatch(ticket -> ticket.holder() == Stage.id(51) && !ticket.isCentral());
+    }
+
+    @Property(seed = "7", tries = 40)
+    void aViewerSurvivesABoxsNonsenseAndEndsEveryRequestInTime(@ForAll long seed) {
+        begin(seed);
+        Home viewer = stage.viewer(50);
+        stage.checksSlots = false;
+        stage.lost = datagram -> {
+            boolean isLie = datagram.type() == StatusDecoder.TEMPLATE_ID && datagram.from() == Stage.address(1);
+            for (int copy = 0; isLie && copy < 2 && stage.sent.size() < 20_000; copy++) {
+                Datagram lie =
+                        new Datagram(datagram.from(), datagram.to(), mutateAndSeal(datagram.bytes(), keyOf(datagram)));
+                stage.after(random.nextInt(4_000, 300_000), () -> stage.deliver(lie));
+            }
+            return isLie;
+        };
+        for (int sequence = 0; sequence < 30; sequence++) {
+            Ending ending = Ending.request(viewer, SEGMENT + sequence);
+            stage.after(4_000_000, () -> assertThat(ending.ends).hasSize(1));
+            stage.runMs(1_000);
+        }
+        stage.stop(Stage.address(1));
+        stage.box(2, 2);
+        stage.runMs(13_000);
+        stage.transport.script = Scripted::flow;
+        Ending ending = Ending.request(viewer, SEGMENT + 32);
+        stage.runMs(4_000);
+        assertThat(ending.played).isEqualTo(SEGMENT + 32);
+    }
+
+    /** What servers tell homes is sealed too, and a stranger can only repeat it, cut it short or spoil it. */
+    @Property(seed = "8", tries = 20)
+    void aHomeRefusesWhateverIsNotSealedForItAndShrugsOffRepeats(@ForAll long seed) {
+        begin(seed);
+        stage.transport.script = Scripted::flow;
+        Home viewer = stage.viewer(50);
+        Ending.request(viewer);
+        stage.runMs(2_000);
+        List<Datagram> honest = List.copyOf(stage.sent);
+        for (int round = 0; round < ROUNDS; round++) {
+            Datagram model = any(honest);
+            byte[] spoilt = mutateAndSeal(model.bytes(), Key.ZERO);
+            byte[] cut = Arrays.copyOf(spoilt, random.nextBoolean() ? spoilt.length : random.nextInt(spoilt.length));
+            stage.deliver(new Datagram(model.from(), Stage.address(random.nextBoolean() ? 1 : 50), cut));
+            stage.deliver(new Datagram(model.from(), Stage.address(random.nextBoolean() ? 1 : 50), model.bytes()));
+            stage.runMs(round % 10 == 0 ? 20 : 0);
+        }
+        assertThat(viewer.counters().get(HomeCounter.DATAGRAMS_REFUSED)).isGreaterThan(ROUNDS / 3);
+        assertThat(stage.leases).hasSize(1);
+        Ending ending = Ending.request(viewer, SEGMENT + 1);
+        stage.runMs(4_000);
+        assertThat(ending.played).isEqualTo(SEGMENT + 1);
+        assertThat(stage.leases.getLast().box()).isEqualTo(Stage.id(1));
+    }
+
+    private void babble(Collection<List<Datagram>> byType, BiFunction<Datagram, Integer, byte[]> prepare) {
+        for (int round = 0; round < ROUNDS; round++) {
+            Datagram model = any(any(List.copyOf(byType)));
+            byte[] bytes = prepare.apply(model, round);
+            long home = Inbound.claimedHome(new UnsafeBuffer(bytes), bytes.length);
+            byte[] nonsense = mutateAndSeal(bytes, Stage.KEYS.credentials(home).key());
+            stage.deliver(new Datagram(model.from(), round % 8 == 0 ? Stage.ORIGIN : SHARD_A, nonsense));
+            stage.runMs(round % 10 == 0 ? 70 : 0);
+        }
+    }
+
+    /** A new viewer has a lease on a box within a second, and plays. */
+    private long playedBy(int viewer) {
+        stage.transport.script = Scripted::flow;
+        Ending ending = Ending.request(stage.viewer(viewer));
+        stage.runMs(1_000);
+        assertThat(stage.leases).anyMatch(ticket -> !ticket.isCentral() && ticket.holder() == Stage.id(viewer));
+        stage.runMs(3_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        return ending.played;
+    }
+
+    private void begin(long seed) {
+        random = new Random(seed);
+        stage = new Stage(SHARD_A);
+        stage.catalog = Stage.catalog(
+                new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 40, 1), new Track(400, 200_000, 4_000, 40, Track.NONE));
+        shard = stage.shard(SHARD_A);
+        origin = stage.origin(1_000_000);
+        stage.routers.add(Router.RESTRICTED, 1);
+        stage.box(1, new Offer(2, 4 * Stage.UPLINK_BYTES_PER_S, 1L << 40), MemoryCache.full(stage.catalog));
+        stage.runMs(11_000);
+        origin.onPublished(Stage.LIVE + 5);
+        stage.runMs(100);
+    }
+
+    /** With a new number, term or sequence, so that the shard does not dismiss it unread. */
+    private byte[] freshened(Datagram model, int round) {
+        UnsafeBuffer buffer = new UnsafeBuffer(model.bytes().clone());
+        int body = Outbound.OVERHEAD_BYTES - Long.BYTES;
+        if (model.type() == AskDecoder.TEMPLATE_ID) {
+            buffer.putLong(EnvelopeDecoder.homeEncodingOffset(), Stage.id(100 + round));
+        } else if (model.type() == StockDecoder.TEMPLATE_ID) {
+            new StockEncoder().wrap(buffer, body).sequence(1_000 + round);
+        } else if (model.type() == JoinDecoder.TEMPLATE_ID && round > ROUNDS / 2) {
+            stage.link(1)
+                    .sendPadded(
+                            SHARD_A,
+                            stage.link(1)
+                                    .begin(new HelloEncoder())
+                                    .clockUs(0)
+                                    .server(0)
+                                    .aside((short) 0),
+                            Sizes.HELLO_BYTES);
+            stage.runMs(5);
+            WelcomeDecoder welcome = stage.sent.reversed().stream()
+                    .filter(sent -> sent.type() == WelcomeDecoder.TEMPLATE_ID
+                            && sent.from() == SHARD_A
+                            && sent.to() == model.from())
+                    .findFirst()
+                    .orElseThrow()
+                    .read(new WelcomeDecoder());
+            new JoinEncoder()
+                    .wrap(buffer, body)
+                    .term(round)
+                    .stampUs(welcome.stampUs())
+                    .cookie(welcome.cookie());
+        }
+        return buffer.byteArray();
+    }
+
+    /** The key of the grant that a status is about. */
+    private Key keyOf(Datagram status) {
+        int number = status.read(new StatusDecoder()).grant();
+        return stage.sent.reversed().stream()
+                .filter(sent -> sent.type() == NoticeDecoder.TEMPLATE_ID)
+                .map(sent -> sent.read(new NoticeDecoder()))
+                .filter(notice -> notice.permit().number() == number)
+                .map(notice ->
+                        stage.link(1).mac().grantKey(Fields.grant(Stage.id(1), notice.holder(), notice.permit())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private <T> T any(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private byte[] mutateAndSeal(byte[] honest, Key key) {
+        byte[] bytes = honest.clone();
+        UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+        int sealed = buffer.getShort(EnvelopeDecoder.sealedBytesEncodingOffset());
+        for (int changes = 1 + random.nextInt(4); changes > 0; changes--) {
+            int at = random.nextInt(EnvelopeDecoder.BLOCK_LENGTH, sealed);
+            long extreme = EXTREMES[random.nextInt(EXTREMES.length)];
+            switch (random.nextInt(6)) {
+                case 0 -> buffer.putInt(at, (int) extreme);
+                case 1 -> buffer.putLong(at, extreme);
+                default -> bytes[at] = (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(3) - 1);
+            }
+        }
+        buffer.putLong(sealed, new Mac().use(key).of(buffer, sealed));
+        return bytes;
+    }
+}

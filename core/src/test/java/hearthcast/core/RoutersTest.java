@@ -1,0 +1,165 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.Stage.Datagram;
+import hearthcast.core.origin.Origin;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.Purpose;
+import hearthcast.wire.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Homes behind routers: what they learn about them, and who is introduced to whom. */
+class RoutersTest {
+    private static final List<Router> KINDS =
+            List.of(Router.OPEN, Router.RESTRICTED, Router.PORT_RESTRICTED, Router.SYMMETRIC);
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final Shard shard = stage.shard(SHARD_A);
+
+    /** With a cap of nothing, the origin only gives homes a second opinion on their address. */
+    RoutersTest() {
+        stage.origin(0);
+        stage.transport.script = Scripted::flow;
+    }
+
+    static Stream<List<Router>> pairs() {
+        return KINDS.stream().flatMap(box -> KINDS.stream().map(viewer -> List.of(box, viewer)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("pairs")
+    void homesLearnTheirRoutersAndAreIntroducedJustIfTheyCanConnect(List<Router> pair) {
+        stage.routers.add(pair.getFirst(), 1);
+        stage.routers.add(pair.getLast(), 50);
+        Home box = stage.box(1, 1);
+        Home viewer = stage.viewer(50);
+        stage.runMs(13_000);
+        assertThat(List.of(box.router(), viewer.router())).isEqualTo(pair);
+        assertThat(shard.explainBox(Stage.id(1)).router()).isEqualTo(pair.getFirst());
+
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        boolean possible =
+                !pair.contains(Router.SYMMETRIC) || pair.contains(Router.OPEN) || pair.contains(Router.RESTRICTED);
+        assertThat(ending.ends).containsExactly(possible ? "PLAYED" : "NO_CAPACITY");
+        assertThat(shard.counters().get(ShardCounter.LEASES)).isEqualTo(possible ? 1 : 0);
+        assertThat(stage.sent).noneMatch(datagram -> Routers.isLan(datagram.to()));
+    }
+
+    @Test
+    void relaysAreOnlyEnlistedForViewersWhoCanReachThem() {
+        Origin origin = stage.origin(50_000_000);
+        for (int serial = 1; serial <= 40; serial++) {
+            stage.routers.add(serial <= 20 ? Router.PORT_RESTRICTED : Router.RESTRICTED, serial);
+        }
+        stage.routers.add(Router.SYMMETRIC, 50);
+        Home viewer = stage.viewer(50);
+        stage.lend(40, 2);
+        origin.onPublished(Stage.LIVE + 10);
+        stage.runMs(100);
+        Ending ending = Ending.request(viewer, Stage.LIVE + 10);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_CONNECTED)).isPositive();
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_UNREACHABLE)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RESTRICTED", "PORT_RESTRICTED", "SYMMETRIC"})
+    void aPrivateAddressGoesOnlyToAHomeBehindTheSameRouter(Router kind) {
+        stage.routers.add(kind, 1, 50);
+        stage.routers.add(Router.RESTRICTED, 51);
+        Home neighbour = stage.viewer(50);
+        Home stranger = stage.viewer(51);
+        stage.lend(1, 1);
+
+        Ending outside = Ending.request(stranger);
+        stage.runMs(4_000);
+        assertThat(outside.ends).containsExactly("PLAYED");
+        assertThat(namedAddresses()).isNotEmpty().noneMatch(Routers::isLan);
+
+        Ending inside = Ending.request(neighbour);
+        stage.runMs(4_000);
+        assertThat(inside.ends).containsExactly("PLAYED");
+        assertThat(namedAddresses()).anyMatch(Routers::isLan);
+    }
+
+    /** Or one home could have another send datagrams to its own loopback or its own network. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, ffff7f000001", "0, ffff0a000009", "fe80000000000000, 1", "ff02000000000000, 1"})
+    void anIpv6AddressThatIsNotGlobalIsPassedOnToNobody(String high, String low) {
+        stage.routers.add(Router.PORT_RESTRICTED, 1);
+        stage.routers.ipv6.put(Stage.address(1), Address.of(0x2001_0db8_0000_0000L, 1, 4_000));
+        stage.lend(1, 1);
+        long claimed = Address.of(Long.parseUnsignedLong(high, 16), Long.parseUnsignedLong(low, 16), 53);
+        new Puppet(stage, 50)
+                .ask(
+                        SEGMENT,
+                        Purpose.PLAY,
+                        ask -> Fields.write(claimed, ask.candidates().ipv6()));
+        stage.runMs(10);
+        assertThat(namedAddresses()).contains(Stage.address(50)).doesNotContain(claimed);
+    }
+
+    @Test
+    void anAddressThatHasNotAnsweredGetsAtMostThreeTimesWhatWasSentInItsName() {
+        for (int serial = 1; serial <= 8; serial++) {
+            stage.routers.add(Router.PORT_RESTRICTED, serial);
+        }
+        stage.lend(8, 1);
+        Puppet silent = new Puppet(stage, 50);
+        stage.sent.clear();
+        silent.ask(SEGMENT, Purpose.STARTUP, ask -> ask.spares((short) 3));
+        stage.runMs(2_000);
+        assertThat(silent.runs).hasSize(Sizes.MAX_GRANTS);
+        assertThat(bytes(datagram -> datagram.to() == Stage.address(50))).isLessThanOrEqualTo(3 * Sizes.ASK_BYTES);
+
+        stage.sent.clear();
+        silent.request(silent.runs.getFirst(), SEGMENT, 0, Chunks.COUNT);
+        stage.runMs(10_000);
+        assertThat(silent.leases).hasSize(1);
+        assertThat(bytes(datagram -> datagram.to() == Stage.address(50)))
+                .isLessThanOrEqualTo(3 * bytes(datagram -> datagram.from() == Stage.address(50)));
+    }
+
+    private int bytes(Predicate<Datagram> which) {
+        return stage.sent.stream()
+                .filter(which)
+                .mapToInt(datagram -> datagram.bytes().length)
+                .sum();
+    }
+
+    /** Every address that the shard has told one home to find another at. */
+    private List<Long> namedAddresses() {
+        List<Long> named = new ArrayList<>();
+        for (Datagram datagram : stage.sent(NoticeDecoder.TEMPLATE_ID)) {
+            NoticeDecoder notice = datagram.read(new NoticeDecoder());
+            named.addAll(List.of(Fields.address(notice.address()), Fields.address(notice.alternate())));
+        }
+        for (Datagram datagram : stage.sent(AnswerDecoder.TEMPLATE_ID)) {
+            for (AnswerDecoder.GrantsDecoder grant :
+                    datagram.read(new AnswerDecoder()).grants()) {
+                named.addAll(List.of(Fields.address(grant.address()), Fields.address(grant.alternate())));
+            }
+        }
+        return named;
+    }
+}

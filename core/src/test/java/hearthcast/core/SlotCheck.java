@@ -1,0 +1,41 @@
+package hearthcast.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.auth.Ticket;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Promise 3 as holders see it: the leases that they may still use on a box are never more than its slots. */
+final class SlotCheck {
+    private final Map<Long, Integer> advertised = new HashMap<>();
+    private final Map<Long, Map<Long, Long>> expiresUsBySeal = new HashMap<>();
+    private final Set<Long> ended = new HashSet<>();
+
+    void onAdvertised(long box, int slots, long nowUs) {
+        advertised.put(box, slots);
+        check(box, nowUs);
+    }
+
+    void onLease(Ticket ticket, long expiresUs, long nowUs) {
+        if (!ticket.isCentral()) {
+            leases(ticket.box()).put(ticket.seal(), expiresUs);
+            check(ticket.box(), nowUs);
+        }
+    }
+
+    void onEnd(Ticket ticket) {
+        ended.add(ticket.seal());
+    }
+
+    private void check(long box, long nowUs) {
+        leases(box).entrySet().removeIf(lease -> lease.getValue() <= nowUs || ended.contains(lease.getKey()));
+        assertThat(leases(box).size()).as("leases on box %d", box).isLessThanOrEqualTo(advertised.get(box));
+    }
+
+    private Map<Long, Long> leases(long box) {
+        return expiresUsBySeal.computeIfAbsent(box, _ -> new HashMap<>());
+    }
+}

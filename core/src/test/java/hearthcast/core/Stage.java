@@ -1,0 +1,417 @@
+package hearthcast.core;
+
+import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Keyring;
+import hearthcast.core.auth.Receipt;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.box.Cache;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Topology;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.CreditLog;
+import hearthcast.core.ledger.Front;
+import hearthcast.core.ledger.MemoryReceiptStore;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.origin.Origin;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transport;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Outbound;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/**
+ * A few cores on a network that a test can watch, cut and replay, with a clock that it moves. No two starts of a core read
+ * the same time from it, and promise 3 is checked whenever a lease arrives.
+ */
+final class Stage implements Directory {
+    static final long SHARD_A = Address.of(0x0c000001, 7_000);
+    static final long SHARD_B = Address.of(0x0c000002, 7_000);
+    static final long ORIGIN = Address.of(0x0c000003, 7_000);
+    static final long LEDGER = Address.of(0x0c000004, 7_000);
+    static final long SEGMENT = SegmentKey.of(0, 0, 0);
+    static final long LIVE = SegmentKey.of(1, 0, 0);
+    static final int SEGMENT_BYTES = 2_000_000;
+    static final int UPLINK_BYTES_PER_S = 2_500_000;
+    static final Keyring KEYS = new Keyring(Map.of(0, new Key(11, 13)), 0, Set.of());
+
+    /** From a request to its lease: a round trip to the shard and one to the box. */
+    static final int LEASE_MS = 18;
+
+    private static final int MOST_WAKES_AT_ONE_INSTANT = 1_000;
+
+    record Datagram(long from, long to, byte[] bytes) {
+        int type() {
+            return new UnsafeBuffer(bytes).getShort(Outbound.OVERHEAD_BYTES - Long.BYTES - 6);
+        }
+
+        <M extends MessageDecoderFlyweight> M read(M message) {
+            Inbound inbound = new Inbound();
+            inbound.frame(new UnsafeBuffer(bytes), bytes.length);
+            return inbound.read(message);
+        }
+    }
+
+    private record Event(long atUs, long order, Runnable action) {}
+
+    final List<Datagram> sent = new ArrayList<>();
+    final List<Ticket> leases = new ArrayList<>();
+    final List<Receipt> receipts = new ArrayList<>();
+    final ScriptedTransport transport = new ScriptedTransport(this);
+    final Routers routers = new Routers();
+    Predicate<Datagram> lost = _ -> false;
+    long nowUs = 1_000_000;
+    long asks;
+
+    /** Off only where a box lies about its leases. */
+    boolean checksSlots = true;
+
+    /** What homes that start from now on fetch with. */
+    Transport fetchingWith = transport;
+
+    /** Runs the arrival of each datagram that is not lost. */
+    Consumer<Runnable> path = arrival -> after(4_000, arrival);
+
+    /** How late the timers of the node at each address are. */
+    final Map<Long, Long> lateUs = new HashMap<>();
+
+    /** How far the calendar of the node at each address is ahead. */
+    final Map<Long, Long> aheadMs = new HashMap<>();
+
+    Catalog catalog = catalog(new Track(4_000, SEGMENT_BYTES, 4_000, 1, Track.NONE));
+
+    private Topology topology;
+    private final Map<Long, Host> hosts = new HashMap<>();
+    private final Map<Long, Source> sources = new HashMap<>();
+    private final SlotCheck slots = new SlotCheck();
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long order;
+
+    Stage(Long... shards) {
+        topology = new Topology(
+                List.of(new Region("east", List.of(shards), Region.UNLIMITED)),
+                List.of(),
+                List.of(List.of(LEDGER)),
+                true);
+    }
+
+    /** A film with these tracks, and a live match. */
+    static Catalog catalog(Track... tracks) {
+        return Catalog.of(List.of(
+                new Title(0, "film", List.of(tracks), false, 1, 0),
+                new Title(1, "match", List.of(new Track(4_000, SEGMENT_BYTES, 4_000, 0, Track.NONE)), true, 0, 0)));
+    }
+
+    static Catalog film(int segments) {
+        return catalog(new Track(4_000, SEGMENT_BYTES, 4_000, segments, Track.NONE, SEGMENT_BYTES));
+    }
+
+    static long id(int serial) {
+        return HomeId.of(0, 0, serial);
+    }
+
+    /** Public, unless the home has been put behind one of the {@link #routers}. */
+    static long address(int serial) {
+        return Address.of(0x0b000000 + serial, 4_000);
+    }
+
+    @Override
+    public Topology topology() {
+        return topology;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    /** Starts a shard, in place of any that had the address. */
+    Shard shard(long address) {
+        int place = topology.regions().getFirst().shards().indexOf(address);
+        return start(address, env -> new Shard(env, 0, place, this, () -> KEYS, Tuning.DEFAULT));
+    }
+
+    /** The place of the shard that is the box's first choice. */
+    int homeShard(int serial) {
+        return topology.regions().getFirst().choice(id(serial), 0);
+    }
+
+    Origin origin(long capBytesPerS) {
+        topology = new Topology(topology.regions(), List.of(ORIGIN), topology.ledgerGroups(), true);
+        Origin origin =
+                start(ORIGIN, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
+        sources.put(HomeId.ORIGIN, origin);
+        return origin;
+    }
+
+    /** Starts a ledger of one replica, which commits at once. */
+    Accounts ledger() {
+        Accounts accounts = new Accounts();
+        CreditLog log = new CreditLog() {
+            @Override
+            public int leader() {
+                return 0;
+            }
+
+            @Override
+            public void append(byte[] entry, Completion completion) {
+                after(0, () -> completion.onCommitted(accounts.apply(ByteBuffer.wrap(entry))));
+            }
+        };
+        start(LEDGER, env -> new Front(env, 0, 0, () -> KEYS, log));
+        return accounts;
+    }
+
+    /** A 20 Mbps box that holds the whole catalogue. */
+    Home box(int serial, int slots) {
+        return box(serial, new Offer(slots, UPLINK_BYTES_PER_S, 1L << 40), MemoryCache.full(catalog));
+    }
+
+    Home box(int serial, Offer offer, Cache cache) {
+        return home(serial, new Home.Box(offer, cache, new UptimeHistory(), new MemoryReceiptStore()));
+    }
+
+    /** Starts boxes 1 to {@code count}, and waits until they have joined. */
+    void lend(int count, int slots) {
+        for (int serial = 1; serial <= count; serial++) {
+            box(serial, slots);
+        }
+        runMs(13_000);
+    }
+
+    Home viewer(int serial) {
+        return home(serial, null);
+    }
+
+    /** The latest start of the box or origin that a ticket names. */
+    Source source(Ticket ticket) {
+        return sources.get(ticket.box());
+    }
+
+    /** Takes a core away for a while, in which its clock stands still. */
+    void sleep(long address, long forUs) {
+        Host host = hosts.remove(address);
+        after(forUs, () -> {
+            hosts.put(address, host);
+            host.leadUs -= forUs;
+            host.wakeUs = Long.MAX_VALUE;
+            host.wakeAt(host.nowUs());
+        });
+    }
+
+    void stop(long address) {
+        hosts.remove(address);
+    }
+
+    void after(long delayUs, Runnable action) {
+        events.add(new Event(nowUs + delayUs, order++, action));
+    }
+
+    void runMs(long ms) {
+        long untilUs = nowUs + ms * 1_000;
+        while (!events.isEmpty() && events.peek().atUs <= untilUs) {
+            Event event = events.poll();
+            nowUs = Math.max(nowUs, event.atUs);
+            event.action.run();
+        }
+        nowUs = untilUs;
+    }
+
+    void deliver(Datagram datagram) {
+        Host host = hosts.get(routers.inbound(datagram.from, datagram.to));
+        if (host != null) {
+            host.node.onDatagram(new UnsafeBuffer(datagram.bytes), datagram.bytes.length, datagram.from);
+        }
+    }
+
+    List<Datagram> sent(int type) {
+        return sent.stream().filter(datagram -> datagram.type() == type).toList();
+    }
+
+    /** That of the core at this address, if there is one. */
+    Env env(long address) {
+        return hosts.containsKey(address) ? hosts.get(address) : new Host(address);
+    }
+
+    /** Lets a test say whatever it likes in a home's name. */
+    HomeLink link(int serial) {
+        return new HomeLink(
+                env(address(serial)),
+                KEYS.credentials(id(serial)),
+                this,
+                Tuning.DEFAULT,
+                Witness.NONE,
+                new Counters<>(HomeCounter.class));
+    }
+
+    <N extends Node> N start(long address, Function<Env, N> core) {
+        Host host = new Host(address);
+        N node = core.apply(host);
+        host.node = node;
+        hosts.put(address, host);
+        host.wakeAt(host.nowUs());
+        return node;
+    }
+
+    private Home home(int serial, Home.Box box) {
+        Home home = start(
+                address(serial),
+                env -> new Home(
+                        env,
+                        KEYS.credentials(id(serial)),
+                        this,
+                        fetchingWith,
+                        Tuning.DEFAULT,
+                        new Watcher(id(serial), env),
+                        box));
+        sources.put(id(serial), home);
+        return home;
+    }
+
+    private final class Watcher implements Witness {
+        private final long id;
+        private final Env env;
+
+        Watcher(long id, Env env) {
+            this.id = id;
+            this.env = env;
+        }
+
+        @Override
+        public void leaseArrived(Ticket ticket, long expiresUs) {
+            leases.add(ticket);
+            if (checksSlots) {
+                slots.onLease(ticket, nowUs + expiresUs - env.nowUs(), nowUs);
+            }
+        }
+
+        @Override
+        public void leaseGivenUp(Ticket ticket) {
+            slots.onEnd(ticket);
+        }
+
+        @Override
+        public void leaseSpent(Ticket ticket) {
+            slots.onEnd(ticket);
+        }
+
+        @Override
+        public void slotsAdvertised(int count) {
+            slots.onAdvertised(id, count, nowUs);
+        }
+
+        @Override
+        public void askSent(boolean forCopy) {
+            asks++;
+        }
+
+        @Override
+        public void receiptHeld(Receipt receipt) {
+            receipts.add(receipt);
+        }
+    }
+
+    private final class Host implements Env {
+        private final long address;
+        private long leadUs = 100_000_000 + Math.floorMod(Scatter.mix(order++), 1_000_000_000L);
+        private Node node;
+        private long wakeUs = Long.MAX_VALUE;
+        private long wokenUs;
+        private int wakes;
+
+        Host(long address) {
+            this.address = address;
+        }
+
+        @Override
+        public long nowUs() {
+            return nowUs + leadUs;
+        }
+
+        @Override
+        public long wallMs() {
+            return 1_800_000_000_000L + nowUs / 1_000 + aheadMs.getOrDefault(address, 0L);
+        }
+
+        @Override
+        public void send(long to, DirectBuffer buffer, int length) {
+            send(routers.outbound(address, to), to, buffer, length);
+        }
+
+        @Override
+        public void sendNear(long to, DirectBuffer buffer, int length) {
+            routers.outbound(address, to);
+        }
+
+        @Override
+        public void sendAside(long to, DirectBuffer buffer, int length) {
+            send(address + 1, to, buffer, length);
+        }
+
+        @Override
+        public List<Long> ownAddresses() {
+            Long ipv6 = routers.ipv6.get(address);
+            return ipv6 == null ? List.of(routers.own(address)) : List.of(routers.own(address), ipv6);
+        }
+
+        @Override
+        public void wakeAt(long atUs) {
+            if (atUs < wakeUs) {
+                wakeUs = atUs;
+                events.add(new Event(atUs - leadUs + lateUs.getOrDefault(address, 0L), order++, () -> wake(atUs)));
+            }
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        private void send(long from, long to, DirectBuffer buffer, int length) {
+            Datagram datagram = new Datagram(from, to, new byte[length]);
+            buffer.getBytes(0, datagram.bytes);
+            sent.add(datagram);
+            if (!lost.test(datagram)) {
+                path.accept(() -> deliver(datagram));
+            }
+        }
+
+        private void wake(long atUs) {
+            if (wakeUs == atUs && hosts.get(address) == this) {
+                wakes = wokenUs == nowUs ? wakes + 1 : 0;
+                if (wakes > MOST_WAKES_AT_ONE_INSTANT) {
+                    throw new AssertionError(Address.format(address) + " spins: it keeps asking to be woken now");
+                }
+                wokenUs = nowUs;
+                wakeUs = Long.MAX_VALUE;
+                node.onWake();
+            }
+        }
+    }
+}

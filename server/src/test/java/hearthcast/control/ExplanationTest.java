@@ -1,0 +1,46 @@
+package hearthcast.control;
+
+import static hearthcast.control.TestCluster.title;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.auth.Key;
+import hearthcast.core.scheduler.BoxReport;
+import hearthcast.core.scheduler.TitleReport;
+import hearthcast.directory.Settings;
+import hearthcast.wire.Router;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExplanationTest {
+    private final Settings settings =
+            SettingsRules.found(new Command.Found(TestCluster.builder().build(), new Key(1, 2), ""), 1);
+
+    @Test
+    void aTitleIsExplainedByItsWorstShard() {
+        TitleReport well = new TitleReport(true, 64, 64, 3, 0, 10, false, 125_000);
+        TitleReport bare = new TitleReport(true, 64, 64, 0, 0, 10, true, 0);
+
+        assertThat(Explanation.ofTitle(title(0, "film"), false, settings, List.of(well, well)))
+                .containsExactly(
+                        "Nothing stands in its way.",
+                        "20 boxes are lending and each shard has at least 3 copies of its parts. Central allows 2 Mbps.");
+        assertThat(String.join(" ", Explanation.ofTitle(title(0, "film"), false, settings, List.of(well, bare))))
+                .contains("on no box", "1 of 2 shards");
+        assertThat(Explanation.ofTitle(title(0, "film"), false, settings, List.of(bare)))
+                .anyMatch(line -> line.startsWith("No origin"));
+    }
+
+    @Test
+    void aBoxIsExplainedByTheShardThatItLendsTo() {
+        BoxReport left = new BoxReport(true, false, false, 4, 0, 9, 1, 1, 1, Router.OPEN, false);
+        BoxReport distrusted = new BoxReport(true, true, false, 4, 0, 9, 1, 0.05, 1, Router.OPEN, false);
+
+        assertThat(Explanation.ofBox(7, settings, List.of(left, distrusted)).getFirst())
+                .contains("until its trust recovers");
+        assertThat(Explanation.ofBox(7, settings, List.of(left)).getFirst()).contains("stopped lending");
+        assertThat(Explanation.ofBox(7, settings, List.of()).getFirst()).contains("offline");
+        assertThat(Explanation.ofBox(7, SettingsRules.apply(settings, new Command.Revoke(7, true), 2), List.of(left))
+                        .getFirst())
+                .contains("revoked");
+    }
+}
