@@ -85,7 +85,7 @@
       <validValue name="LEASED">2</validValue>
       <validValue name="REFUSED">3</validValue>
     </enum>
-    <set name="AskFlags" encodingType="uint8">
+    <set name="AskFlags" encodingType="uint16">
       <choice name="first" description="The first ask for this need, and so a measure of demand.">0</choice>
       <choice name="central" description="The origin will do.">1</choice>
       <choice name="flexible" description="The shard may lower the rung to share out a shortage.">2</choice>
@@ -94,12 +94,15 @@
       <choice name="distrust" description="Boxes have failed this segment, so take it from the origin if that can be had.">5</choice>
       <choice name="crowd" description="The channel's anchor shard is full.">6</choice>
       <choice name="buffered" description="The viewer reads ahead, so it can wait its turn at a box.">7</choice>
+      <choice name="congested" description="Answers have been late or lost, so shards may be behind with their datagrams.">8</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
       <choice name="covered" description="The grants cover all that was needed.">0</choice>
       <choice name="shortage" description="Most asks find no box here, so asking the other shard is futile.">1</choice>
       <choice name="crowd" description="This channel has outgrown its anchor shard: ask your own.">2</choice>
       <choice name="overLimit">3</choice>
+      <choice name="single" description="Boxes are too busy to be booked ahead: ask for each segment when it is needed.">4</choice>
+      <choice name="congested" description="Many askers find this shard behind: hold back.">5</choice>
     </set>
   </types>
 
@@ -145,6 +148,9 @@
     <field name="wantsAck" id="3" type="uint8"/>
     <field name="leaving" id="4" type="uint8"/>
     <field name="habits" id="5" type="Habits"/>
+    <field name="newestGrant" id="6" type="int32" description="The highest that the box has heard of in this term, or -1."/>
+    <field name="active" id="7" type="int64" description="Bit n is set if the grant n before that one is in use, or still may be."/>
+    <field name="bytesPerS" id="8" type="float" description="About the fastest that it has lately uploaded, or 0."/>
   </sbe:message>
   <sbe:message name="Ack" id="44" description="The shard's view of a term.">
     <field name="term" id="1" type="int64"/>

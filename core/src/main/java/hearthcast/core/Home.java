@@ -44,8 +44,9 @@ public final class Home implements Node, Viewer, Source {
             Witness witness,
             @Nullable Box box) {
         this.link = new HomeLink(env, me, directory, tuning, witness, new Counters<>(HomeCounter.class));
-        // Boxes often start together, as after a power cut, and have a lease's length to wait in any case.
-        this.reach = new Reach(link, box == null ? 0 : env.random().nextLong(tuning.maxLeaseUs()));
+        // Homes often start together. A box has a lease's length to wait in any case, and most viewers never need to
+        // know.
+        this.reach = new Reach(link, env.random().nextLong(2L * (box == null ? tuning.beatUs() : tuning.maxLeaseUs())));
         this.fetcher = new Fetcher(link, reach, transport);
         this.box = box == null
                 ? null

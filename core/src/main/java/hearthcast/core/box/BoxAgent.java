@@ -2,12 +2,10 @@ package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.Track;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.reach.Reach;
-import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Fetcher;
@@ -48,10 +46,9 @@ public final class BoxAgent implements Source {
         this.offer = offer;
         outbox = new Outbox(link.env(), link.me(), link.directory(), receipts, link.witness());
         slots = new Slots(offer.slots(), link.tuning().maxLeaseUs(), link.witness(), link.nowUs());
-        membership =
-                new Membership(link, reach, history, outbox.terms(), this::offerNow, this::busyShare, slots.openUs());
+        runs = new Runs(link, this::term, outbox);
+        membership = new Membership(link, reach, history, outbox.terms(), this::offerNow, runs, slots.openUs());
         shelves = new Shelves(link, membership, cache, () -> this.offer.cacheBytes());
-        runs = new Runs(link, membership, outbox);
         uploads = new Uploads(link, transport, slots, runs, outbox, this::has, offer.uplinkBytesPerS());
         relays = new Relays(link, fetcher, cache, uploads::serve);
         filler = new Filler(link, fetcher, shelves, cache);
@@ -105,7 +102,10 @@ public final class BoxAgent implements Source {
         }
         uploads.onRequest(run);
         if (allowed && run.grant.isRelayed()) {
-            relays.want(run.segment, run.grant.stripe());
+            relays.want(
+                    run.segment,
+                    run.grant.stripe(),
+                    run.waiting ? run.dueUs : link.nowUs() + 2L * link.tuning().maxLeaseUs());
         }
         return true;
     }
@@ -113,7 +113,11 @@ public final class BoxAgent implements Source {
     /** Takes a message from a server, and returns whether it was for the box. */
     public boolean onMessage(Inbound inbound) {
         switch (inbound.type()) {
-            case NoticeDecoder.TEMPLATE_ID -> runs.onNotice(inbound.read(new NoticeDecoder()));
+            case NoticeDecoder.TEMPLATE_ID -> {
+                if (runs.onNotice(inbound.read(new NoticeDecoder()))) {
+                    membership.onNotice();
+                }
+            }
             case AckDecoder.TEMPLATE_ID -> {
                 AckDecoder ack = inbound.read(new AckDecoder());
                 if (membership.onAck(ack)) {
@@ -137,6 +141,10 @@ public final class BoxAgent implements Source {
         }
     }
 
+    private long term() {
+        return membership.term();
+    }
+
     private Offer offerNow() {
         boolean mayServe = link.directory().topology().peerUpload() && !outbox.isFull();
         return mayServe ? offer : new Offer(0, offer.uplinkBytesPerS(), offer.cacheBytes());
@@ -144,17 +152,5 @@ public final class BoxAgent implements Source {
 
     private boolean has(GrantedRun run) {
         return run.grant.isRelayed() ? relays.has(run.segment, run.grant.stripe()) : shelves.holds(run.segment);
-    }
-
-    /** The share of the uplink that the runs at work take. */
-    private double busyShare() {
-        double bytesPerS = 0;
-        for (GrantedRun run : runs.open()) {
-            Track track = link.directory().catalog().track(run.segment);
-            if (track != null && link.nowUs() - run.heardUs < track.segmentMs() * 1_250L) {
-                bytesPerS += Chunks.bytes(track.segmentBytes(), run.chunks) * 1e3 / track.segmentMs();
-            }
-        }
-        return bytesPerS / (double) Math.max(1, offer.uplinkBytesPerS());
     }
 }

@@ -16,7 +16,6 @@ import hearthcast.wire.Router;
 import hearthcast.wire.Standing;
 import hearthcast.wire.WelcomeDecoder;
 import java.util.Objects;
-import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +41,21 @@ public final class Membership {
         MEMBER
     }
 
+    /** What the box is really doing, by which its shard corrects its books. */
+    public interface Workload {
+        /** The uplink that the runs at work take. */
+        double busyBytesPerS();
+
+        /** About the fastest that it has lately uploaded, or 0. */
+        double peakBytesPerS();
+
+        /** The highest grant of this term that the box has heard of, or -1. */
+        int newestGrant();
+
+        /** Bit n stands for the grant n before the newest. */
+        long activeGrants();
+    }
+
     private record Welcome(long shard, long stampUs, long cookie, long wallMs, long heardUs) {}
 
     private final HomeLink link;
@@ -49,7 +63,7 @@ public final class Membership {
     private final UptimeHistory history;
     private final TermIds termIds;
     private final Supplier<Offer> offers;
-    private final DoubleSupplier busyShare;
+    private final Workload workload;
 
     private State state = State.SEEKING;
     private @Nullable Welcome welcome;
@@ -78,17 +92,17 @@ public final class Membership {
             UptimeHistory history,
             TermIds termIds,
             Supplier<Offer> offers,
-            DoubleSupplier busyShare,
+            Workload workload,
             long fromUs) {
         this.link = link;
         this.reach = reach;
         this.history = history;
         this.termIds = termIds;
         this.offers = offers;
-        this.busyShare = busyShare;
+        this.workload = workload;
         this.mostBeatUs = Math.max(RETRY_US, link.tuning().beatUs());
         this.beatUs = mostBeatUs;
-        this.dueUs = fromUs + link.env().random().nextLong(2 * RETRY_US);
+        this.dueUs = Math.max(fromUs, reach.dueUs()) + link.env().random().nextLong(RETRY_US / 2, 2 * RETRY_US);
         history.online(link.env().wallMs() / 1_000);
     }
 
@@ -253,7 +267,7 @@ public final class Membership {
                 .slots((short) offer.slots())
                 .uplinkBytesPerS(offer.uplinkBytesPerS())
                 .cacheBytes(offer.cacheBytes())
-                .busyShare((float) busyShare.getAsDouble());
+                .busyShare((float) (workload.busyBytesPerS() / (double) Math.max(1, offer.uplinkBytesPerS())));
         reach.write(join.candidates());
         write(join.habits());
         link.send(shard, join);
@@ -284,8 +298,11 @@ public final class Membership {
                 .term(term)
                 .clockUs(link.nowUs())
                 .wantsAck((short) (wantsAck ? 1 : 0))
+                .bytesPerS((float) workload.peakBytesPerS())
                 .leaving((short) (leaving ? 1 : 0));
-        write(beat.habits());
+        write(beat.newestGrant(workload.newestGrant())
+                .active(workload.activeGrants())
+                .habits());
         link.send(shard, beat);
     }
 

@@ -29,6 +29,11 @@ final class Relays {
     /** How far beyond the newest request a relay fetches. Live viewers are seldom further behind. */
     private static final int LIVE_AHEAD = 4;
 
+    /** A relay's own supply goes this far ahead of the request that waits for it. */
+    private static final long LEAD_US = 3_000_000;
+
+    private static final long HASTEN_GAP_US = 150_000;
+
     private record Stripe(long segment, int chunks) {}
 
     private record Kept(int bytes, long usedUs) {}
@@ -55,8 +60,8 @@ final class Relays {
         return kept.containsKey(new Stripe(segment, chunks));
     }
 
-    /** A holder wants this stripe, or soon will. */
-    void want(long segment, int chunks) {
+    /** A holder wants this stripe by then. */
+    void want(long segment, int chunks, long dueUs) {
         Title title = link.directory().catalog().title(SegmentKey.title(segment));
         Track track = link.directory().catalog().track(segment);
         if (title == null || track == null) {
@@ -68,7 +73,8 @@ final class Relays {
             kept.putLast(new Stripe(segment, chunks), new Kept(known.bytes, link.nowUs()));
         }
         int end = Math.min(Shelf.runEnd(sequence), track.segments());
-        fetchFrom(segment, chunks, title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1));
+        int last = title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1);
+        fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * 500L, true);
     }
 
     void onWake() {
@@ -80,18 +86,24 @@ final class Relays {
         }
     }
 
-    /** Fetches the first stripe from here to {@code last} that is not kept. Its arrival starts the next. */
-    private void fetchFrom(long segment, int chunks, int last) {
+    /** Fetches the first stripe from here to {@code last} that is not kept. Its arrival starts the next, which is due a step later. */
+    private void fetchFrom(long segment, int chunks, int last, long firstDueUs, long stepUs, boolean wanted) {
         for (int sequence = SegmentKey.sequence(segment); sequence <= last; sequence++) {
             Stripe stripe = new Stripe(SegmentKey.withSequence(segment, sequence), chunks);
+            long dueUs = firstDueUs + (sequence - SegmentKey.sequence(segment)) * stepUs;
             Copy copy = coming.get(stripe);
             if (copy != null) {
                 copy.last = Math.max(copy.last, last);
+                if (wanted && stripe.segment == segment && link.nowUs() >= copy.hastenedUs + HASTEN_GAP_US) {
+                    copy.hastenedUs = link.nowUs();
+                    fetcher.hasten(segment, chunks, dueUs);
+                }
                 return;
             } else if (!kept.containsKey(stripe)) {
-                copy = new Copy(stripe, last);
+                copy = new Copy(stripe, last, dueUs, stepUs);
                 coming.put(stripe, copy);
                 fetcher.relay(stripe.segment, chunks, FETCH_US, copy);
+                fetcher.hasten(stripe.segment, chunks, dueUs);
                 return;
             }
         }
@@ -101,7 +113,13 @@ final class Relays {
         private final Stripe stripe;
         int last;
 
-        Copy(Stripe stripe, int last) {
+        private final long dueUs;
+        private final long stepUs;
+        long hastenedUs = Long.MIN_VALUE / 2;
+
+        Copy(Stripe stripe, int last, long dueUs, long stepUs) {
+            this.dueUs = dueUs;
+            this.stepUs = stepUs;
             this.stripe = stripe;
             this.last = last;
         }
@@ -115,7 +133,7 @@ final class Relays {
             link.counters().increment(HomeCounter.COPIES_RELAYED);
             link.witness().copyStored(segment, part.content().length);
             onArrival.run();
-            fetchFrom(segment, stripe.chunks, last);
+            fetchFrom(segment, stripe.chunks, last, Math.max(dueUs, link.nowUs()), stepUs, false);
         }
 
         @Override

@@ -7,6 +7,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.ledger.Outbox;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
@@ -16,20 +17,24 @@ import hearthcast.wire.Progress;
 import hearthcast.wire.RequestDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The grants that a box is serving: admits each once, checks requests against them, and ends them. */
-final class Runs {
+final class Runs implements Membership.Workload {
     private static final int MOST_RUNS = 128;
 
     private final HomeLink link;
-    private final Membership membership;
+    private final LongSupplier term;
     private final Outbox outbox;
     private final List<GrantedRun> open = new ArrayList<>(0);
+    private long newestTerm;
+    private int newestGrant;
+    private double peakBytesPerS;
 
-    Runs(HomeLink link, Membership membership, Outbox outbox) {
+    Runs(HomeLink link, LongSupplier term, Outbox outbox) {
         this.link = link;
-        this.membership = membership;
+        this.term = term;
         this.outbox = outbox;
     }
 
@@ -37,16 +42,55 @@ final class Runs {
         return open;
     }
 
-    /** A notice acts once, and not after its holder has been heard from. */
-    void onNotice(NoticeDecoder notice) {
+    @Override
+    public double busyBytesPerS() {
+        double bytesPerS = 0;
+        for (GrantedRun run : open) {
+            Track track = link.directory().catalog().track(run.segment);
+            if (track != null && link.nowUs() - run.heardUs < track.segmentMs() * 1_250L) {
+                bytesPerS += Chunks.bytes(track.segmentBytes(), run.chunks) * 1e3 / track.segmentMs();
+            }
+        }
+        return bytesPerS;
+    }
+
+    void onUpload(double bytesPerS) {
+        peakBytesPerS = Math.max(peakBytesPerS * 0.9, bytesPerS);
+    }
+
+    @Override
+    public double peakBytesPerS() {
+        return peakBytesPerS;
+    }
+
+    @Override
+    public int newestGrant() {
+        return newestTerm == term.getAsLong() ? newestGrant : -1;
+    }
+
+    @Override
+    public long activeGrants() {
+        long active = 0;
+        for (GrantedRun run : open) {
+            int age = newestGrant - run.grant.number();
+            long quietUs = link.nowUs() - run.heardUs;
+            boolean inUse = run.request < 0 ? link.nowUs() <= run.grant.startByUs() : quietUs < idleUs(run) / 2;
+            active |= inUse && run.grant.term() == newestTerm && age < Long.SIZE ? 1L << age : 0;
+        }
+        return active;
+    }
+
+    /** A notice acts once, and not after its holder has been heard from. Returns whether it did. */
+    boolean onNotice(NoticeDecoder notice) {
         Grant grant = Fields.grant(link.me().id(), notice.holder(), notice.permit());
         GrantedRun run =
                 find(grant) == null ? new GrantedRun(link, grant, link.mac().grantKey(grant)) : null;
         if (run != null && admit(run)) {
-            membership.onNotice();
             run.introduce(Fields.address(notice.address()), Fields.address(notice.alternate()));
             link.env().wakeAt(run.onWake(link.nowUs()));
+            return true;
         }
+        return false;
     }
 
     /** The run that a framed request belongs to, or null if the request is forged, replayed or too late. */
@@ -108,7 +152,7 @@ final class Runs {
     /** A run is forgotten only after its time to start, so none is admitted twice. */
     private boolean admit(GrantedRun run) {
         Grant grant = run.grant;
-        boolean admitted = grant.term() == membership.term()
+        boolean admitted = grant.term() == term.getAsLong()
                 && link.nowUs() <= grant.startByUs()
                 && open.size() < MOST_RUNS
                 && outbox.mayLease(
@@ -117,6 +161,8 @@ final class Runs {
                         run.endUs() + link.tuning().maxLeaseUs());
         if (admitted) {
             open.add(run);
+            newestGrant = Math.max(newestGrant(), grant.number());
+            newestTerm = grant.term();
             link.counters().increment(HomeCounter.RUNS);
         }
         return admitted;

@@ -24,9 +24,9 @@ final class Uploads implements Source {
     /** A lease that its holder has not come for is announced again, this often. */
     private static final long REPEAT_US = 100_000;
 
-    private static final int REPEATS = 3;
+    private static final int REPEATS = 2;
 
-    /** What a holder is told to expect while a relay waits for the segment itself. */
+    /** What a holder is told to expect while a relay waits for the segment itself: this, and as long again as so far. */
     private static final long RELAY_WAIT_US = 250_000;
 
     private final HomeLink link;
@@ -67,7 +67,9 @@ final class Uploads implements Source {
         boolean waited = run.waiting;
         serve();
         if (run.waiting) {
-            run.tell(Progress.QUEUED, waitUs(run) + (hasChunks.test(run) ? 0 : RELAY_WAIT_US));
+            run.tell(
+                    Progress.QUEUED,
+                    waitUs(run) + (hasChunks.test(run) ? 0 : RELAY_WAIT_US + link.nowUs() - run.requestedUs));
         } else if (!waited) {
             run.tell(run.chunks == 0 ? Progress.READY : Progress.REFUSED, 0);
         }
@@ -122,6 +124,8 @@ final class Uploads implements Source {
         Lease lease = find(ticket);
         if (lease == null
                 || lease.upload != null
+                || lease.request != lease.run.request
+                || !hasChunks.test(lease.run)
                 || link.nowUs() >= ticket.expiresUs()
                 || !ticket.covers(first, end)
                 || (Chunks.mask(first, end) & ~lease.chunks) != 0) {
@@ -198,6 +202,7 @@ final class Uploads implements Source {
     /** An upload, which holds its slot until it ends. */
     private final class Turn extends Honoured {
         private final Lease lease;
+        private final long openedUs = link.nowUs();
         private final int sharers = slots.leases().size();
 
         Turn(Lease lease, Runnable cutOff) {
@@ -215,12 +220,13 @@ final class Uploads implements Source {
         @Override
         protected void onProof(int provenBytes, long proof) {
             Ticket ticket = ticket();
-            if (provenBytes <= 0) {
+            if (provenBytes <= 0 || provenBytes > Run.leaseBytes(ticket.mint())) {
                 link.counters().increment(HomeCounter.PROOFS_MISSING);
                 return;
             }
             double measured = (double) provenBytes * sharers / (double) Math.max(1, link.nowUs() - lease.issuedUs);
             bytesPerUs += (measured - bytesPerUs) * 0.4 * Math.min(1, provenBytes / lease.bytes);
+            runs.onUpload(provenBytes * 1e6 / (double) Math.max(1, link.nowUs() - openedUs));
             outbox.add(new Receipt(
                     ticket.box(),
                     ticket.term(),

@@ -17,7 +17,7 @@ import java.util.List;
  * lost datagram makes the router look stricter than it is, which costs choice but no connection.
  */
 public final class Reach {
-    private static final long FIRST_RETRY_US = 500_000;
+    private static final long FIRST_RETRY_US = 1_000_000;
     private static final int MOST_DOUBLINGS = 6;
 
     /** A device may move to another network. */
@@ -31,6 +31,7 @@ public final class Reach {
     private long seen;
     private long seenBy;
     private boolean openAside;
+    private boolean hasGreeted;
 
     public Reach(HomeLink link, long delayUs) {
         this(link, delayUs, Router.PORT_RESTRICTED);
@@ -41,6 +42,11 @@ public final class Reach {
         this.router = assumed;
         this.link = link;
         this.dueUs = link.nowUs() + delayUs;
+    }
+
+    /** When it next greets. */
+    public long dueUs() {
+        return dueUs;
     }
 
     public Router router() {
@@ -67,6 +73,14 @@ public final class Reach {
         link.sendPadded(server, hello.aside((short) (aside ? 1 : 0)), Sizes.HELLO_BYTES);
     }
 
+    /** The answer is needed soon, so the first greeting waits no longer. */
+    public void hurry() {
+        if (!hasGreeted) {
+            dueUs = link.nowUs();
+            onWake();
+        }
+    }
+
     public void onWake() {
         long now = link.nowUs();
         if (now >= dueUs) {
@@ -74,6 +88,7 @@ public final class Reach {
             long second = link.shard(link.me().id(), attempts + 1);
             List<Long> origins = link.directory().topology().origins();
             greetedUs = now;
+            hasGreeted = true;
             seen = 0;
             openAside = false;
             hello(first, true);

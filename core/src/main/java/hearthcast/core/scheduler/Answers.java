@@ -28,6 +28,9 @@ final class Answers {
     /** A run may begin and end so many segments later than planned. */
     private static final int SLACK_SEGMENTS = 4;
 
+    /** A single segment's booking ends this early, so that the next request is in the box's queue when the slot comes free. */
+    private static final long HANDOVER_US = 200_000;
+
     private static final long SLACK_US = 8_000_000;
     private static final long MOST_LIFE_US = 100_000_000;
 
@@ -61,7 +64,7 @@ final class Answers {
         int first = title.live() ? Math.max(0, ask.sequence() - LIVE_BEHIND) : ask.sequence();
         long plannedUs = (long) ((segments + SLACK_SEGMENTS) * Plan.periodS(track) * 1e6) + SLACK_US;
         int lifeUs = (int) (ask.isForShelf() ? MOST_LIFE_US : Math.min(MOST_LIFE_US, plannedUs));
-        int leases = Math.min(Run.MAX_LEASES, 2 * segments + SLACK_SEGMENTS);
+        int leases = Math.min(Run.MAX_LEASES, segments * 3 / 2 + SLACK_SEGMENTS);
         int largest = track.largestBytes() > 0 ? track.largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
         for (granted = 0; granted < plan.size(); granted++) {
             Member box = plan.box(granted);
@@ -69,8 +72,15 @@ final class Answers {
             double cost = ask.isForShelf()
                     ? box.bytesPerS * 0.8
                     : Plan.cost(box, track, plan.booked(granted), ask.lineBytesPerS);
-            int grantNumber = Bookings.grant(box, bookedUs > 0 ? cost : 0, ask.nowUs + bookedUs);
-            roster.dueBy(box, ask.nowUs + bookedUs);
+            long untilUs = ask.nowUs + bookedUs;
+            if (ask.single && cost > 0) {
+                double takesS = cost * Plan.periodS(track) / box.bytesPerS;
+                cost = box.bytesPerS;
+                untilUs = ask.nowUs + (long) (takesS * 1e6) - HANDOVER_US;
+            }
+            int grantNumber = Bookings.grant(box, bookedUs > 0 ? cost : 0, untilUs);
+            Reputation.onGrant(box);
+            roster.dueBy(box, untilUs);
             roster.rescore(box, ask.nowUs);
             int worth = Worth.of(largest, stripe == 0 ? Chunks.COUNT : Integer.bitCount(stripe));
             mac.useMasterKey(link.keyring(), ask.epoch);
@@ -99,6 +109,11 @@ final class Answers {
                 link.send(box.candidates.address, box.id, box.epoch, mac, notice);
             }
         }
+    }
+
+    /** Forgets grants that were never sent. */
+    void clear() {
+        granted = 0;
     }
 
     /** Starts the answer. Flags and hints are set on the result, before {@link #reply}. */

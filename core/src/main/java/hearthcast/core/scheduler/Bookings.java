@@ -41,6 +41,16 @@ final class Bookings {
         }
     }
 
+    /** Ends the bookings of grants that never reached their holder, or that it left without a word. */
+    static void keepActive(Member box, int newestGrant, long active) {
+        for (int at = INTS * (box.bookingCount - 1); at >= 0; at -= INTS) {
+            long age = (long) newestGrant - box.bookings[at];
+            if (box.bookings[at] >= 0 && age >= 0 && age < Long.SIZE && (active >>> age & 1) == 0) {
+                remove(box, at);
+            }
+        }
+    }
+
     /** Ends the bookings whose time is up, and returns when the next one ends. */
     static long expire(Member box, long nowUs) {
         long nextUs = Long.MAX_VALUE;

@@ -105,6 +105,11 @@ final class Central {
         return coldBytesPerS > bucket.bytesPerS() && bucket.bytesPerS() > 0;
     }
 
+    /** Whether no viewer has been turned away lately. */
+    boolean isQuiet(long nowUs) {
+        return nowUs - deniedUs > QUIET_US;
+    }
+
     /** Whether the share could afford this now. It changes nothing. */
     boolean affords(double bytes, double cost, long nowUs) {
         return bucket.allows(bytes, cost, nowUs);
@@ -119,9 +124,12 @@ final class Central {
             deniedUs = ask.nowUs;
             return null;
         }
-        return bucket.isContended() && leasesByHome.count(ask.home, ask.nowUs) > MOST_LEASES_PER_HOME
-                ? null
-                : take(ask, segment, chunks, bytes);
+        return isOverLimit(ask) ? null : take(ask, segment, chunks, bytes);
+    }
+
+    private boolean isOverLimit(Question ask) {
+        return bucket.isContended()
+                && leasesByHome.count(ask.home, ask.nowUs) > MOST_LEASES_PER_HOME * (ask.isForViewer() ? 1 : 4);
     }
 
     @Nullable
@@ -135,13 +143,11 @@ final class Central {
     @Nullable
     Lease forShelf(Question ask, long segment, double bytes) {
         seeding.setRate(isCold() ? bucket.bytesPerS() * SEEDING_SHARE : 0, ask.nowUs);
-        if (seeding.allowsDebt(0, ask.nowUs) && bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs)) {
+        if (seeding.allowsDebt(0, ask.nowUs) && !isOverLimit(ask) && bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs)) {
             seeding.take(bytes);
             return take(ask, segment, -1, bytes);
         }
-        boolean idle = bucket.isFull(ask.nowUs)
-                && ask.nowUs - deniedUs > QUIET_US
-                && shares.getFirst().backlogUs < WANT_EVERY_US;
+        boolean idle = bucket.isFull(ask.nowUs) && isQuiet(ask.nowUs) && shares.getFirst().backlogUs < WANT_EVERY_US;
         return idle ? take(ask, segment, -1, bytes) : null;
     }
 

@@ -7,8 +7,8 @@ final class Holders {
     long[] entries = new long[4];
     int size;
 
-    /** How many runs viewers have asked for since the replicator last looked. */
-    int asks;
+    /** How many segments viewers have been granted since the replicator last looked. */
+    int segments;
 
     static int cells(long entry) {
         return (int) (entry >>> 32);

@@ -40,6 +40,9 @@ final class Member {
     float trust = 1;
     long lastReviewer;
 
+    /** Bit n is set while the grant n before the latest has had no verdict. */
+    long unreviewed;
+
     // RollCall
     boolean doubted;
     long calledUs;

@@ -21,7 +21,7 @@ final class Placer {
     private static final int MOST_RUNS = 128;
 
     /** A run is this short if its rung should soon be reconsidered. */
-    private static final int LOWERED_SEGMENTS = 3;
+    private static final int LOWERED_SEGMENTS = 4;
 
     private static final double LONGEST_RUN_S = 64;
 
@@ -29,7 +29,8 @@ final class Placer {
     private static final int LIVE_AHEAD = 4;
 
     private static final int RETRY_US = 150_000;
-    private static final int COPY_RETRY_US = 600_000;
+    private static final int SEED_RETRY_US = 400_000;
+    private static final int COPY_RETRY_US = 4_000_000;
     private static final int LEAST_EDGE_RETRY_US = 50_000;
 
     /** On the cap, reading ahead is dearer than any rung, and a player that cannot step down pays a part of its rung's cost. */
@@ -40,9 +41,16 @@ final class Placer {
     /** How far a viewer's turn moves the thresholds of a {@link RungBucket}. */
     private static final double TURN_SPREAD = 0.2;
 
+    /**
+     * Beyond this load, a viewer that cannot wait its turn is given one segment at a time, on boxes that are free just now.
+     * That takes many more asks, but leaves no gaps between bookings.
+     */
+    private static final double SINGLE_LOAD = 0.45;
+
     private static final double SHORTAGE_MISS_SHARE = 0.55;
 
     private final Supply supply;
+    private final Census census;
     private final Swarms swarms;
     private final LiveEdges edges;
     private final Central central;
@@ -57,6 +65,7 @@ final class Placer {
     // The decision in hand.
     private int track;
     private int advised;
+    private int segments;
     private boolean covered;
     private boolean crowd;
     private boolean overLimit;
@@ -64,6 +73,7 @@ final class Placer {
 
     Placer(
             Supply supply,
+            Census census,
             Swarms swarms,
             LiveEdges edges,
             Central central,
@@ -72,6 +82,7 @@ final class Placer {
             Counters<ShardCounter> counters,
             int runSegments) {
         this.supply = supply;
+        this.census = census;
         this.swarms = swarms;
         this.edges = edges;
         this.central = central;
@@ -91,10 +102,12 @@ final class Placer {
     }
 
     /**
+     * Answers the ask, and returns for how many segments it was given sources.
+     *
      * @param title null if it is not in the catalogue
      * @param link the asker's inbound link, if it is in another region
      */
-    void place(Question ask, @Nullable Title title, Abroad.@Nullable Link link) {
+    int place(Question ask, @Nullable Title title, Abroad.@Nullable Link link) {
         Track asked = title == null ? null : title.track(ask.track());
         LiveEdges.Edge edge = title != null && title.live() ? edges.of(ask.segment) : null;
         track = ask.track();
@@ -102,8 +115,15 @@ final class Placer {
         covered = false;
         crowd = false;
         lease = null;
+        answers.clear();
+        ask.single = ask.isForViewer()
+                && !ask.buffered
+                && title != null
+                && !title.live()
+                && link == null
+                && census.load() > SINGLE_LOAD;
         overLimit = asksByHome.count(ask.home, ask.nowUs) > MOST_ASKS_PER_S;
-        if (title == null || asked == null || overLimit || (ask.unbooked | ask.missing) == 0) {
+        if (title == null || asked == null || overLimit || (ask.unbookedOn(track) | ask.missing) == 0) {
             counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
         } else if (track == Track.KEYS) {
             lease = ask.central && link == null
@@ -121,6 +141,7 @@ final class Placer {
             }
         }
         reply(ask, asked, edge);
+        return covered ? segments : lease == null ? 0 : 1;
     }
 
     private void forViewer(Question ask, Title title, Abroad.@Nullable Link link, boolean mayUseOrigin) {
@@ -133,6 +154,7 @@ final class Placer {
         }
         track = tooHigh && (ask.flexible || ask.lastResort) ? advised : track;
         boolean missed = false;
+        int onCap = top;
         for (int start = track; ; track = title.descend(track, 1)) {
             boolean isLowest = title.rungsBelow(track) == 0;
             covered = (!tooHigh || track != ask.track() || ask.urgent) && fromBoxes(ask, title, link, false);
@@ -142,8 +164,21 @@ final class Placer {
                     central.onCold(bytes(title, track, -1));
                 }
             }
+            if (!covered && track == start) {
+                onCap = affordable(ask, title, top);
+            }
             if (mayUseOrigin && (!covered || ask.distrust)) {
+                // The shortage of boxes is no reason to give less of the cap than it can afford.
+                int onBoxes = track;
+                track = !covered
+                                && track == start
+                                && title.isWithin(track, onCap)
+                                && title.isWithin(onCap, ask.track())
+                                && tooHigh
+                        ? onCap
+                        : track;
                 lease = fromOrigin(ask, title, top);
+                track = lease == null ? onBoxes : track;
             }
             if (covered || lease != null || !ask.lastResort || isLowest) {
                 break;
@@ -159,15 +194,23 @@ final class Placer {
             missShare += ((missed ? 1 : 0) - missShare) * 0.03;
             counters.add(ShardCounter.ASKS_FIRST, ask.first ? 1 : 0);
         } else {
-            link.pressure.onAsk(starved && !covered);
+            link.pressure.onAsk(starved && !covered, false);
         }
-        pressure.onAsk(starved && supply.isHeld() && (covered || link == null));
+        pressure.onAsk(
+                starved && supply.isHeld() && (covered || link == null), ask.distrust && covered && !title.live());
         if (covered && track != ask.track()) {
             advised = track;
         } else if (starved || (!covered && (lease != null || isShortage()))) {
-            advised = lease != null && track != ask.track() ? track : affordable(ask, title, top);
+            advised = lease != null && (track != ask.track() || track == top) ? track : onCap;
         }
-        if (covered) {
+        boolean partly = !covered
+                && !ask.central
+                && !tooHigh
+                && link == null
+                && !title.live()
+                && !isShortage()
+                && supply.hasPart();
+        if (covered || partly) {
             grant(ask, title, link, advised == top && !starved);
         }
     }
@@ -187,8 +230,7 @@ final class Placer {
     }
 
     private boolean fromBoxes(Question ask, Title title, Abroad.@Nullable Link link, boolean overbook) {
-        double bytes = bytes(title, track, -1);
-        boolean originHasRoom = !central.isCold() && central.affords(bytes, 1, ask.nowUs);
+        boolean originHasRoom = !central.isCold() && central.isQuiet(ask.nowUs);
         return supply.find(ask, title, track, link != null, overbook, originHasRoom)
                 && (link == null || link.allows(rate(ask, title), title.rungsBelow(track) == 0 && ask.isForViewer()));
     }
@@ -226,7 +268,8 @@ final class Placer {
 
     private void grant(Question ask, Title title, Abroad.@Nullable Link link, boolean inFull) {
         // A household's copies are counted apart from its player. From the old layout they come a segment at a time.
-        int runs = runsByHome.count(ask.isForViewer() ? ask.home : ~ask.home, ask.nowUs);
+        int runs = runsByHome.count(ask.isForViewer() ? ask.home : ~ask.home, ask.nowUs)
+                / (supply.isStriped() || ask.single ? 4 : 1);
         if (runs > MOST_RUNS && !(ask.isForShelf() && supply.isStriped())) {
             covered = false;
             overLimit = true;
@@ -236,10 +279,10 @@ final class Placer {
         int sequence = ask.sequence();
         int most = Math.clamp((long) (LONGEST_RUN_S / Plan.periodS(rung)), 1, runSegments);
         // Live viewers all move in step, so their runs differ in length and do not all end together.
-        int segments = title.live()
+        segments = title.live()
                 ? most - Math.floorMod(Scatter.mix(ask.home + ask.number), most / 4 + 1)
                 : Math.min(most, Math.min(Shelf.runEnd(sequence), rung.segments()) - sequence);
-        segments = supply.isStriped() ? 1 : inFull ? segments : Math.min(segments, LOWERED_SEGMENTS);
+        segments = supply.isStriped() || ask.single ? 1 : inFull ? segments : Math.min(segments, LOWERED_SEGMENTS);
         double runS = ask.isForShelf()
                 ? (double) segments * rung.segmentBytes() / supply.plan.box(0).bytesPerS
                 : segments * Plan.periodS(rung);
@@ -257,7 +300,8 @@ final class Placer {
         boolean served = covered || lease != null;
         counters.add(ShardCounter.ASKS_UNMET, served || crowd || (ask.unbooked | ask.missing) == 0 ? 0 : 1);
         counters.add(ShardCounter.ANSWERS_LOWERED, served && track != ask.track() ? 1 : 0);
-        long retryUs = ask.isForShelf() ? COPY_RETRY_US : RETRY_US;
+        long retryUs =
+                ask.purpose == Purpose.STOCK ? COPY_RETRY_US : ask.purpose == Purpose.SEED ? SEED_RETRY_US : RETRY_US;
         long ageUs = edge == null ? 0 : ask.nowUs - edge.publishedUs;
         if (edge != null && asked != null && ask.sequence() > edge.sequence) {
             // Until the segment is due, and then ever less often while the encoder is late.
@@ -275,6 +319,8 @@ final class Placer {
                 .covered(covered)
                 .shortage(isShortage())
                 .crowd(crowd)
+                .single(ask.single)
+                .congested(ask.congested)
                 .overLimit(overLimit);
         answers.reply(ask, supply.plan, lease);
     }

@@ -21,6 +21,8 @@ final class Plan {
     /** A slot is idle for about so long between one lease's last byte and the next one's first. */
     private static final double TURNAROUND_S = 0.05;
 
+    private static final double SINGLE_SHARE = 0.88;
+
     private static final double CONNECTING_S = 0.1;
 
     /** A person is waiting for a first segment, so boxes are added until it should take this long. */
@@ -102,15 +104,20 @@ final class Plan {
         for (int rank = 0; rank < list.size() && size < Sizes.MAX_GRANTS && (unbooked & ~covered) != 0; rank++) {
             Member box = list.get(rank);
             int range = Chunks.head(unbooked & ~covered, Chunks.COUNT);
-            int chunks = Chunks.head(range, room(box, track, mostLoad, ask.lineBytesPerS));
+            int room =
+                    ask.single ? roomNow(box, track, mostLoad, slackS) : room(box, track, mostLoad, ask.lineBytesPerS);
+            int chunks = Chunks.head(range, room);
             if (Integer.bitCount(chunks) >= Math.min(LEAST_CHUNKS, Integer.bitCount(range)) && eligible.test(box)) {
                 add(box, chunks, 0);
                 bytesPerS += box.bytesPerS / (1 + box.load());
             }
         }
         boolean whole = (unbooked & ~covered) == 0;
+        if (ask.single && whole && size > 0 && ask.purpose != Purpose.STARTUP) {
+            return true;
+        }
         for (int rank = 0; whole && rank < list.size() && size < Sizes.MAX_GRANTS; rank++) {
-            if (size > ask.spares && bytesPerS >= wantedBytesPerS) {
+            if (size > ask.spares && bytesPerS >= (ask.congested ? neededBytesPerS : wantedBytesPerS)) {
                 break;
             }
             Member box = list.get(rank);
@@ -120,6 +127,13 @@ final class Plan {
             }
         }
         return whole && size > 0 && (bytesPerS >= neededBytesPerS || mostLoad > 1);
+    }
+
+    /** How many chunks the box could deliver in this time, with some left for a rescue. */
+    private static int roomNow(Member box, Track track, double mostLoad, double slackS) {
+        double freeBytesPerS = Math.max(1, mostLoad) * box.bytesPerS - box.bookedBytesPerS;
+        return (int) Math.clamp(
+                freeBytesPerS * slackS * SINGLE_SHARE / Chunks.bytes(track.segmentBytes(), 1), 0, Chunks.COUNT);
     }
 
     /** How many chunks of each segment the box has time for. An idle one can give a slow line all the time that it takes. */

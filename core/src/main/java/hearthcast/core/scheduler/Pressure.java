@@ -19,6 +19,7 @@ final class Pressure {
     private long windowEndUs;
     private int asks;
     private int starved;
+    private int late;
 
     /** From 0 to 1: the higher, the sooner this viewer is lowered. */
     static double turn(long viewer, long nowUs) {
@@ -30,7 +31,9 @@ final class Pressure {
         return share;
     }
 
-    void onAsk(boolean foundNoRoom) {
+    /** @param isLate whether boxes have failed the asker, or left it no time */
+    void onAsk(boolean foundNoRoom, boolean isLate) {
+        late += isLate ? 1 : 0;
         asks++;
         starved += foundNoRoom ? 1 : 0;
     }
@@ -39,11 +42,12 @@ final class Pressure {
     void onTick(double load, long nowUs) {
         if (nowUs >= windowEndUs) {
             windowEndUs = nowUs + WINDOW_US;
-            boolean isShort = starved > 1 && starved * 50 > asks && load > 0.6;
-            double idle = Math.max(0, 0.8 - load);
-            share = Math.clamp(share * (isShort ? 0.93 : 1.004 + 0.25 * idle), LEAST_SHARE, 1);
+            boolean isShort = load > 0.55 && ((starved > 1 && starved * 50 > asks) || (late > 2 && late * 12 > asks));
+            double idle = Math.max(0, 0.7 - load);
+            share = Math.clamp(share * (isShort ? 0.93 : 1.006 + 0.2 * idle), LEAST_SHARE, 1);
             asks = 0;
             starved = 0;
+            late = 0;
         }
     }
 

@@ -35,6 +35,10 @@ final class Question {
     boolean distrust;
     boolean crowd;
     boolean buffered;
+    boolean congested;
+
+    /** Set by the shard: whether it books only this one segment, at the boxes' full speed. */
+    boolean single;
 
     /** Leaves the decoder at the reviews. */
     void read(AskDecoder ask, ServerLink link, long readUs) {
@@ -64,6 +68,7 @@ final class Question {
         distrust = flags.distrust();
         crowd = flags.crowd();
         buffered = flags.buffered();
+        congested = flags.congested();
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {
@@ -82,7 +87,7 @@ final class Question {
 
     /** The chunks to book on this track. A change of rung starts the segment afresh. */
     int unbookedOn(int track) {
-        return track == track() ? unbooked : whole;
+        return single ? missingOn(track) : track == track() ? unbooked : whole;
     }
 
     int missingOn(int track) {

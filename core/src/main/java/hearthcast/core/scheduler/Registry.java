@@ -108,6 +108,8 @@ final class Registry {
         }
         counters.increment(ShardCounter.RENEWALS);
         box.left |= beat.leaving() != 0;
+        Reputation.onOwnMeasure(box, beat.bytesPerS());
+        Bookings.keepActive(box, beat.newestGrant(), beat.active());
         hear(box, beat.clockUs(), beat.habits(), nowUs);
         if (beat.wantsAck() != 0 || draining) {
             acknowledge(box, Standing.GOOD, nowUs);

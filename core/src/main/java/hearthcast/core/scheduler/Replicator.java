@@ -40,7 +40,10 @@ final class Replicator {
     /** At most this share of the boxes, but at least so many, start a fill each second. */
     private static final double FILLS_PER_BOX_S = 0.002;
 
-    private static final double LEAST_FILLS_PER_S = 50;
+    private static final double LEAST_FILLS_PER_S = 20;
+
+    /** Of those, so many may be for shelves that are short but not starved. */
+    private static final double TOP_UPS_PER_BOX_S = 0.0002;
 
     /** Shares of its due copies: below the first a shelf is given to boxes with room, below the second to full ones. */
     private static final double SHORT = 0.8;
@@ -93,6 +96,7 @@ final class Replicator {
     private Progress[] progress = {};
     private IntPredicate seedsHere = _ -> true;
     private double fills;
+    private double topUps;
     private int cursor;
     private long orderedUs;
     private long nowUs;
@@ -144,6 +148,8 @@ final class Replicator {
         }
         double perS = Math.max(LEAST_FILLS_PER_S, roster.size() * FILLS_PER_BOX_S);
         fills = Math.min(perS, fills + perS * (double) elapsedUs / 1e6);
+        topUps = Math.min(
+                LEAST_COPIES, topUps + Math.max(1, roster.size() * TOP_UPS_PER_BOX_S) * (double) elapsedUs / 1e6);
         seeders.removeIf(this::hasFinished);
         int shelves = nowUs - orderedUs < IDLE_AFTER_US ? SHELVES_PER_TICK : IDLE_SHELVES_PER_TICK;
         for (int left = Math.min(urgent.size(), shelves); left > 0; left--) {
@@ -172,9 +178,9 @@ final class Replicator {
         survey.look(plan.shelves[at], nowUs);
         Holders holders = index.holders(plan.shelves[at]);
         shelf.runs = shelf.runs * Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US)
-                + (holders.size == 0 ? 0 : holders.asks);
+                + (holders.size == 0 ? 0 : (double) holders.segments / Shelf.RUN);
         shelf.countedUs = nowUs;
-        holders.asks = 0;
+        holders.segments = 0;
         boolean pressing = seed(at, shelf) | replicate(at, shelf);
         if (pressing && !shelf.queued) {
             shelf.queued = true;
@@ -218,12 +224,12 @@ final class Replicator {
     /** Returns whether the shelf is starved of copies. */
     private boolean replicate(int at, Progress shelf) {
         double due = due(at);
-        double forDemand = survey.load > Math.max(BUSY_LOAD / 2, 1.2 * census.load()) ? COPIES_PER_RUN * shelf.runs : 0;
+        double forDemand = survey.load > Math.max(BUSY_LOAD, 1.3 * census.load()) ? COPIES_PER_RUN * shelf.runs : 0;
         double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
         double enough =
                 Math.max(Math.max(least, forDemand), Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs));
-        double starved =
-                Math.max(forDemand, due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, PLENTY / 4)));
+        double starved = Math.max(
+                forDemand, due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, 2 * LEAST_COPIES)));
         int wanted = 0;
         int fewest = Integer.MAX_VALUE;
         for (int title = 0; title < Shelf.TITLES; title++) {
@@ -233,12 +239,15 @@ final class Replicator {
         }
         boolean isStarved = fewest < Math.min(starved, census.boxes());
         // Each copy needs a source, so their number can only about double at a time.
-        if (fills >= 1 && shelf.fillers.size() <= fewest && (isStarved || census.load() < BUSY_LOAD)) {
+        if (fills >= 1
+                && shelf.fillers.size() <= fewest
+                && (isStarved || fewest < least || (census.load() < BUSY_LOAD && topUps >= 1))) {
             Member filler = survey.behind != null && order(survey.behind, at, survey.behindCells, true, false)
                     ? survey.behind
                     : wanted == 0 ? null : order(at, wanted, fewest + shelf.fillers.size() < starved, false);
             if (filler != null) {
                 shelf.fillers.add(filler);
+                topUps -= isStarved || fewest < least ? 0 : 1;
             }
         }
         return isStarved || fewest < least;

@@ -9,7 +9,7 @@ import hearthcast.wire.ReviewDecoder;
 /**
  * Learns boxes' speed and integrity from viewers' reviews.
  *
- * <p>A review must carry the mint of a real grant. One viewer cannot sink a box: its reviews count once in a row per box,
+ * <p>A review must carry the mint of a real, recent grant, and a verdict on it counts once. One viewer cannot sink a box: its reviews count once in a row per box,
  * and its complaints for less the more it has complained lately. Failing to connect is no fault of the box.
  */
 final class Reputation {
@@ -17,7 +17,7 @@ final class Reputation {
     private static final float FREE_COMPLAINTS = 4;
 
     /** What a box is expected to deliver before it is measured, as a share of what it advertises. */
-    private static final float EXPECTED_SHARE = 0.85f;
+    private static final float EXPECTED_SHARE = 0.9f;
 
     /** How long a box takes to be forgiven most of a slow spell or a small fault. A corrupt one takes ten times as long. */
     private static final float FORGIVEN_US = 100_000_000;
@@ -42,6 +42,17 @@ final class Reputation {
         box.bytesPerS = Math.min(bytesPerS * EXPECTED_SHARE, wasSlow ? box.bytesPerS : Float.MAX_VALUE);
     }
 
+    /** A box's own word only moves the estimate up, and not all the way, so reviews keep the upper hand. */
+    static void onOwnMeasure(Member box, float bytesPerS) {
+        if (bytesPerS > box.bytesPerS && box.trust > 0.8f) {
+            box.bytesPerS += (Math.min(bytesPerS, box.advertisedBytesPerS) - box.bytesPerS) * 0.6f;
+        }
+    }
+
+    static void onGrant(Member box) {
+        box.unreviewed = box.unreviewed << 1 | 1;
+    }
+
     /** So that a box that gets no work can still earn it back. */
     static void forgive(Member box, long elapsedUs) {
         float share = (float) elapsedUs / FORGIVEN_US;
@@ -62,7 +73,11 @@ final class Reputation {
         counters.increment(ShardCounter.REVIEWS);
         int sharers = Math.clamp(box.bookingCount, 1, box.slots);
         Bookings.release(box, review.grant());
-        if (outcome != Outcome.UNUSED
+        long age = box.nextGrant - 1L - review.grant();
+        long bit = age >= 0 && age < Long.SIZE ? box.unreviewed & 1L << age : 0;
+        box.unreviewed &= outcome == Outcome.UNUSED ? -1 : ~bit;
+        if (bit != 0
+                && outcome != Outcome.UNUSED
                 && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
             box.lastReviewer = viewer;
             judge(box, outcome, review.bytesPerS(), sharers, weigh(viewer, outcome, nowUs), nowUs);

@@ -24,6 +24,8 @@ final class RollCall {
     /** If fewer than this share of the first answer, the rest get no work either until they are called. */
     private static final double MASS_OUTAGE = 0.6;
 
+    private static final double CONGESTED_SHARE = 0.1;
+
     private static final int IDLE = Integer.MAX_VALUE;
 
     private record Call(Member box, long atUs, boolean inRoll) {}
@@ -33,6 +35,7 @@ final class RollCall {
     private final Counters<ShardCounter> counters;
     private final ArrayDeque<Call> calls = new ArrayDeque<>();
     private double unanswered;
+    private double congestedShare;
     private long rollUs;
     private int cursor = IDLE;
     private double owed;
@@ -50,19 +53,29 @@ final class RollCall {
         box.doubted = false;
     }
 
+    /** Takes each asker's word on whether the shard is behind. Calls would then be lost, and add to the queue. */
+    void onAsk(boolean congested) {
+        congestedShare += ((congested ? 1 : 0) - congestedShare) * 0.02;
+    }
+
+    boolean isCongested() {
+        return congestedShare > CONGESTED_SHARE;
+    }
+
     void onComplaint(Member box, long nowUs) {
-        if (!box.doubted) {
+        if (!box.doubted && !isCongested()) {
             call(box, false, nowUs);
         }
     }
 
     void onTick(long elapsedUs, int boxes, long nowUs) {
         unanswered *= Math.max(0, 1 - (double) elapsedUs / 1e6);
+        congestedShare *= Math.max(0, 1 - (double) elapsedUs / 4e6);
         while (!calls.isEmpty() && nowUs - calls.getFirst().atUs >= ANSWER_US) {
             Call call = calls.removeFirst();
             sampled += call.inRoll ? 1 : 0;
             answered += call.inRoll && !call.box.doubted ? 1 : 0;
-            unanswered += !call.inRoll && call.box.doubted ? 1 : 0;
+            unanswered = Math.max(0, unanswered + (call.inRoll ? 0 : call.box.doubted ? 1 : -0.5));
         }
         if (cursor == IDLE && unanswered > Math.max(LEAST_UNANSWERED, boxes * UNANSWERED_SHARE)) {
             counters.increment(ShardCounter.ROLL_CALLS);

@@ -61,7 +61,7 @@ final class RungBucket {
     }
 
     private double capacity() {
-        return Math.max(bytesPerS * BURST_S, largestBytes * 1.5);
+        return Math.max(bytesPerS * BURST_S, largestBytes * 3);
     }
 
     private void fill(long nowUs) {

@@ -24,6 +24,7 @@ import hearthcast.wire.FillEncoder;
 import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.JoinDecoder;
 import hearthcast.wire.PublishedDecoder;
+import hearthcast.wire.Purpose;
 import hearthcast.wire.ReportDecoder;
 import hearthcast.wire.ShareDecoder;
 import hearthcast.wire.StaleEncoder;
@@ -117,7 +118,7 @@ public final class Shard implements Node {
                 roster, index, census, random, this::order, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
         Supply supply = new Supply(roster, index, swarms, census, keys, salt);
         Answers answers = new Answers(link, roster, counters);
-        placer = new Placer(supply, swarms, edges, central, pressure, answers, counters, tuning.runSegments());
+        placer = new Placer(supply, census, swarms, edges, central, pressure, answers, counters, tuning.runSegments());
     }
 
     public Counters<ShardCounter> counters() {
@@ -169,7 +170,7 @@ public final class Shard implements Node {
         registry.onTick(nowUs);
         census.onTick(nowUs);
         rollCall.onTick(elapsedUs, census.boxes(), nowUs);
-        pressure.onTick(census.load(), nowUs);
+        pressure.onTick(rollCall.isCongested() ? 0 : census.load(), nowUs);
         central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
         abroad.onTick(topology.regions(), nowUs);
         swarms.onTick(nowUs);
@@ -281,18 +282,23 @@ public final class Shard implements Node {
         }
         counters.increment(ShardCounter.ASKS);
         question.read(message, link, nowUs);
+        rollCall.onAsk(question.congested);
+        question.congested = rollCall.isCongested();
         AskDecoder.ReviewsDecoder reviews = message.reviews();
         for (int left = Sizes.MAX_REVIEWS; left > 0 && reviews.hasNext(); left--) {
             reputation.onReview(reviews.next().review(), nowUs);
         }
         Abroad.Link inboundLink = HomeId.region(home) == region ? null : abroad.to(HomeId.region(home));
-        boolean welcome = HomeId.region(home) == region || inboundLink != null;
+        boolean welcome = question.purpose == Purpose.RELAY
+                ? roster.indexOf(home) >= 0
+                : HomeId.region(home) == region || inboundLink != null;
         Title title = welcome ? directory.catalog().title(SegmentKey.title(question.segment)) : null;
         if (title != null && question.isForViewer()) {
             playedTitles.set(title.id());
-            index.holders(Shelf.of(question.segment)).asks += question.first && question.unbooked == -1 ? 1 : 0;
         }
-        placer.place(question, title, inboundLink);
+        int segments = placer.place(question, title, inboundLink);
+        index.holders(Shelf.of(question.segment)).segments +=
+                question.isForViewer() && question.unbooked == -1 ? segments : 0;
     }
 
     private void replicate(long elapsedUs) {
@@ -306,7 +312,8 @@ public final class Shard implements Node {
         }
         // After a restart, boxes come back over one round of beats.
         boolean arriving = nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;
-        replicator.onTick(elapsedUs, !arriving && !census.isGrowing(), central.isCold(), nowUs);
+        replicator.onTick(
+                elapsedUs, !arriving && !rollCall.isCongested() && !census.isGrowing(), central.isCold(), nowUs);
     }
 
     private void order(Member box, int shelf, int cells, boolean displace, boolean seed) {

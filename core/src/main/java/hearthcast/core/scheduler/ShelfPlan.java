@@ -33,6 +33,8 @@ final class ShelfPlan {
     /** Copies for each byte of space. */
     final double[] weights;
 
+    private final double meanPopularity;
+
     ShelfPlan(Catalog catalog, Region region, int shard) {
         this.catalog = catalog;
         this.region = region;
@@ -57,6 +59,11 @@ final class ShelfPlan {
             return sums[0] * (double) bytes[at] / Math.max(1, sums[1]);
         });
         double meanDemand = Arrays.stream(demands).average().orElse(0);
+        meanPopularity = catalog.titles().stream()
+                .filter(title -> !title.live())
+                .mapToDouble(Title::popularity)
+                .average()
+                .orElse(0);
         weights = new double[shelves.length];
         Arrays.setAll(weights, at -> 1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? demands[at] / meanDemand : 1));
         double weighted = IntStream.range(0, shelves.length)
@@ -65,9 +72,22 @@ final class ShelfPlan {
         Arrays.setAll(weights, at -> weights[at] / weighted);
     }
 
+    /** Whether a cache of this size takes the shelf title by title. */
+    boolean isSplit(int at, long cacheBytes) {
+        return bytes[at] > cacheBytes / PORTIONS;
+    }
+
+    /** How the copies of a shelf that is split are shared among its titles: 1 for one of average demand. */
+    double titleWeight(int at, int place) {
+        Title title = catalog.title(Shelf.ordinal(shelves[at]) / Shelf.STRIPES * Shelf.TITLES + place);
+        return 1
+                - BY_DEMAND
+                + BY_DEMAND * (title == null || meanPopularity == 0 ? 1 : title.popularity() / meanPopularity);
+    }
+
     /** As many of these cells as one box should take: whole titles, from the one at {@code first} on, or else low tiers. */
     int portion(int at, int wanted, long cacheBytes, int first) {
-        if (bytes[at] <= cacheBytes / PORTIONS) {
+        if (!isSplit(at, cacheBytes)) {
             return wanted;
         }
         int portion = 0;

@@ -7,6 +7,7 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.StripedShelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.Purpose;
 import java.util.function.Predicate;
@@ -33,8 +34,8 @@ final class Supply {
     /** Relays are enlisted for on-demand video only while the shard has this much to spare. */
     private static final double RELAYING_LOAD = 0.6;
 
-    /** A run that no box holds is relayed from the origin once so many viewers ask for it in a window. */
-    private static final int COLD_CROWD = 6;
+    /** A run is relayed once so many asks for it in a window have found no holder. */
+    private static final int CROWD = 8;
 
     private static final long CROWD_WINDOW_US = 4_000_000;
 
@@ -68,6 +69,11 @@ final class Supply {
         return held;
     }
 
+    /** Whether a plan that does not cover the ask still has holders that are worth granting. */
+    boolean hasPart() {
+        return plan.size() > 0 && plan.stripe(0) == 0 && Integer.bitCount(plan.covered()) >= Chunks.COUNT / 4;
+    }
+
     /** Whether the plan's boxes hold only the one segment, on a shelf of the old layout. */
     boolean isStriped() {
         return striped;
@@ -86,7 +92,7 @@ final class Supply {
         held = title.live();
         Track track = title.tracks().get(number);
         if (ask.purpose == Purpose.RELAY) {
-            return swarms.planParent(plan, ask, title, track, eligible)
+            return swarms.planParent(plan, ask, title, track, !title.live() || !originHasRoom, eligible)
                     || (!title.live() && fromShelf(ask, title, number, OVERBOOKED_LOAD));
         } else if (title.live()) {
             return swarms.plan(plan, ask, title, number, overbook, eligible);
@@ -109,9 +115,8 @@ final class Supply {
     /** A root needs a source that is not swamped already. */
     private boolean mayStartRelays(Question ask, long segment, boolean originHasRoom) {
         long run = SegmentKey.withSequence(segment, Shelf.runEnd(ask.sequence()));
-        return held
-                ? !striped && shortlist.size() > 0 && shortlist.get(0).load() < 1
-                : misses.count(run, nowUs) >= COLD_CROWD && originHasRoom;
+        return misses.count(run, nowUs) >= CROWD
+                && (held ? !striped && shortlist.size() > 0 && shortlist.get(0).load() < 1 : originHasRoom);
     }
 
     private boolean fromShelf(Question ask, Title title, int number, double mostLoad) {

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * a shelf. A stripe is small, so each level of the tree costs a fraction of a segment's time, and slow boxes can take part.
  */
 final class Swarm {
-    private static final int FAN_OUT = 4;
-    private static final int RELAYS_PER_ROOT = 20;
+    private static final int FAN_OUT = 3;
+    private static final int RELAYS_PER_ROOT = 9;
+    private static final int SPARING_RELAYS_PER_ROOT = 30;
     private static final int SAMPLES = 24;
     private static final int PARENT_SAMPLES = 64;
 
@@ -103,12 +104,12 @@ final class Swarm {
 
     /** The relay that should feed the one that asks, or null if it should be a root. */
     @Nullable
-    Member parentFor(Question ask, Track track, boolean mayBeRoot, Predicate<Member> eligible) {
+    Member parentFor(Question ask, Track track, boolean mayBeRoot, boolean sparing, Predicate<Member> eligible) {
         Relay child = byBox.get(ask.home);
         if (child != null) {
             detach(child);
         }
-        int dueRoots = 1 + relays.size() / RELAYS_PER_ROOT;
+        int dueRoots = 1 + relays.size() / (sparing ? SPARING_RELAYS_PER_ROOT : RELAYS_PER_ROOT);
         Relay parent = mayBeRoot && child != null && roots < dueRoots ? null : bestParent(ask, track, eligible, true);
         // More roots would not help if the origin is what made the others late.
         parent = parent == null && roots > 2 * dueRoots ? bestParent(ask, track, eligible, false) : parent;

@@ -83,7 +83,7 @@ final class Swarms {
     }
 
     /** Plans the parent of the relay that asks, and returns false if it is to be a root. */
-    boolean planParent(Plan plan, Question ask, Title title, Track track, Predicate<Member> eligible) {
+    boolean planParent(Plan plan, Question ask, Title title, Track track, boolean sparing, Predicate<Member> eligible) {
         plan.clear();
         for (Swarm swarm : stripes(ask.segment, title.live(), track)) {
             Member asker = swarm.stripe == ask.whole ? roster.byId(ask.home) : null;
@@ -91,7 +91,8 @@ final class Swarms {
                 // It was a relay before this shard started.
                 swarm.use(asker, ask.nowUs + 30 * TEND_EVERY_US, ask.nowUs);
             }
-            Member parent = swarm.stripe == ask.whole ? swarm.parentFor(ask, track, ask.missing != 0, eligible) : null;
+            Member parent =
+                    swarm.stripe == ask.whole ? swarm.parentFor(ask, track, ask.missing != 0, sparing, eligible) : null;
             if (parent != null) {
                 plan.add(parent, ask.unbooked == 0 ? 0 : swarm.stripe, swarm.stripe);
             }

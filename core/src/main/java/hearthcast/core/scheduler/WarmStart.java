@@ -47,9 +47,10 @@ public final class WarmStart {
         long usedBytes = 0;
         for (int misfits = 0; misfits < MISFITS && parts.length > 0 && dealt.size() < Shelf.MAX_PER_BOX; misfits++) {
             int neediest = random.nextInt(parts.length);
-            for (int sample = 1; sample < (misfits < MISFITS / 2 ? SAMPLES : 1); sample++) {
+            boolean split = plan.isSplit(neediest / Shelf.TITLES, offer.cacheBytes());
+            for (int sample = 1; sample < (misfits < MISFITS / 2 ? (split ? 4 * SAMPLES : SAMPLES) : 1); sample++) {
                 int other = random.nextInt(parts.length);
-                neediest = plenty(plan, parts, other) < plenty(plan, parts, neediest) ? other : neediest;
+                neediest = plenty(plan, parts, other, split) < plenty(plan, parts, neediest, split) ? other : neediest;
             }
             int at = neediest / Shelf.TITLES;
             int held = dealt.getOrDefault(plan.shelves[at], 0);
@@ -68,7 +69,8 @@ public final class WarmStart {
         return dealt;
     }
 
-    private static double plenty(ShelfPlan plan, double[] parts, int part) {
-        return parts[part] / plan.weights[part / Shelf.TITLES];
+    private static double plenty(ShelfPlan plan, double[] parts, int part, boolean split) {
+        int at = part / Shelf.TITLES;
+        return parts[part] / (split ? plan.titleWeight(at, part % Shelf.TITLES) : plan.weights[at]);
     }
 }

@@ -18,6 +18,7 @@ record Answer(
         boolean shortage,
         boolean crowd,
         boolean overLimit,
+        boolean single,
         int retryUs) {
     /** @param shard who granted it, and so who hears how it went */
     record Introduction(

@@ -16,6 +16,7 @@ import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AnswerFlagsDecoder;
 import hearthcast.wire.AskEncoder;
 import hearthcast.wire.Outcome;
+import hearthcast.wire.Purpose;
 import hearthcast.wire.ReportEncoder;
 import hearthcast.wire.ReviewEncoder;
 import hearthcast.wire.StaleDecoder;
@@ -42,6 +43,11 @@ final class Asker {
     /** How long a shard whose answer was overdue, or that another says is down, is asked last. */
     private static final long SUSPECT_US = 8_000_000;
 
+    /** After an answer that was queued, or several that were lost, the home holds back for this long. */
+    private static final long CONGESTED_US = 8_000_000;
+
+    private static final long CONGESTED_WAIT_US = 200_000;
+
     /** Whom to ask, and how much to settle for. */
     record Step(long shard, boolean abroad, boolean first, boolean central, boolean lastResort, boolean crowd) {}
 
@@ -59,9 +65,12 @@ final class Asker {
     private final List<Review> reviews = new ArrayList<>(0);
     private final SequencedMap<Long, Long> suspectUntilUs = new LinkedHashMap<>();
     private final SequencedMap<Integer, Edge> edges = new LinkedHashMap<>();
-    private final RoundTrip atHome = new RoundTrip(9_000);
-    private final RoundTrip abroad = new RoundTrip(60_000);
+    private final RoundTrip atHome = new RoundTrip(100_000);
+    private final RoundTrip abroad = new RoundTrip(120_000);
     private long nextNumber;
+    private long congestedUntilUs;
+    private long foundBehindUs = Long.MIN_VALUE / 2;
+    private int overdueInARow;
 
     Asker(HomeLink link, Reach reach, Downlink downlink) {
         this.link = link;
@@ -85,8 +94,8 @@ final class Asker {
                 .unbooked(query.unbooked())
                 .missing(query.missing())
                 .slackUs(query.slackUs())
-                .purpose(query.purpose())
-                .spares((short) query.spares())
+                .purpose(query.purpose() == Purpose.STARTUP && isCongested() ? Purpose.PLAY : query.purpose())
+                .spares((short) (isCongested() ? 0 : query.spares()))
                 .lineBytesPerS((float) downlink.limitBytesPerS());
         ask.flags()
                 .clear()
@@ -97,6 +106,7 @@ final class Asker {
                 .urgent(query.urgent())
                 .distrust(query.distrust())
                 .crowd(step.crowd)
+                .congested(link.nowUs() < foundBehindUs + CONGESTED_US / 2)
                 .buffered(query.buffered());
         reach.write(ask.candidates());
         AskEncoder.AvoidEncoder avoid = ask.avoidCount(query.avoid().size());
@@ -114,12 +124,24 @@ final class Asker {
         return number;
     }
 
-    long overdueUs(Step step) {
-        return (step.abroad ? abroad : atHome).overdueUs();
+    /** A box has not answered at once, and the home's router may be why. */
+    void onSlowToConnect() {
+        reach.hurry();
+    }
+
+    /** @param patient whether a second ask is worth less than the load that it would add */
+    long overdueUs(Step step, boolean patient) {
+        return (step.abroad ? abroad : atHome).overdueUs() + (isCongested() || patient ? CONGESTED_WAIT_US : 0);
+    }
+
+    /** Whether shards are behind with their datagrams, so that any more than are needed would only put them further behind. */
+    boolean isCongested() {
+        return link.nowUs() < congestedUntilUs;
     }
 
     void onOverdue(Step step) {
         link.counters().increment(HomeCounter.ASKS_OVERDUE);
+        congestedUntilUs = ++overdueInARow > 2 ? link.nowUs() + CONGESTED_US : congestedUntilUs;
         remember(suspectUntilUs, step.shard, link.nowUs() + SUSPECT_US);
     }
 
@@ -141,11 +163,11 @@ final class Asker {
     void flush() {
         for (int at = reviews.size() - 1; at >= 0; at--) {
             Review review = reviews.get(at);
-            if (review.outcome != Outcome.DELIVERED) {
+            if (review.outcome != Outcome.DELIVERED && !isCongested()) {
                 ReportEncoder report = link.begin(new ReportEncoder());
                 write(reviews.remove(at), report.review());
                 link.send(review.of.shard(), report);
-            } else if (reviews.size() - at > Sizes.MAX_GRANTS) {
+            } else if (reviews.size() - at > Sizes.MAX_REVIEWS) {
                 reviews.remove(at);
             }
         }
@@ -205,6 +227,7 @@ final class Asker {
                 flags.shortage(),
                 flags.crowd(),
                 flags.overLimit(),
+                flags.single(),
                 answer.retryUs()));
     }
 
@@ -231,7 +254,13 @@ final class Asker {
 
     private void learn(Open ask, AnswerDecoder answer) {
         long now = link.nowUs();
-        (ask.step.abroad ? abroad : atHome).sample(now - ask.sentUs);
+        RoundTrip roundTrip = ask.step.abroad ? abroad : atHome;
+        boolean queued =
+                now - ask.sentUs > 2 * Math.min(roundTrip.overdueUs(), roundTrip.leastUs()) + CONGESTED_WAIT_US / 8;
+        congestedUntilUs = queued || answer.flags().congested() ? now + CONGESTED_US : congestedUntilUs;
+        foundBehindUs = queued ? now : foundBehindUs;
+        overdueInARow = 0;
+        roundTrip.sample(now - ask.sentUs);
         List<Long> shards = link.ownRegion().shards();
         for (long down = ask.step.abroad ? 0 : answer.down(); down != 0; down &= down - 1) {
             remember(

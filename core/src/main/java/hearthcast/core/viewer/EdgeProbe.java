@@ -34,7 +34,7 @@ final class EdgeProbe {
             end(Refusal.NO_SCHEDULER);
         } else if (!done) {
             if (now >= search.dueUs(sequence, true)) {
-                search.ask(query, true, segmentMs * 1_000L, false);
+                search.ask(query, true, segmentMs * 1_000L, false, false);
             }
             home.alarm().wakeAt(Math.min(timing.endUs(), search.dueUs(sequence, true)));
             home.link().env().wakeUrgentlyAt(timing.endUs());

@@ -20,6 +20,11 @@ final class Fetch {
     /** The origin serves transfers in turn, so one may rightly hear nothing for a while. */
     private static final long CENTRAL_SILENCE_US = 1_000_000;
 
+    private static final long LINE_READING_US = 140_000;
+
+    /** With less time left than this, another source could not help. */
+    private static final long HOPELESS_US = 150_000;
+
     final int sequence;
     final Timing timing;
 
@@ -47,6 +52,11 @@ final class Fetch {
     private int originRefusals;
     private boolean granted;
     private boolean saturated;
+
+    // The speed of all sources together is measured between two readings of their sum.
+    private long closedBytes;
+    private long lineReadBytes;
+    private long lineReadUs = -1;
 
     Fetch(Surroundings home, Title title, int sequence, int track, int whole, Runnable onChange) {
         this.home = home;
@@ -140,27 +150,38 @@ final class Fetch {
 
     /** Reads every transfer's progress and drops the sources that have gone silent or whose lease is over. */
     void observe(long nowUs) {
-        double bytesPerS = 0;
         double expected = 0;
-        int measured = 0;
+        long sources = 0;
+        long arrivedBytes = closedBytes;
+        boolean steady = !open.isEmpty();
         for (int at = open.size() - 1; at >= 0; at--) {
             RangeTransfer transfer = open.get(at);
             transfer.observe(nowUs);
             verified |= Chunks.mask(transfer.first, transfer.reached());
             if (nowUs >= transfer.expiresUs()) {
                 close(transfer, transfer.hasStarted() ? Outcome.DELIVERED : Outcome.SILENT);
+                steady = false;
             } else if (home.hedges() && transfer.silentUs(nowUs) >= silenceUs(transfer, nowUs)) {
                 home.count(HomeCounter.SOURCES_SILENT);
                 home.downlink().onSilence();
                 close(transfer, Outcome.SILENT);
-            } else if (transfer.bytesPerS() > 0) {
-                bytesPerS += transfer.bytesPerS();
+                steady = false;
+            } else if (transfer.hasStarted()) {
+                arrivedBytes += transfer.seenBytes();
                 expected += transfer.peer == null ? 0 : transfer.peer.expectedBytesPerS();
-                measured++;
+                sources += transfer.source;
             }
         }
-        saturated =
-                measured > 0 ? home.downlink().onSpeed(bytesPerS, expected, measured) : saturated && !open.isEmpty();
+        if (!steady || sources == 0 || lineReadUs < 0 || arrivedBytes < lineReadBytes) {
+            lineReadUs = steady && sources != 0 ? nowUs : -1;
+            lineReadBytes = arrivedBytes;
+            saturated &= sources != 0;
+        } else if (nowUs - lineReadUs >= LINE_READING_US) {
+            double bytesPerS = (double) (arrivedBytes - lineReadBytes) * 1e6 / (double) (nowUs - lineReadUs);
+            saturated = home.downlink().onSpeed(bytesPerS, expected, sources);
+            lineReadUs = nowUs;
+            lineReadBytes = arrivedBytes;
+        }
     }
 
     /** When the next reading is due: after a usual pause, or just as a source's silence has lasted too long. */
@@ -177,9 +198,14 @@ final class Fetch {
 
     /** The chunks that the transfer is not projected to deliver in good time. */
     int late(RangeTransfer transfer, long nowUs) {
-        return !home.hedges() || saturated
-                ? 0
-                : Chunks.mask(transfer.projected(timing.aimUs(transfer.createdUs, nowUs), nowUs), transfer.end());
+        if (!home.hedges() || saturated || timing.endUs() - nowUs < HOPELESS_US) {
+            return 0;
+        }
+        int end = transfer.end();
+        int projected = transfer.projected(timing.aimUs(transfer.createdUs, nowUs), nowUs);
+        // Relief in slivers would have to be repeated at every reading.
+        int from = transfer.isLeased() ? Math.min(projected, end - (end - transfer.reached()) / 3) : transfer.first;
+        return projected >= end ? 0 : Chunks.mask(from, end);
     }
 
     /** The chunks that are neither in nor projected to be in good time. */
@@ -208,6 +234,9 @@ final class Fetch {
             if (next.first < late.end() && next.end() >= late.end()) {
                 home.count(HomeCounter.HEDGES);
                 if (next.first <= late.reached()) {
+                    if (late.peer != null) {
+                        late.peer.relievedOf = segment();
+                    }
                     close(late, Outcome.UNUSED);
                 } else {
                     late.shorten(next.first);
@@ -247,7 +276,9 @@ final class Fetch {
         verified |= Chunks.mask(transfer.first, transfer.reached());
         boolean blamed = outcome != Outcome.DELIVERED && outcome != Outcome.UNUSED;
         double speed = blamed ? 0 : transfer.meanBytesPerS(home.nowUs());
-        boolean ownLine = speed > 0 && home.downlink().onSpeed(speed, 0, 1);
+        boolean ownLine = speed > 0
+                && home.downlink().onSpeed(speed * 0.9, 0, 0) | home.downlink().isFull(speed);
+        closedBytes += transfer.arrivedBytes();
         int bytes = transfer.close();
         receivedBytes += bytes;
         Peer peer = transfer.peer;

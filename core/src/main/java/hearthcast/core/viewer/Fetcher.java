@@ -88,6 +88,15 @@ public final class Fetcher implements Viewer {
         start(segment, Purpose.RELAY, chunks, timeUs, false, false, requester);
     }
 
+    /** Says by when a stripe that is being fetched is needed. */
+    public void hasten(long segment, int chunks, long dueUs) {
+        Title title = title(segment);
+        Stream stream = title == null ? null : find(title, SegmentKey.track(segment), Purpose.RELAY, chunks);
+        if (stream != null) {
+            stream.hasten(SegmentKey.sequence(segment), dueUs);
+        }
+    }
+
     /** Names the shard that a relay's asks go to. */
     public void relayThrough(LongSupplier shard) {
         recollection.relayThrough(shard);
@@ -152,6 +161,11 @@ public final class Fetcher implements Viewer {
         } else if (open >= MAX_OPEN - (purpose == Purpose.PLAY ? 0 : KEPT_FOR_PLAYER)) {
             requester.onRefused(Refusal.OVER_LIMIT, 1_000);
         } else {
+            for (Stream other : streams) {
+                if (startup && other.isForPlayer() && !other.isOf(title.id())) {
+                    other.rest();
+                }
+            }
             int track = SegmentKey.track(segment);
             stream(title, track, purpose, chunks)
                     .request(SegmentKey.sequence(segment), track, timeUs, startup, mayDowngrade, requester);

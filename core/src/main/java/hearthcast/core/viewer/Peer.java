@@ -45,6 +45,9 @@ final class Peer {
     @Nullable
     RangeTransfer transfer;
 
+    /** The segment on which it was last relieved, and which it is not given back. */
+    long relievedOf = -1;
+
     private final Surroundings home;
     private final HomeLink link;
     private final Answer.Introduction introduction;
@@ -142,6 +145,11 @@ final class Peer {
         measuredBytesPerS = (float) speed;
     }
 
+    /** Repeats a request that is waiting, so that a relay hears of its urgency. */
+    void nudge() {
+        sendUs = transfer != null && !transfer.isLeased() && unanswered == 0 && connected ? link.nowUs() : sendUs;
+    }
+
     /** Stops counting on it, and tells the shard why. It may still be used as a spare, unless it has failed. */
     void retire(Outcome outcome) {
         failed |= outcome != Outcome.UNUSED && outcome != Outcome.SLOW && outcome != Outcome.DELIVERED;
@@ -171,6 +179,9 @@ final class Peer {
             }
             fail(connected ? Outcome.SILENT : Outcome.UNREACHABLE);
         } else if (nowUs >= sendUs) {
+            if (!connected && unanswered > 0) {
+                home.asker().onSlowToConnect();
+            }
             transmit(false);
             unanswered++;
             boolean hurried = home.hedges() && transfer != null && transfer.fetch.isUrgent();

@@ -1,6 +1,7 @@
 package hearthcast.core.viewer;
 
 import hearthcast.core.HomeCounter;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Chunks;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peers {
     private static final int MOST = 20;
+    private static final int MOST_TRANSFERS = 7;
 
     /** A source is not worth a lease for less, unless that is all that is missing. */
     private static final int LEAST_CHUNKS = 2;
@@ -62,6 +64,20 @@ final class Peers {
                 all.remove(at).finish();
             }
         }
+    }
+
+    /** Gives up the bookings for this segment that are on another rung. */
+    void releaseOtherThan(int sequence, int track) {
+        for (Peer peer : all) {
+            if (peer.booked != 0 && peer.grant.spans(sequence) && SegmentKey.track(peer.grant.segment()) != track) {
+                peer.retire(Outcome.UNUSED);
+            }
+        }
+    }
+
+    /** The best speed that any of them is known or expected to give. */
+    double bestBytesPerS() {
+        return all.stream().mapToDouble(peer -> peer.bytesPerS).max().orElse(0);
     }
 
     /** Gives up every booking. */
@@ -113,16 +129,23 @@ final class Peers {
     int assign(Title title, Fetch fetch, boolean hurry, long nowUs) {
         for (RangeTransfer transfer : fetch.transfers()) {
             if (transfer.peer != null && transfer.peer.isInGoodStanding() && fetch.late(transfer, nowUs) != 0) {
-                onLate(transfer.peer, transfer.bytesPerS());
+                onLate(
+                        transfer.peer,
+                        fetch.transfers().size() > 1 && home.downlink().limitBytesPerS() > 0
+                                ? 0
+                                : transfer.bytesPerS());
             }
         }
         int missing = fetch.missing(nowUs);
         if (missing == 0) {
+            if (hurry) {
+                rebalance(title, fetch, nowUs);
+            }
             return 0;
         }
         List<Peer> free = new ArrayList<>();
         for (Peer peer : all) {
-            if (!peer.serves(title, fetch.sequence, fetch.track())) {
+            if (!peer.serves(title, fetch.sequence, fetch.track()) || peer.relievedOf == fetch.segment()) {
                 continue;
             } else if (isFree(peer, fetch)) {
                 free.add(peer);
@@ -152,12 +175,43 @@ final class Peers {
                 count = (int) Math.min(count, Math.ceil(Integer.bitCount(range) * peer.bytesPerS / speeds));
                 speeds -= peer.bytesPerS;
             }
-            if (count > 0 && count >= Math.min(LEAST_CHUNKS, Integer.bitCount(range))) {
+            if (count > 0
+                    && count
+                            >= Math.min(
+                                    Math.max(LEAST_CHUNKS, hurry ? 0 : Integer.bitCount(range) / 4),
+                                    Integer.bitCount(range))
+                    && fetch.transfers().size() < MOST_TRANSFERS) {
                 // Taking the tail of the gap lets a late source keep the chunks that it is about to deliver.
                 missing &= ~start(peer, fetch, Chunks.mask(Chunks.rangeEnd(range) - count, Chunks.rangeEnd(range)));
             }
         }
         return missing;
+    }
+
+    /** Gives each source that has finished a share of the transfer that has the longest to go. */
+    private void rebalance(Title title, Fetch fetch, long nowUs) {
+        for (Peer peer : all) {
+            RangeTransfer last = fetch.transfers().stream()
+                    .max(Comparator.comparingDouble(one -> one.leftUs(nowUs)))
+                    .orElse(null);
+            if (last != null
+                    && peer.transfer == null
+                    && peer.isConnected()
+                    && !peer.grant.isRelayed()
+                    && !fetch.isSaturated()
+                    && peer.relievedOf != fetch.segment()
+                    && peer.serves(title, fetch.sequence, fetch.track())) {
+                int left = last.end() - last.reached();
+                double leftUs = last.leftUs(nowUs);
+                double chunkUs =
+                        fetch.chunkBytes() * 1e6 / peer.bytesPerS + (last.isLeased() ? leftUs / Math.max(1, left) : 0);
+                int count = (int) Math.min(
+                        left, (leftUs - 5.0 * (double) home.downlink().toPeers().meanUs()) / chunkUs);
+                if (count >= LEAST_CHUNKS) {
+                    start(peer, fetch, Chunks.mask(last.end() - count, last.end()));
+                }
+            }
+        }
     }
 
     /** A box that is slow is reviewed as such. One that only has a queue is given up without blame. */

@@ -119,6 +119,15 @@ final class RangeTransfer {
         return transfer == null || movingUs < LEAST_SAMPLE_US ? 0 : transfer.receivedBytes() * 1e6 / (double) movingUs;
     }
 
+    /** At the last reading. */
+    int seenBytes() {
+        return seenBytes;
+    }
+
+    int arrivedBytes() {
+        return transfer == null ? 0 : transfer.receivedBytes();
+    }
+
     boolean hasStarted() {
         return seenBytes > 0;
     }
@@ -140,11 +149,18 @@ final class RangeTransfer {
         if (peer != null && !isLeased()) {
             long startUs = Math.max(nowUs, peer.queuedUntilUs)
                     + home.downlink().toPeers().meanUs();
-            bytes = peer.bytesPerS * (double) (byUs - startUs) / 1e6;
+            bytes = home.downlink().through(peer.bytesPerS) * (double) (byUs - startUs) / 1e6;
         } else {
             bytes = seenBytes + bytesPerUs * (double) Math.max(0, Math.min(byUs, expiresUs) - nowUs);
         }
         return first + (int) Math.clamp(bytes / chunkBytes, verified, end - first);
+    }
+
+    /** About how long it still needs, or 0 if that cannot be told. */
+    double leftUs(long nowUs) {
+        double rate = bytesPerUs > 0 ? bytesPerUs : peer == null ? 0 : peer.bytesPerS / 1e6;
+        double waitUs = peer == null || isLeased() ? 0 : (double) Math.max(0, peer.queuedUntilUs - nowUs);
+        return rate == 0 ? 0 : waitUs + ((end - first) * nominalChunkBytes - seenBytes) / rate;
     }
 
     /** Keeps the chunks that were verified and proves them, whatever became of the rest. Returns their size. */

@@ -7,6 +7,7 @@ public final class RoundTrip {
 
     private long meanUs;
     private long spreadUs;
+    private long leastUs = LONGEST_US;
     private boolean measured;
 
     public RoundTrip(long guessUs) {
@@ -16,6 +17,7 @@ public final class RoundTrip {
 
     public void sample(long tookUs) {
         long us = Math.min(tookUs, LONGEST_US);
+        leastUs = Math.min(us, leastUs + (us - leastUs) / 16);
         if (!measured) {
             measured = true;
             meanUs = us;
@@ -25,6 +27,11 @@ public final class RoundTrip {
         long bounded = Math.min(us, 4 * meanUs + 4_000);
         spreadUs += (Math.abs(bounded - meanUs) - spreadUs) / 4;
         meanUs += (bounded - meanUs) / 8;
+    }
+
+    /** The shortest so far, drifting up in case the path has changed. */
+    long leastUs() {
+        return leastUs;
     }
 
     long meanUs() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Search {
     private static final long FIRST_PAUSE_US = 20_000;
+    private static final long CONGESTED_PAUSE_US = 250_000;
     private static final int MOST_DOUBLINGS = 5;
 
     /** So many asks for one segment follow each other without a pause: one round, with a hedge. */
@@ -56,6 +57,8 @@ final class Search {
     private int unanswered;
     private boolean lean;
     private boolean crowd;
+    private boolean single;
+    private boolean leisurely;
 
     Search(Surroundings home, LongSupplier relayShard, Consumer<Answer> listener) {
         this.home = home;
@@ -64,9 +67,14 @@ final class Search {
         this.listener = listener;
     }
 
-    /** Whether the region's boxes could not carry the stream when it last asked. */
-    boolean isLean() {
-        return lean;
+    /** Whether sources can be arranged before they are needed. */
+    boolean mayArrange() {
+        return !lean && !single;
+    }
+
+    /** The need has become more pressing. */
+    void nudge() {
+        urgentAfterUs = 0;
     }
 
     /** Whether the latest asks have had no answer at all. */
@@ -77,17 +85,23 @@ final class Search {
     /** When the stream may ask about this segment. */
     long dueUs(int about, boolean urgent) {
         long afterUs = !urgent ? calmAfterUs : about == sequence ? urgentAfterUs : 0;
-        return awaited == null ? afterUs : Math.max(overdueUs, unanswered > 1 ? afterUs : 0);
+        return awaited == null
+                ? afterUs
+                : Math.max(overdueUs, unanswered > 1 || home.asker().isCongested() ? afterUs : 0);
     }
 
-    /** @param pressed whether there is time for one more answer only */
-    void ask(Query query, boolean live, long segmentUs, boolean pressed) {
+    /**
+     * @param pressed whether there is time for one more answer only
+     * @param isLeisurely whether the segment is so far ahead that each step can wait for the next turn
+     */
+    void ask(Query query, boolean live, long segmentUs, boolean pressed, boolean isLeisurely) {
         long now = link.nowUs();
         periodUs = segmentUs;
         if (awaited != null) {
             home.asker().onOverdue(awaited);
             stage = stage == Stage.ABROAD ? Stage.CENTRAL : stage == Stage.ABROAD_LOWER ? start() : stage;
         }
+        boolean homeIsSilent = awaited != null && !awaited.abroad() && unanswered >= PROMPT_ASKS - 1 && hasNeighbour();
         boolean first = SegmentKey.sequence(query.segment()) != sequence;
         if (first) {
             sequence = SegmentKey.sequence(query.segment());
@@ -97,16 +111,25 @@ final class Search {
         if ((pressed || query.distrust()) && stage.compareTo(Stage.CENTRAL) < 0) {
             stage = Stage.CENTRAL;
         }
+        stage = homeIsSilent && query.purpose() != Purpose.RELAY ? Stage.ABROAD_LOWER : stage;
         awaited = step(query, live, first);
         awaitedNumber = home.asker().ask(awaited, query, this::onAnswer);
-        overdueUs = now + home.asker().overdueUs(awaited) + 2 * home.alarm().lateUs(now);
+        overdueUs = now
+                + home.asker().overdueUs(awaited, !query.urgent() && (lean || asks > 0))
+                + 2 * home.alarm().lateUs(now);
         undecidedSinceUs = undecidedSinceUs < 0 && query.isForPlayer() ? now : undecidedSinceUs;
         unanswered++;
         int doublings = Math.min(++asks - PROMPT_ASKS, MOST_DOUBLINGS);
         urgentAfterUs = doublings < 0
                 ? 0
                 : now + Backoff.jittered(FIRST_PAUSE_US, doublings, link.env().random());
-        calmAfterUs = unanswered > 2 ? calmPause(now) : 0;
+        calmAfterUs = (unanswered > 1 && home.asker().isCongested()) || asks > 1 ? calmPause(now) : 0;
+        leisurely = isLeisurely;
+        if (home.asker().isCongested()) {
+            long pauseUs = Backoff.jittered(
+                    CONGESTED_PAUSE_US, Math.min(asks - 1, 2), link.env().random());
+            urgentAfterUs = Math.max(urgentAfterUs, now + pauseUs);
+        }
     }
 
     /** The need has gone, or its time is up. */
@@ -125,6 +148,7 @@ final class Search {
             undecidedSinceUs = -1;
         }
         unanswered = 0;
+        single = answer.single();
         boolean served = answer.covered() || answer.central() != null;
         if (awaited != null && (served || answer.number() == awaitedNumber)) {
             answeredBy = awaited.shard();
@@ -135,7 +159,7 @@ final class Search {
             } else if (served) {
                 lean = !answer.covered() || (lean && stage == Stage.ABROAD_LOWER);
                 stage = start();
-                calmAfterUs = lean || answer.shortage() || asks > 1 ? calmPause(now) : 0;
+                calmAfterUs = lean || answer.shortage() || asks > 1 || leisurely ? calmPause(now) : 0;
             } else {
                 settle(answer, now);
             }
@@ -158,14 +182,12 @@ final class Search {
         boolean mayUseCentral = query.missing() != 0 && query.purpose() != Purpose.STOCK;
         boolean onlyCentralLeft = next == Stage.CENTRAL || (next == Stage.ABROAD && !mayGoAbroad());
         boolean over = next == null || query.purpose() == Purpose.RELAY || (onlyCentralLeft && !mayUseCentral);
-        lean |= answer.shortage() && mayUseCentral;
+        lean |= mayUseCentral && (answer.shortage() || (over && query.purpose() == Purpose.SEED));
         stage = over || next == null ? start() : next;
         if (over) {
             urgentAfterUs = Math.max(urgentAfterUs, nowUs + answer.retryUs());
         }
-        if (over || (answer.shortage() && !hasNeighbour())) {
-            calmAfterUs = calmPause(nowUs);
-        }
+        calmAfterUs = over || leisurely || (answer.shortage() && !hasNeighbour()) ? calmPause(nowUs) : 0;
     }
 
     private Stage start() {
@@ -174,7 +196,7 @@ final class Search {
 
     private long calmPause(long nowUs) {
         return nowUs
-                + (long) (CALM_GAP
+                + (long) ((leisurely ? 1 : CALM_GAP)
                         * (double) Backoff.jittered(periodUs, 0, link.env().random()));
     }
 

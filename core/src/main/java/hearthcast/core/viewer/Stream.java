@@ -120,14 +120,34 @@ final class Stream {
         fetch.requester = requester;
         fetch.pinned = !mayDowngrade;
         fetch.timing.limit(timeUs, now);
+        fetch.timing.dueAt(purpose == Purpose.RELAY ? now + timeUs / 2 : fetch.timing.dueUs());
         hurried = startup ? fetch : hurried;
         for (Fetch other : List.copyOf(fetches)) {
             boolean inWindow = other.sequence > sequence && other.sequence <= sequence + segmentsAhead();
-            if (other.requester == null && (!inWindow || (steering.isStubborn() && other.track() != track))) {
+            if (other.requester != null
+                    && other.sequence == sequence
+                    && other.track() != fetch.track()
+                    && steering.hasAdvised()) {
+                // A player that asks again on another rung has given the first one up.
+                other.timing.limit(0, now);
+            } else if (other.requester == null && (!inWindow || (steering.isStubborn() && other.track() != track))) {
                 drop(other);
             }
         }
         advance();
+    }
+
+    /** Moves a relay's fetch up the boxes' queues, and has it look again at once. */
+    void hasten(int sequence, long dueUs) {
+        for (Fetch fetch : fetches) {
+            if (fetch.sequence == sequence) {
+                fetch.timing.dueAt(Math.min(dueUs, fetch.timing.dueUs()));
+                search.nudge();
+                peers.all().forEach(Peer::nudge);
+            }
+        }
+        wakeUs = home.nowUs();
+        wish();
     }
 
     int outlook(int top) {
@@ -156,6 +176,21 @@ final class Stream {
             wish();
         }
         return home.nowUs() - positionUs < KEEP_US || openRequests() > 0;
+    }
+
+    /** The consumer has paused or turned to another title. What is in hand is kept for a while, in case it comes back. */
+    void rest() {
+        if (openRequests() == 0) {
+            released = true;
+            fetches.stream().filter(fetch -> !fetch.isComplete()).toList().forEach(this::drop);
+            peers.release();
+            search.abandon();
+        }
+        sequential = false;
+    }
+
+    boolean isOf(int id) {
+        return title.id() == id;
     }
 
     void close() {
@@ -193,9 +228,7 @@ final class Stream {
             }
         }
         if (now - positionUs >= idleUs() && !released && openRequests() == 0) {
-            released = true;
-            fetches.stream().filter(fetch -> !fetch.isComplete()).toList().forEach(this::drop);
-            peers.release();
+            rest();
         } else if (!needy && !released) {
             arrangeAhead(next, now);
         }
@@ -249,7 +282,12 @@ final class Stream {
             long dueUs = positionUs + (away + 1) * periodUs();
             fetch.timing.pace(dueUs, periodUs() * (4 + away) / 4, 0, away <= 1);
         } else if (purpose == Purpose.RELAY) {
-            fetch.timing.pace(nowUs, RELAY_PATIENCE_US, publishedUs(fetch.sequence), true);
+            long dueUs = fetch.timing.dueUs();
+            fetch.timing.pace(
+                    dueUs,
+                    RELAY_PATIENCE_US,
+                    Math.max(publishedUs(fetch.sequence), dueUs - RELAY_PATIENCE_US / 2),
+                    true);
         } else if (purpose != Purpose.PLAY) {
             fetch.timing.pace(fetch.timing.endUs(), 0, 0, false);
         } else {
@@ -291,7 +329,6 @@ final class Stream {
         }
         peers.booked(title, fetch.sequence, fetch.track(), whole);
         int missing = peers.assign(title, fetch, fetch.equals(hurried), nowUs);
-        hurried = fetch.equals(hurried) && fetch.wasGranted() ? null : hurried;
         return missing;
     }
 
@@ -300,21 +337,18 @@ final class Stream {
         double leftBytes = fetch.chunkBytes() * Integer.bitCount(fetch.unverified());
         int lowest = title.lowest(fetch.track());
         double lowestBytes = Objects.requireNonNull(title.track(lowest)).segmentBytes();
-        if (leftBytes <= lowestBytes) {
+        if (leftBytes <= 2 * lowestBytes) {
             return fetch.track();
         } else if (fetch.isSaturated() && !home.downlink().carries(leftBytes, leftUs + SWITCH_US / 4)) {
             return steering.fitting(title, title.descend(fetch.track(), 1), leftUs - SWITCH_US);
         }
-        double bytesPerS = leftBytes / 4;
-        for (RangeTransfer transfer : fetch.transfers()) {
-            bytesPerS = Math.max(bytesPerS, transfer.bytesPerS());
-        }
-        long neededUs = SWITCH_US + (long) (1.5e6 * lowestBytes / bytesPerS);
+        long neededUs = SWITCH_US + (long) (1.5e6 * lowestBytes / Math.max(lowestBytes, peers.bestBytesPerS()));
         return leftUs <= neededUs && fetch.timing.isWithin(PRESSED, home.nowUs()) ? lowest : fetch.track();
     }
 
     private void askFor(Fetch fetch, int missing, long nowUs) {
-        boolean flexible = !fetch.pinned && (fetch.requester != null || fetch.sequence - position <= LOWERED_AHEAD);
+        int lowered = steering.isLimited(title, fetch.wished) ? LOWERED_AHEAD : 1;
+        boolean flexible = !fetch.pinned && (fetch.requester != null || fetch.sequence - position <= lowered);
         if (isTimeToAsk(fetch.sequence, fetch.isUrgent() || purpose != Purpose.PLAY, nowUs)) {
             boolean fresh = flexible && fetch.unverified() == whole && !fetch.wasGranted();
             int track = fresh ? fetch.wished : fetch.track();
@@ -322,16 +356,20 @@ final class Stream {
             Query query = new Query(
                     SegmentKey.of(title.id(), track, fetch.sequence),
                     whole,
-                    whole & ~peers.booked(title, fetch.sequence, track, whole),
+                    track == fetch.wished || steering.isLimited(title, fetch.wished)
+                            ? whole & ~peers.booked(title, fetch.sequence, track, whole)
+                            : 0,
                     missing,
                     Math.clamp(fetch.timing.aimUs(nowUs, nowUs) - nowUs, 1, Integer.MAX_VALUE),
-                    fetch.equals(hurried) && purpose == Purpose.PLAY ? Purpose.STARTUP : purpose,
+                    fetch.equals(hurried) && !fetch.wasGranted() ? Purpose.STARTUP : purpose,
                     fetch.isUrgent(),
                     flexible && fetch.unverified() == whole,
                     flexible && (fetch.requester == null || fetch.willMiss(nowUs)),
                     fetch.isUrgent()
                             && purpose == Purpose.PLAY
-                            && (fetch.failed().size() > recollection.usualFailures() || pressed),
+                            && (fetch.failed().size() > recollection.usualFailures()
+                                    || pressed
+                                    || (title.live() && fetch.wasGranted())),
                     segmentsAhead() > 1,
                     recollection.spares(),
                     peers.avoid(fetch, fetch.sequence));
@@ -344,7 +382,7 @@ final class Stream {
         boolean wanted = (purpose == Purpose.PLAY && sequential) || (purpose == Purpose.RELAY && title.live());
         int wished = steering.fitting(title, steering.ceiling(), periodUs() * 92 / 100);
         int lead = steering.isLimited(title, wished) || segmentsAhead() > 1 || purpose == Purpose.RELAY ? 1 : LEAD;
-        for (int sequence = next; wanted && !search.isLean() && sequence < next + lead; sequence++) {
+        for (int sequence = next; wanted && search.mayArrange() && sequence < next + lead; sequence++) {
             int unbooked = whole & ~peers.booked(title, sequence, bookedTrack(sequence, wished), whole);
             if (unbooked != 0 && (title.live() || sequence < rung().segments())) {
                 if (isTimeToAsk(sequence, false, nowUs)) {
@@ -376,7 +414,10 @@ final class Stream {
     }
 
     private void ask(Query query, boolean pressed) {
-        search.ask(query, title.live(), periodUs(), pressed);
+        boolean leisurely = purpose == Purpose.PLAY
+                && SegmentKey.sequence(query.segment()) - position > LOWERED_AHEAD + 1
+                && !query.urgent();
+        search.ask(query, title.live(), periodUs(), pressed, leisurely);
         wakeUs = Math.min(
                 wakeUs, search.dueUs(SegmentKey.sequence(query.segment()), query.urgent() || purpose != Purpose.PLAY));
     }
@@ -403,10 +444,8 @@ final class Stream {
             boolean lower = title.isWithin(track, fetch.track());
             fetch.switchTo((lower ? fetch.missing(now) != 0 : !fetch.wasGranted()) ? track : fetch.track());
         }
-        if (served && track != SegmentKey.track(answer.query().segment())) {
-            peers.all().stream()
-                    .filter(peer -> peer.grant.spans(sequence))
-                    .forEach(peer -> peer.retire(Outcome.UNUSED));
+        if (answer.grants().stream().anyMatch(grant -> grant.booked() != 0)) {
+            peers.releaseOtherThan(sequence, track);
         }
         int taken = peers.booked(title, sequence, track, whole);
         long segment = SegmentKey.of(title.id(), track, sequence);
@@ -430,9 +469,9 @@ final class Stream {
         advance();
     }
 
-    /** The best track, from this one down, for which all of the segment is booked; failing that, this one. */
+    /** This track, unless supply falls short of it and all of the segment is booked on a lower one. */
     private int bookedTrack(int sequence, int top) {
-        for (int rungs = 0; rungs <= title.rungsBelow(top) && purpose == Purpose.PLAY; rungs++) {
+        for (int rungs = 0; rungs <= title.rungsBelow(top) && steering.isLimited(title, top); rungs++) {
             if (peers.booked(title, sequence, title.descend(top, rungs), whole) == whole) {
                 return title.descend(top, rungs);
             }
@@ -451,6 +490,7 @@ final class Stream {
     private void drop(Fetch fetch) {
         fetch.closeAll();
         fetches.remove(fetch);
+        hurried = fetch.equals(hurried) ? null : hurried;
     }
 
     /** The fetch that reads this segment ahead. */

@@ -43,6 +43,11 @@ final class Timing {
         urgent = isUrgent;
     }
 
+    /** Sets only the fetch's place in the boxes' queues. */
+    void dueAt(long atUs) {
+        dueUs = atUs;
+    }
+
     void allowForLateness(long lateUs) {
         double marginUs = Math.min((double) lateUs * LATENESS_MARGIN, (double) allowedUs * MOST_TIMER_MARGIN);
         endUs = Math.min(endUs, deadlineUs - (long) marginUs);

@@ -36,6 +36,29 @@ import org.agrona.DirectBuffer;
  * does. In place of a cache and uploads it has a {@link Truth}, and checks each grant that it is shown.
  */
 final class Boxes {
+    /** The generator's boxes move no bytes, so their beats name no grant and leave the shard's books as they are. */
+    private static final Membership.Workload UNTOLD = new Membership.Workload() {
+        @Override
+        public double busyBytesPerS() {
+            return 0;
+        }
+
+        @Override
+        public double peakBytesPerS() {
+            return 0;
+        }
+
+        @Override
+        public int newestGrant() {
+            return -1;
+        }
+
+        @Override
+        public long activeGrants() {
+            return 0;
+        }
+    };
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final int TIMER_STEP_US = 1_024;
     private static final int HISTORIES = 64;
@@ -229,7 +252,7 @@ final class Boxes {
             UptimeHistory history = histories[own % HISTORIES];
             history.alive(wire.wallMs() / 1_000);
             Reach reach = new Reach(link, 0, Line.of(fleet.mix(), id).router());
-            membership = new Membership(link, reach, history, new TermIds(this, 0), () -> offer, () -> 0, 0);
+            membership = new Membership(link, reach, history, new TermIds(this, 0), () -> offer, UNTOLD, 0);
         }
 
         /** A box's terms count up by one. */

@@ -37,6 +37,7 @@ public final class Incarnation implements Env, Runnable {
     private @Nullable List<Runnable> backlog;
     private int pauses;
     private boolean alive = true;
+    private boolean waking;
     private long wakeUs = NO_WISH;
 
     Incarnation(Network network, Machine machine, SplittableRandom random) {
@@ -116,7 +117,9 @@ public final class Incarnation implements Env, Runnable {
         long wishUs = Math.max(trueUs(atUs), lane.nowUs() + 1);
         if (wishUs < wakeUs) {
             wakeUs = wishUs;
-            lane.at(wishUs, this);
+            if (!waking) {
+                lane.at(wishUs, this);
+            }
         }
     }
 
@@ -130,7 +133,13 @@ public final class Incarnation implements Env, Runnable {
     public void run() {
         if (wakeUs <= lane.nowUs() && node != null && admits(this)) {
             wakeUs = NO_WISH;
+            // Each part of a core makes its own wish, and only the earliest needs a place in the timeline.
+            waking = true;
             node.onWake();
+            waking = false;
+            if (wakeUs != NO_WISH) {
+                lane.at(wakeUs, this);
+            }
         }
     }
 
