@@ -30,6 +30,7 @@ public final class UploadBytes {
     private final ArrayDeque<Held> held = new ArrayDeque<>(STRETCHES_AHEAD + 1);
     private int readBytes;
     private boolean mayRead = true;
+    private boolean readAll;
     private boolean closed;
 
     /** @param end one past the last chunk of the reader's range */
@@ -42,6 +43,11 @@ public final class UploadBytes {
 
     public void start() {
         readAhead();
+    }
+
+    /** Whether every byte has been taken. */
+    public boolean isSpent() {
+        return readAll && ready.isEmpty();
     }
 
     /** The position of the next byte, or -1 if none is ready. */
@@ -97,7 +103,8 @@ public final class UploadBytes {
         }
         add(stretch.bytes(), stretch.offset(), stretch.length());
         held.add(new Held(stretch, readBytes));
-        mayRead = stretch.end() < end;
+        readAll = stretch.end() >= end;
+        mayRead = !readAll;
         readAhead();
         listener.onMore();
     }

@@ -7,6 +7,7 @@ import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.Proof;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class Download implements Dialer.Call {
 
     private final Env env;
     private final HolderEnd keys;
-    private final Reassembly reassembly = new Reassembly();
+    private final Reassembly reassembly = new Reassembly(this::pass);
     private long address;
     private long largestAtUs;
     private int repeatUs = FIRST_REPEAT_US;
@@ -91,6 +92,8 @@ final class Download implements Dialer.Call {
         Kind kind = packet.kind();
         if (kind.isData()) {
             onData(body, kind == Kind.LAST_DATA || packet.number() != largest + 1);
+        } else if (kind == Kind.PARITY) {
+            Optional.ofNullable(Parity.read(body)).ifPresent(reassembly::add);
         } else if (kind != Kind.CHALLENGE) {
             onEnded(kind);
         } else if (keys.echo(body.getLong()) && receiver != null) {
@@ -114,7 +117,7 @@ final class Download implements Dialer.Call {
         if (listening == null) {
             return;
         }
-        if (!reassembly.add(body.getInt(), body, this::pass)) {
+        if (!reassembly.add(body.getInt(), body)) {
             close(0, 0);
             listening.onBroken();
         } else if (answerNow && receiver != null) {

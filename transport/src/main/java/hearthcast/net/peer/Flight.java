@@ -5,6 +5,7 @@ import hearthcast.net.seal.Pull;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,10 @@ final class Flight {
             first = Math.min(first, packet.slice.position());
         }
         return first;
+    }
+
+    List<Slice> unacknowledged() {
+        return sent.stream().map(Sent::slice).toList();
     }
 
     boolean isUnused() {

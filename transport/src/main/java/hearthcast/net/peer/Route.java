@@ -130,6 +130,11 @@ final class Route {
         return withoutQueueUs;
     }
 
+    /** Whether one of the last few hundred packets was lost. */
+    boolean isLossy() {
+        return loss > 0.2 / LOSS_MEMORY_PACKETS;
+    }
+
     /** Rises once loss is too heavy to be random, as behind a policer or a very short buffer. */
     double lossPressure() {
         return Math.max(0, loss / RANDOM_LOSS - 1);

@@ -19,7 +19,8 @@ final class Uplink {
     /** Below the queue that a sender such as BBR keeps, so that the box gives way even to that. */
     static final int TARGET_US = 10_000;
 
-    private static final int PACKET_DATA_BYTES = Outbound.MAX_BYTES - Packet.DATA_OVERHEAD_BYTES;
+    /** Parity as wide has one number more. */
+    static final int PACKET_DATA_BYTES = Outbound.MAX_BYTES - Packet.DATA_OVERHEAD_BYTES - Integer.BYTES;
 
     /** Before anything is known: 10 Mbps, if the limit allows. */
     private static final double FIRST_BYTES_PER_S = 1_250_000;
@@ -188,7 +189,9 @@ final class Uplink {
         for (Upload other : uploads) {
             onRoute += other.route() == route ? other.flight.bytes() : 0;
         }
-        return upload.flight.isProbeDue() || (load < 1 && route.throttle.load(onRoute, route.roundTripUs()) < 1);
+        return upload.flight.isProbeDue()
+                || upload.hasParity()
+                || (load < 1 && route.throttle.load(onRoute, route.roundTripUs()) < 1);
     }
 
     /** False if the household's limit says to wait. */

@@ -12,6 +12,7 @@ import hearthcast.net.seal.Proof;
 import hearthcast.net.seal.Pull;
 import hearthcast.net.seal.SourceEnd;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class Upload implements UploadBytes.Listener {
     private final Executor thread;
     private @Nullable UploadBytes bytes;
     private boolean claimed;
+    private boolean wasSpent;
+    private List<Parity> parities = List.of();
     private Source.@Nullable Upload slot;
     private long address;
     private Route route;
@@ -121,7 +124,12 @@ final class Upload implements UploadBytes.Listener {
         if (flight.isStalled()) {
             return flight.isProbeDue();
         }
-        return !flight.waiting().isEmpty() || mayTake();
+        return !flight.waiting().isEmpty() || mayTake() || hasParity();
+    }
+
+    /** Parity is of no use later, so it does not wait for room in the window. */
+    boolean hasParity() {
+        return !parities.isEmpty();
     }
 
     /** Returns what the next burst costs. Only if it {@link #hasData}. */
@@ -129,7 +137,7 @@ final class Upload implements UploadBytes.Listener {
         while (flight.waiting().size() < burst(packets) && mayTake()) {
             flight.waiting().add(requireNonNull(bytes).take(packetBytes));
         }
-        int cost = 0;
+        int cost = parities.size() * Parity.WIDTH;
         int left = burst(packets);
         for (Iterator<Slice> each = flight.waiting().iterator(); each.hasNext() && left-- > 0; ) {
             cost += supply.cost(each.next());
@@ -139,10 +147,16 @@ final class Upload implements UploadBytes.Listener {
 
     void sendBurst(int packets) {
         long now = env.nowUs();
+        parities.forEach(parity -> send(address, keys.parity(parity::write)));
+        parities = List.of();
         for (int left = Math.min(burst(packets), flight.waiting().size()); left > 0; left--) {
             Slice slice = flight.waiting().removeFirst();
             flight.onSent(keys.nextNumber(), slice, now);
             send(address, keys.data(slice, left == 1));
+        }
+        if (!wasSpent && requireNonNull(bytes).isSpent() && flight.waiting().isEmpty()) {
+            wasSpent = true;
+            parities = route.isLossy() ? Parity.over(flight.unacknowledged()) : parities;
         }
     }
 

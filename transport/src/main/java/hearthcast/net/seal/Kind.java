@@ -19,7 +19,9 @@ public enum Kind {
     /** The source will not serve this lease. */
     REFUSED(0, 0),
     /** The source has ended the transfer, or heard that the holder did. */
-    END(0, 0);
+    END(0, 0),
+    /** The source sends what can mend one lost packet of its last few. */
+    PARITY(0, 2 * Integer.BYTES);
 
     final int clearBytes;
     final int leastBodyBytes;

@@ -5,6 +5,7 @@ import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
 import hearthcast.media.Slice;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,10 @@ public final class SourceEnd {
                 endsBurst ? Kind.LAST_DATA : Kind.DATA,
                 sealer.salt(),
                 body -> body.putInt(slice.position()).put(slice.bytes(), slice.offset(), slice.length()));
+    }
+
+    public DirectBuffer parity(Consumer<ByteBuffer> body) {
+        return sealer.seal(Kind.PARITY, sealer.salt(), body);
     }
 
     public DirectBuffer challenge(long token) {

@@ -57,6 +57,16 @@ class CongestionTest {
     }
 
     @Test
+    void aLossNearTheEndOfALeaseSeldomCostsARoundTrip() {
+        street.loss = 0.01;
+        viewer(100_000).play(LEASE, FOREVER);
+        street.run(20 * SECOND);
+        assertThat(20L * SECOND / (played() / LEASE))
+                .as("microseconds for a lease")
+                .isLessThan(360_000);
+    }
+
+    @Test
     void aBufferTooShortToShowDelayIsFoundByItsLosses() {
         street.uplink.bufferUs = 4_000;
         long[] sent = {0};

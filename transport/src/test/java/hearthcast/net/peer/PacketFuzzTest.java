@@ -6,6 +6,8 @@ import static hearthcast.net.peer.Street.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.transfer.Transfer.End;
+import hearthcast.media.Slice;
+import hearthcast.media.TestSegments;
 import hearthcast.net.peer.Street.Datagram;
 import hearthcast.net.peer.Street.Fetch;
 import hearthcast.net.peer.Street.Host;
@@ -13,7 +15,10 @@ import hearthcast.net.seal.Forger;
 import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -100,12 +105,43 @@ class PacketFuzzTest {
 
     @Test
     void aSourceCannotFillAHoldersMemoryWithDataBeyondAGap() {
-        Reassembly reassembly = new Reassembly();
+        Reassembly reassembly = new Reassembly(_ -> {});
         int at = 1;
-        while (reassembly.add(at, ByteBuffer.allocate(1_000), _ -> {})) {
+        while (reassembly.add(at, ByteBuffer.allocate(1_000))) {
             at++;
         }
         assertThat(at * 1_000).isLessThan(2 * Reassembly.WINDOW_BYTES);
+    }
+
+    @Test
+    void parityMendsAnyOneLossAndNonsenseBesideItThrowsNothing() {
+        byte[] content = TestSegments.bytes(60_000, 3);
+        for (int round = 0; round < 2_000; round++) {
+            List<Slice> slices = new ArrayList<>();
+            for (int at = 0; at < content.length; at = slices.getLast().endPosition()) {
+                slices.add(new Slice(
+                        at, content, at, Math.min(content.length - at, random.nextInt(1, Parity.WIDTH + 1))));
+            }
+            ByteBuffer passed = ByteBuffer.allocate(2 * content.length);
+            Reassembly reassembly = new Reassembly(passed::put);
+            List<Parity> parities = Parity.over(slices);
+            int lostAt = random.nextInt(parities.getLast().to());
+            boolean honest = round % 2 == 0;
+            for (Slice slice : slices) {
+                if (lostAt < slice.position() || lostAt >= slice.endPosition()) {
+                    reassembly.add(slice.position(), ByteBuffer.wrap(content, slice.position(), slice.length()));
+                }
+                if (!honest) {
+                    ByteBuffer body = ByteBuffer.allocate(2 * Integer.BYTES + Parity.WIDTH);
+                    body.putInt(random.nextBoolean() ? lostAt - random.nextInt(30_000) : EDGES[round % EDGES.length]);
+                    body.putInt(random.nextBoolean() ? slice.endPosition() : EDGES[random.nextInt(EDGES.length)]);
+                    Optional.ofNullable(Parity.read(body.rewind())).ifPresent(reassembly::add);
+                }
+            }
+            parities.forEach(reassembly::add);
+            assertThat(!honest || passed.flip().equals(ByteBuffer.wrap(content)))
+                    .isTrue();
+        }
     }
 
     private Kind anyKind() {
