@@ -9,6 +9,9 @@ public interface Batch {
 
     int size();
 
+    /** How long the last of them lay in the socket, or 0 if nothing waits behind it. */
+    long waitedMs();
+
     /** The buffer's capacity is the datagram's length. It is valid until the next call. */
     DirectBuffer datagram(int index);
 }

@@ -9,6 +9,6 @@ public interface Node {
 
     void onWake();
 
-    /** A hint, which a host need not give, that these datagrams come next. It may make them faster, but no different. */
+    /** A hint, which a host need not give, that these datagrams come next. A node may prepare, or shed load. */
     default void expect(Batch batch) {}
 }

@@ -211,6 +211,12 @@ final class BatchingSocket implements DatagramSocket {
             return size;
         }
 
+        /** A batch that is not full has emptied the socket. */
+        @Override
+        public long waitedMs() {
+            return size < CAPACITY ? 0 : Libc.lastWaitedMs(socket.intValue());
+        }
+
         @Override
         public DirectBuffer datagram(int index) {
             return in.payload(index, in.receivedBytes(index));

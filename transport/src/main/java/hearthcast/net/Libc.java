@@ -13,6 +13,7 @@ import org.agrona.BufferUtil;
 /** The system calls of 64-bit Linux that Netty lacks or allocates around. Pointers are passed as longs. */
 final class Libc {
     private static final long SIOCOUTQNSD = 0x894B;
+    private static final long SIOCGSTAMP = 0x8906;
     static final short AF_INET = 2;
     static final short AF_INET6 = 10;
     private static final int SOCK_DGRAM_NONBLOCK_CLOEXEC = 2 | 0x800 | 0x80000;
@@ -29,7 +30,7 @@ final class Libc {
             Linker.Option.firstVariadicArg(2));
 
     private static final ThreadLocal<ByteBuffer> RESULT = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(Integer.BYTES).order(ByteOrder.nativeOrder()));
+            () -> ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder()));
 
     private Libc() {}
 
@@ -61,8 +62,20 @@ final class Libc {
     /** The bytes that a TCP socket has accepted and not yet sent; none if the connection is gone. */
     static int unsentBytes(int fd) {
         ByteBuffer result = RESULT.get();
+        return ioctl(fd, SIOCOUTQNSD, result) ? result.getInt(0) : 0;
+    }
+
+    /** How long ago the datagram that was read last arrived, by the calendar. The first call starts the stamping. */
+    static long lastWaitedMs(int fd) {
+        ByteBuffer time = RESULT.get();
+        return ioctl(fd, SIOCGSTAMP, time)
+                ? System.currentTimeMillis() - (time.getLong(0) * 1_000 + time.getLong(Long.BYTES) / 1_000)
+                : 0;
+    }
+
+    private static boolean ioctl(int fd, long request, ByteBuffer result) {
         try {
-            return (int) IOCTL.invokeExact(fd, SIOCOUTQNSD, BufferUtil.address(result)) == 0 ? result.getInt(0) : 0;
+            return (int) IOCTL.invokeExact(fd, request, BufferUtil.address(result)) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -54,6 +54,10 @@ final class AskGuard {
         return Verdict.NEW;
     }
 
+    long peek(long home) {
+        return states.peek(home);
+    }
+
     long highest(long home) {
         return (states.get(home) & ~SILENT) >>> WINDOW;
     }

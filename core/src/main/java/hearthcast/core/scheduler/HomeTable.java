@@ -31,6 +31,12 @@ final class HomeTable {
         return cells[find(cells, home) + 1];
     }
 
+    /** Brings the home's cell into the processor's cache, without a branch. The result means nothing. */
+    long peek(long home) {
+        long[] cells = parts[partOf(home)];
+        return cells[start(home, cells.length)];
+    }
+
     /** 0 removes the home. */
     void put(long home, long number) {
         int part = partOf(home);

@@ -68,6 +68,27 @@ final class Roster {
         return size == 0 ? null : byIndex[random.nextInt(size)];
     }
 
+    long peek(long id) {
+        return places.peek(id);
+    }
+
+    /** Brings these boxes into the processor's cache, a step at a time for all. An index may be -1. */
+    long peek(int[] indexes, int count) {
+        long read = 0;
+        for (int at = 0; at < count; at++) {
+            int index = Math.max(0, indexes[at]);
+            Member box = byIndex[index];
+            read += marks[index]
+                    + dueUs[index]
+                    + (box == null ? 0 : box.id + box.heardUs + box.fillingUntilUs + box.slots + box.relays);
+        }
+        for (int at = 0; at < count; at++) {
+            Member box = byIndex[Math.max(0, indexes[at])];
+            read += box == null ? 0 : box.candidates.address + box.bookings.length;
+        }
+        return read;
+    }
+
     /** One more than the highest index in use. */
     int size() {
         return size;

@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Batch;
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
@@ -65,6 +66,8 @@ public final class Shard implements Node {
     private final Replicator replicator;
     private final Placer placer;
     private final AskGuard guard;
+    private final LookAhead lookAhead;
+    private final Backlog backlog = new Backlog();
     private final Pressure pressure = new Pressure();
     private final Abroad abroad = new Abroad();
     private final LiveEdges edges = new LiveEdges();
@@ -112,6 +115,7 @@ public final class Shard implements Node {
         reputation = new Reputation(link, roster, rollCall, counters);
         census = new Census(roster, counters);
         index = new ShelfIndex(roster);
+        lookAhead = new LookAhead(roster, index, guard);
         central = new Central(link, random, tuning.maxLeaseUs());
         swarms = new Swarms(roster, random);
         replicator = new Replicator(
@@ -143,7 +147,17 @@ public final class Shard implements Node {
     }
 
     @Override
+    public void expect(Batch batch) {
+        backlog.onBatch(batch.waitedMs(), env.nowUs());
+        lookAhead.read(batch, !backlog.isShedding());
+    }
+
+    @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
+        if (backlog.sheds(datagram, length)) {
+            counters.increment(ShardCounter.ASKS_SHED);
+            return;
+        }
         nowUs = env.nowUs();
         if (!link.open(datagram, length, from)) {
             counters.increment(ShardCounter.DATAGRAMS_REFUSED);

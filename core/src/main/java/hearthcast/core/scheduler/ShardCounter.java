@@ -12,6 +12,7 @@ public enum ShardCounter {
     ASKS_UNMET,
     ASKS_UNMET_LAST_RESORT,
     ASKS_OVER_LIMIT,
+    ASKS_SHED,
     ANSWERS_LOWERED,
     LEASES,
     LEASES_ABROAD,

@@ -13,6 +13,8 @@ final class ShelfIndex {
     /** Until it has had time to list its shelves, a box that has just joined would look empty. */
     private static final long LISTING_US = 1_000_000;
 
+    private static final int STALE_SAMPLES = 16;
+
     private final Roster roster;
     private final Holders none = new Holders();
 
@@ -89,6 +91,16 @@ final class ShelfIndex {
         }
     }
 
+    /** Judged by a sample, since reading every holder's mark at each growth would be most of the cost of a join. */
+    private boolean seemsStale(Holders holders) {
+        boolean stale = false;
+        for (int at = holders.size - 1; at >= 0; at -= 1 + holders.size / STALE_SAMPLES) {
+            long entry = holders.entries[at];
+            stale |= !Holders.isCurrent(entry, roster.mark(Holders.box(entry)));
+        }
+        return stale;
+    }
+
     private int find(Holders holders, Member box) {
         int wanted = tag(box);
         for (int at = 0; at < holders.size; at++) {
@@ -116,7 +128,7 @@ final class ShelfIndex {
             holders = new Holders();
             byShelf[layout][ordinal] = holders;
         }
-        if (holders.size == holders.entries.length) {
+        if (holders.size == holders.entries.length && seemsStale(holders)) {
             purge(holders);
         }
         holders.add((long) cells << 32 | Integer.toUnsignedLong(tag(box)));

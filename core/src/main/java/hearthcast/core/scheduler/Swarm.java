@@ -51,7 +51,12 @@ final class Swarm {
     private final List<Relay> relays = new ArrayList<>();
 
     private final Long2ObjectHashMap<Relay> byBox = new Long2ObjectHashMap<>();
+    private final int[] drawn = new int[PARENT_SAMPLES];
     private int roots;
+
+    /** Keeps the compiler from dropping the reads that only fetch memory. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     Swarm(Roster roster, RandomGenerator random, int stripe) {
         this.random = random;
@@ -70,11 +75,11 @@ final class Swarm {
     /** The oldest of a sample that has time for one more viewer, so that the youngest fall idle as the crowd thins. */
     @Nullable
     Member forViewer(Question ask, Track track, boolean overbook, Predicate<Member> eligible) {
-        int size = relays.size();
         Member best = null;
         double bestRank = Double.MAX_VALUE;
-        for (int sample = 0; sample < Math.min(size, SAMPLES); sample++) {
-            int at = size <= SAMPLES || sample < SAMPLES / 3 ? size - 1 - sample : random.nextInt(size);
+        int samples = draw(SAMPLES, SAMPLES / 3);
+        for (int sample = 0; sample < samples; sample++) {
+            int at = drawn[sample];
             if (!overbook && at >= bestRank) {
                 continue;
             }
@@ -141,18 +146,42 @@ final class Swarm {
         });
     }
 
+    /**
+     * Leaves the places of so many relays in {@link #drawn}: the youngest few and then any, or all if there are no more.
+     * Their boxes are fetched from memory together, which is several times quicker than one by one.
+     */
+    private int draw(int most, int youngest) {
+        int size = relays.size();
+        int count = Math.min(size, most);
+        for (int sample = 0; sample < count; sample++) {
+            drawn[sample] = size <= most || sample < youngest ? size - 1 - sample : random.nextInt(size);
+        }
+        long read = 0;
+        for (int sample = 0; sample < count; sample++) {
+            read += relays.get(drawn[sample]).term;
+        }
+        for (int sample = 0; sample < count; sample++) {
+            Member box = relays.get(drawn[sample]).box;
+            read += box.heardUs + box.slots + Float.floatToRawIntBits(box.bookedBytesPerS + box.bytesPerS);
+        }
+        fetched += read;
+        return count;
+    }
+
     private @Nullable Relay bestParent(Question ask, Track track, Predicate<Member> eligible, boolean picky) {
         Relay best = null;
         double bestRank = Double.MAX_VALUE;
-        int size = relays.size();
-        for (int sample = 0; sample < Math.min(size, PARENT_SAMPLES); sample++) {
-            Relay relay = relays.get(size <= PARENT_SAMPLES ? sample : random.nextInt(size));
+        for (int sample = draw(relays.size() <= PARENT_SAMPLES ? PARENT_SAMPLES : SAMPLES, 0) - 1;
+                sample >= 0;
+                sample--) {
+            Relay relay = relays.get(drawn[sample]);
             Member box = relay.box;
             double share = Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
             if (picky && (relay.children >= FAN_OUT || box.load() + share > MOST_LOAD || ask.avoids(box.id))) {
                 continue;
             }
-            double rank = delay(relay, ask.nowUs) + (relay.children + 1) * share + (picky ? 0 : box.load());
+            double queue = (relay.children + 1) * share + (picky ? 0 : box.load());
+            double rank = queue + delay(relay, bestRank - queue, ask.nowUs);
             if (rank < bestRank
                     && box.id != ask.home
                     && box.candidates.canConnectTo(ask.candidates)
@@ -164,12 +193,12 @@ final class Swarm {
         return best;
     }
 
-    /** About how late the relay gets a stripe, in segments; infinite if it has no way up to a root, as the asker has not. */
-    private double delay(Relay relay, long nowUs) {
+    /** About how late the relay gets a stripe, in segments; infinite if it has no way up to a root, as the asker has not, or none quicker than {@code most}. */
+    private double delay(Relay relay, double most, long nowUs) {
         double delay = 0;
         Relay at = relay;
         for (int depth = 0;
-                at != null && depth < MOST_DEPTH && !at.dismissed && roster.isUsable(at.box, nowUs);
+                at != null && depth < MOST_DEPTH && delay < most && !at.dismissed && roster.isUsable(at.box, nowUs);
                 depth++) {
             if (at.root) {
                 return delay;
