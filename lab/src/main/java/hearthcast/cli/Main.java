@@ -32,6 +32,7 @@ public final class Main {
             LedgerCommand.class,
             ControlCommand.class,
             SimCommand.class,
+            WorldsCommand.class,
             DrillCommands.RunDrill.class,
             DrillCommands.RunFleet.class,
             DrillCommands.RunServer.class,

@@ -149,7 +149,7 @@ final class SimCommand implements Callable<Integer> {
         return spec.commandLine().getErr();
     }
 
-    private static void createFolder(Path folder) {
+    static void createFolder(Path folder) {
         try {
             Files.createDirectories(folder);
         } catch (IOException e) {

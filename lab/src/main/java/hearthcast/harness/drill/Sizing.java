@@ -32,6 +32,10 @@ final class Sizing {
     /** A segment is in memory at its source and its viewer, and the collector needs as much room again. */
     private static final int SEGMENTS_PER_VIEWER = 5;
 
+    private static final double ROOM_PER_SEGMENT_AHEAD = 1.5;
+    /** A heap is touched before the start, which beyond this takes minutes in a virtual machine. */
+    private static final double LARGEST_CHOSEN_HEAP_BYTES = 8e9;
+
     private static final long BASE_HEAP_BYTES = 512L << 20;
     private static final double MEMORY_SHARE = 0.5;
     private static final int BOXES_PER_LEDGER_GROUP = 500_000;
@@ -104,7 +108,7 @@ final class Sizing {
         while (shrink < LARGEST_SHRINK
                 && (coresForBytes(shrink) > forBytes
                         || (double) heapBytes(1.0 / machines, shrink)
-                                > MEMORY_SHARE * (double) machine.memoryBytes())) {
+                                > Math.min(LARGEST_CHOSEN_HEAP_BYTES, MEMORY_SHARE * (double) machine.memoryBytes()))) {
             shrink *= 2;
         }
         return shrink;
@@ -123,8 +127,13 @@ final class Sizing {
     }
 
     private long heapBytes(double share, int shrink) {
-        double inFlight =
-                (double) viewers() * SEGMENTS_PER_VIEWER * scenario.catalog().segmentBytes(0) / shrink;
+        double inFlight = (double) viewers()
+                * (SEGMENTS_PER_VIEWER
+                        + ROOM_PER_SEGMENT_AHEAD
+                                * scenario.viewers().readAheadUs()
+                                / scenario.catalog().segmentUs())
+                * scenario.catalog().segmentBytes(0)
+                / shrink;
         return (long) (share * (inFlight + (double) census.homes() * BYTES_PER_HOME));
     }
 

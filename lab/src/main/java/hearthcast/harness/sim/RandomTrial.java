@@ -45,13 +45,19 @@ public record RandomTrial(long seed, long requests, List<String> problems) {
     private static RandomTrial run(long seed, Policy policy) {
         Scenario scenario = RandomScenario.draw(seed);
         Simulator simulator = new Simulator(scenario, policy, new PrintWriter(Writer.nullWriter()), false)
+                .impatient()
                 .with(simulation -> Mischief.addTo(simulation, _ -> {}));
         try {
             return judge(scenario, simulator.runUnrecorded(), simulator.drained());
         } catch (RuntimeException e) {
-            StackTraceElement[] stack = e.getStackTrace();
-            return new RandomTrial(seed, 0, List.of(e + (stack.length == 0 ? "" : " at " + stack[0])));
+            return new RandomTrial(seed, 0, List.of(describe(e)));
         }
+    }
+
+    /** An exception and where it was thrown, in one line. */
+    public static String describe(RuntimeException thrown) {
+        StackTraceElement[] stack = thrown.getStackTrace();
+        return thrown + (stack.length == 0 ? "" : " at " + stack[0]);
     }
 
     /** Runs it again, logging the cluster and its faults, and writing the record and the report into the folder. */

@@ -24,6 +24,11 @@ public final class Simulator {
     /** About 6,000 are live in a run with 20,000 titles; the rest is room for the collector. */
     private static final long HEAP_BYTES_PER_HOME = 8_000;
 
+    /** A busy home makes tens of events a second. This many mean a loop of wakes or messages. */
+    private static final long RUNAWAY_EVENTS_PER_HOME_S = 250;
+
+    private static final long RUNAWAY_EVENTS_PER_S = 100_000;
+
     private final World world;
     private final Policy policy;
     private final Run run;
@@ -32,6 +37,8 @@ public final class Simulator {
     private Layout layout;
     private int threads = 1;
     private boolean drained;
+    private long mostEventsPerS = Long.MAX_VALUE;
+    private long events;
     private Consumer<Simulation> preparation = _ -> {};
 
     /**
@@ -64,6 +71,12 @@ public final class Simulator {
     /** Lets it use up to this many threads. The report is the same for any number. */
     public Simulator onThreads(int most) {
         threads = most;
+        return this;
+    }
+
+    /** Makes a run throw when its cores run away, where it would otherwise take hours. */
+    public Simulator impatient() {
+        mostEventsPerS = RUNAWAY_EVENTS_PER_S + RUNAWAY_EVENTS_PER_HOME_S * world.homes();
         return this;
     }
 
@@ -104,9 +117,19 @@ public final class Simulator {
             Simulation simulation = new Simulation(world, policy, layout, lanes);
             preparation.accept(simulation);
             Progress progress = new Progress(simulation, world.scenario().durationUs(), log, counters);
-            simulation.run(eachSecond.andThen(progress::onSecond));
+            events = 0;
+            simulation.run(eachSecond.andThen(progress::onSecond).andThen(_ -> requireCalm(lanes)));
             progress.onEnd();
             drained = simulation.isDrained();
+        }
+    }
+
+    private void requireCalm(Lanes lanes) {
+        long before = events;
+        events = lanes.work().tasks();
+        if (events - before > mostEventsPerS) {
+            throw new IllegalStateException(
+                    "the cores ran away, with " + (events - before) + " events in second " + lanes.nowUs() / 1_000_000);
         }
     }
 }

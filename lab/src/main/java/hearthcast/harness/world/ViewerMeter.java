@@ -18,6 +18,7 @@ import java.util.Arrays;
  */
 final class ViewerMeter {
     private static final long NONE = -1;
+    private static final long LINGER_US = 60_000_000;
 
     private final World world;
     private final Recorder recorder;
@@ -75,10 +76,11 @@ final class ViewerMeter {
         finished = true;
     }
 
+    /** A viewer is not told that it has changed title, so it may go on in those that it has left, as waste. */
     private boolean mayFetch(long segment) {
-        boolean changing = stage.nowUs() - leftUs <= world.scenario().viewers().deadlineUs();
         return isWithinReach(segment, asked)
-                || (changing && left != NONE && (isWithinReach(segment, left) || isOfNeither(segment)));
+                || isWithinReach(segment, left)
+                || (left != NONE && isOfNeither(segment) && stage.nowUs() - leftUs <= LINGER_US);
     }
 
     private boolean isOfNeither(long segment) {

@@ -39,6 +39,8 @@ public final class Incarnation implements Env, Runnable {
     private boolean alive = true;
     private boolean waking;
     private long wakeUs = NO_WISH;
+    /** The earliest pending wish, on this clock. */
+    private long wishedUs = NO_WISH;
 
     Incarnation(Network network, Machine machine, SplittableRandom random) {
         this.network = network;
@@ -110,9 +112,10 @@ public final class Incarnation implements Env, Runnable {
 
     @Override
     public void wakeAt(long atUs) {
-        if (atUs == NO_WISH) {
+        if (atUs >= wishedUs) {
             return;
         }
+        wishedUs = atUs;
         // A wish for the past waits one microsecond, so that a core cannot stop time.
         long wishUs = Math.max(trueUs(atUs), lane.nowUs() + 1);
         if (wishUs < wakeUs) {
@@ -135,6 +138,7 @@ public final class Incarnation implements Env, Runnable {
             wakeUs = NO_WISH;
             // Each part of a core makes its own wish, and only the earliest needs a place in the timeline.
             waking = true;
+            wishedUs = NO_WISH;
             node.onWake();
             waking = false;
             if (wakeUs != NO_WISH) {

@@ -1,0 +1,106 @@
+package hearthcast.cli;
+
+import hearthcast.harness.scenario.Scenario;
+import hearthcast.harness.search.Outcome;
+import hearthcast.harness.search.Survey;
+import hearthcast.harness.search.WorldGenerator;
+import hearthcast.harness.sim.Policies;
+import hearthcast.harness.sim.Policy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "worlds",
+        description = "Simulates random worlds, and finds those in which viewers get less than they could.")
+final class WorldsCommand implements Callable<Integer> {
+    private static final int MOST_WORLDS = 100_000;
+    private static final int LEAST_BOXES = 100;
+    private static final int MOST_BOXES = 100_000;
+    private static final int MOST_THREADS = 1_024;
+
+    @Spec
+    CommandSpec spec;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            required = true,
+            description = "Gets each world as a scenario file, and worlds.csv.")
+    Path out = Path.of("");
+
+    @Option(names = "--count", paramLabel = "N", description = "How many worlds to draw (default 20).")
+    int count = 20;
+
+    @Option(names = "--seed", paramLabel = "S", description = "The first world's seed (default 1).")
+    long seed = 1;
+
+    @Option(
+            names = "--boxes",
+            paramLabel = "N",
+            description = "A world has from a third of this to this many (default 900).")
+    int boxes = 900;
+
+    @Option(names = "--rivals", description = "Run both rival policies too, and compare refusals.")
+    boolean rivals;
+
+    @Option(
+            names = "--tune",
+            paramLabel = "NAME=VALUE",
+            description = "Changes a protocol setting, as for sim. Repeatable.")
+    Map<String, String> tune = new LinkedHashMap<>();
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "How many worlds run at once (default: one for each core).")
+    int threads = Runtime.getRuntime().availableProcessors();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Options.requireWithin("--count", count, 1, MOST_WORLDS);
+        Options.requireWithin("--seed", seed, Long.MIN_VALUE, Long.MAX_VALUE - count);
+        Options.requireWithin("--boxes", boxes, LEAST_BOXES, MOST_BOXES);
+        Options.requireWithin("--threads", threads, 1, MOST_THREADS);
+        Policy policy = Policies.named("hearthcast", tune);
+        SimCommand.createFolder(out);
+        List<Outcome> outcomes = new ArrayList<>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            List<Future<Outcome>> runs = LongStream.range(seed, seed + count)
+                    .mapToObj(each -> pool.submit(() -> run(each, policy)))
+                    .toList();
+            for (Future<Outcome> run : runs) {
+                outcomes.add(run.get());
+            }
+        }
+        Survey survey = new Survey(outcomes);
+        Files.writeString(out.resolve("worlds.csv"), survey.csv());
+        spec.commandLine().getOut().println(survey.summary());
+        return survey.marks().stream().allMatch(Survey.Mark::isMet) ? 0 : 1;
+    }
+
+    private Outcome run(long worldSeed, Policy policy) throws IOException {
+        Path file = out.resolve("world-" + worldSeed + ".toml");
+        Files.writeString(file, WorldGenerator.draw(worldSeed, boxes));
+        long startedNs = System.nanoTime();
+        Outcome outcome = Outcome.of(Scenario.read(file), policy, rivals);
+        spec.commandLine()
+                .getErr()
+                .println(outcome.line() + " (" + (System.nanoTime() - startedNs) / 1_000_000_000 + " s)");
+        return outcome;
+    }
+}
