@@ -29,6 +29,9 @@ each, and network namespaces need privileges that a drill must not. So a home's 
 16-byte trailer. The address encodes the home and its thread, so any host finds the real socket without being told. The simulator and drills
 then share one class for routers.
 
+The first drill of this world dropped 4,005 datagrams at its schedulers, and the simulator 44,389. The simulator was wrong: it switched every viewer
+on in the same microsecond, which had cost nothing while viewers said nothing until they asked. Both now spread that over the 4 s before the start.
+
 ## Waste
 
 Waste used to be counted when a segment was assembled. With reading ahead, a segment can be assembled and never played, and bytes fetched in the

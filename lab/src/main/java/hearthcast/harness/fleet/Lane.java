@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 final class Lane implements ViewerDriver.Stage {
     private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
     private static final int SECOND_US = 1_000_000;
-    /** Boxes, and later viewers, are switched on evenly over this long. */
+    /** Boxes are switched on evenly over this long. */
     private static final int POWER_ON_US = 4 * SECOND_US;
 
     /** A lane works in turns this far apart, since waking for each packet and timer costs more than handling it. */
@@ -119,10 +119,7 @@ final class Lane implements ViewerDriver.Stage {
             int home = homes[i];
             world.describe(home, recorder);
             ViewerDriver driver = new ViewerDriver(world, home, recorder, this);
-            long earlyUs = (long) POWER_ON_US * (homes.length - i) / (homes.length - boxes.size());
-            at(
-                    driver.joinsUs() > 0 ? driver.joinsUs() : -earlyUs,
-                    () -> watch(driver, begin(home, null, driver::watch)));
+            at(driver.startsUs(), () -> watch(driver, begin(home, null, driver::watch)));
         }
         for (long changeUs : world.programme().changesUs()) {
             at(changeUs, () -> directory.catalog = world.programme().catalogAt(changeUs));

@@ -96,7 +96,7 @@ final class Household extends HomeWitness implements Runnable {
             desk.lane.recorder().slots(id, nowUs(), studio.world.offer(box).slots());
             desk.lane.at(firstStartUs(box), this::follow);
         } else if (driver.dueUs() != Long.MAX_VALUE) {
-            desk.lane.at(driver.joinsUs(), this::follow);
+            desk.lane.at(driver.startsUs(), this::follow);
             desk.lane.at(driver.dueUs(), this);
         }
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Plays the person in one home: makes each request when it is due, and records how it ended. */
 public final class ViewerDriver {
     private static final int REQUEST_NUMBER_BITS = 32;
+    private static final long POWER_ON_US = 4_000_000;
     /** A paced segment is due this long before its deadline, so that a late timer does not miss it. */
     private static final int HAND_OVER_MARGIN_US = 100_000;
 
@@ -64,9 +65,9 @@ public final class ViewerDriver {
         return meter.watch(real);
     }
 
-    /** When the viewer appears: 0 unless it came with an event. */
-    public long joinsUs() {
-        return viewing.joinsUs();
+    /** When to switch the viewer on. One that did not come with an event is in mid-title at 0, and so on already. */
+    public long startsUs() {
+        return viewing.joinsUs() > 0 ? viewing.joinsUs() : -1 - home * 104_729L % POWER_ON_US;
     }
 
     /** When to call {@link #ask} next, or {@link Long#MAX_VALUE}. */
