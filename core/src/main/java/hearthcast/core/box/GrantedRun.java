@@ -25,9 +25,6 @@ final class GrantedRun {
     /** When the holder or the shard was last heard about this run. */
     long heardUs;
 
-    /** When the latest request first came. */
-    long requestedUs;
-
     boolean waiting;
     int leases;
 
@@ -81,7 +78,6 @@ final class GrantedRun {
             boolean isRange = message.first() < message.end() && message.end() <= Chunks.COUNT;
             chunks = isRange ? Chunks.mask(message.first(), message.end()) : 0;
             waiting = isRange;
-            requestedUs = heardUs;
         }
         dueUs = heardUs + Math.max(0, message.dueUs());
         return true;

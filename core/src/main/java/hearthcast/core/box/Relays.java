@@ -22,8 +22,8 @@ import java.util.SequencedMap;
  * next ones too; when requests stop, so does the box. Stripes stay in memory, and never wear the flash.
  */
 final class Relays {
-    private static final long MOST_BYTES = 16 << 20;
-    private static final long KEEP_US = 40_000_000;
+    private static final long MOST_BYTES = 8 << 20;
+    private static final long KEEP_US = 24_000_000;
     private static final int FETCH_US = 20_000_000;
 
     /** How far beyond the newest request a relay fetches. Live viewers are seldom further behind. */

@@ -26,7 +26,7 @@ final class Uploads implements Source {
 
     private static final int REPEATS = 2;
 
-    /** What a holder is told to expect while a relay waits for the segment itself: this, and as long again as so far. */
+    /** What a holder is told to expect while a relay waits for the segment itself. */
     private static final long RELAY_WAIT_US = 250_000;
 
     private final HomeLink link;
@@ -67,9 +67,7 @@ final class Uploads implements Source {
         boolean waited = run.waiting;
         serve();
         if (run.waiting) {
-            run.tell(
-                    Progress.QUEUED,
-                    waitUs(run) + (hasChunks.test(run) ? 0 : RELAY_WAIT_US + link.nowUs() - run.requestedUs));
+            run.tell(Progress.QUEUED, waitUs(run) + (hasChunks.test(run) ? 0 : RELAY_WAIT_US));
         } else if (!waited) {
             run.tell(run.chunks == 0 ? Progress.READY : Progress.REFUSED, 0);
         }

@@ -43,7 +43,9 @@ final class Replicator {
     private static final double LEAST_FILLS_PER_S = 20;
 
     /** Of those, so many may be for shelves that are short but not starved. */
-    private static final double TOP_UPS_PER_BOX_S = 0.0002;
+    private static final double TOP_UPS_PER_BOX_S = 0.0001;
+
+    private static final double LEAST_TOP_UPS_PER_S = 0.25;
 
     /** Shares of its due copies: below the first a shelf is given to boxes with room, below the second to full ones. */
     private static final double SHORT = 0.8;
@@ -54,7 +56,7 @@ final class Replicator {
     private static final int PLENTY = 64;
 
     /** A shelf needs so many copies for each run that is asked of it in a run's time. */
-    private static final double COPIES_PER_RUN = 3;
+    private static final double COPIES_PER_RUN = 1.5;
 
     private static final long DEMAND_US = 60_000_000;
 
@@ -149,7 +151,8 @@ final class Replicator {
         double perS = Math.max(LEAST_FILLS_PER_S, roster.size() * FILLS_PER_BOX_S);
         fills = Math.min(perS, fills + perS * (double) elapsedUs / 1e6);
         topUps = Math.min(
-                LEAST_COPIES, topUps + Math.max(1, roster.size() * TOP_UPS_PER_BOX_S) * (double) elapsedUs / 1e6);
+                LEAST_COPIES,
+                topUps + Math.max(LEAST_TOP_UPS_PER_S, roster.size() * TOP_UPS_PER_BOX_S) * (double) elapsedUs / 1e6);
         seeders.removeIf(this::hasFinished);
         int shelves = nowUs - orderedUs < IDLE_AFTER_US ? SHELVES_PER_TICK : IDLE_SHELVES_PER_TICK;
         for (int left = Math.min(urgent.size(), shelves); left > 0; left--) {
@@ -224,7 +227,9 @@ final class Replicator {
     /** Returns whether the shelf is starved of copies. */
     private boolean replicate(int at, Progress shelf) {
         double due = due(at);
-        double forDemand = survey.load > Math.max(BUSY_LOAD, 1.3 * census.load()) ? COPIES_PER_RUN * shelf.runs : 0;
+        double forDemand = survey.load > Math.max(BUSY_LOAD, 1.3 * census.load())
+                ? COPIES_PER_RUN * (shelf.runs - LEAST_COPIES)
+                : 0;
         double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
         double enough =
                 Math.max(Math.max(least, forDemand), Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs));
@@ -241,7 +246,10 @@ final class Replicator {
         // Each copy needs a source, so their number can only about double at a time.
         if (fills >= 1
                 && shelf.fillers.size() <= fewest
-                && (isStarved || fewest < least || (census.load() < BUSY_LOAD && topUps >= 1))) {
+                && (isStarved
+                        || fewest < least
+                        || survey.behind != null
+                        || (census.load() < BUSY_LOAD && topUps >= 1))) {
             Member filler = survey.behind != null && order(survey.behind, at, survey.behindCells, true, false)
                     ? survey.behind
                     : wanted == 0 ? null : order(at, wanted, fewest + shelf.fillers.size() < starved, false);

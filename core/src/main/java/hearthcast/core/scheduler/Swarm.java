@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * a shelf. A stripe is small, so each level of the tree costs a fraction of a segment's time, and slow boxes can take part.
  */
 final class Swarm {
-    private static final int FAN_OUT = 3;
-    private static final int RELAYS_PER_ROOT = 9;
-    private static final int SPARING_RELAYS_PER_ROOT = 30;
+    private static final int FAN_OUT = 4;
+    private static final int RELAYS_PER_ROOT = 20;
+    private static final int SPARING_RELAYS_PER_ROOT = 40;
     private static final int SAMPLES = 24;
     private static final int PARENT_SAMPLES = 64;
 
     /** Viewers leave the rest of a relay's time to the relays that it feeds. */
-    private static final double VIEWER_LOAD = 0.55;
+    private static final double VIEWER_LOAD = 0.48;
 
     private static final double MOST_LOAD = 0.9;
     private static final int MOST_DEPTH = 12;

@@ -38,6 +38,9 @@ final class Fetch {
     /** Whether its rung is fixed: the player has been told it, or will take no other. */
     boolean pinned;
 
+    /** How often shards have been asked about it. */
+    int asks;
+
     private final Surroundings home;
     private final Title title;
     private final int whole;
@@ -200,6 +203,10 @@ final class Fetch {
     int late(RangeTransfer transfer, long nowUs) {
         if (!home.hedges() || saturated || timing.endUs() - nowUs < HOPELESS_US) {
             return 0;
+        }
+        if (whole != -1 && transfer.bytesPerS() < 0) {
+            // A relay stays with a parent that is merely late. If all looked elsewhere at once, none would be served.
+            return transfer.isOverdue(nowUs) ? Chunks.mask(transfer.reached(), transfer.end()) : 0;
         }
         int end = transfer.end();
         int projected = transfer.projected(timing.aimUs(transfer.createdUs, nowUs), nowUs);

@@ -77,7 +77,8 @@ final class Peers {
 
     /** The best speed that any of them is known or expected to give. */
     double bestBytesPerS() {
-        return all.stream().mapToDouble(peer -> peer.bytesPerS).max().orElse(0);
+        return home.downlink()
+                .through(all.stream().mapToDouble(peer -> peer.bytesPerS).max().orElse(0));
     }
 
     /** Gives up every booking. */
@@ -145,7 +146,9 @@ final class Peers {
         }
         List<Peer> free = new ArrayList<>();
         for (Peer peer : all) {
-            if (!peer.serves(title, fetch.sequence, fetch.track()) || peer.relievedOf == fetch.segment()) {
+            if (!peer.serves(title, fetch.sequence, fetch.track())
+                    || peer.relievedOf == fetch.segment()
+                    || (peer.grant.isRelayed() && !peer.isInGoodStanding() && fetch.wasGranted())) {
                 continue;
             } else if (isFree(peer, fetch)) {
                 free.add(peer);
@@ -159,7 +162,7 @@ final class Peers {
             Peer peer = peers.next();
             int wanted = Chunks.head(peer.booked & missing, Chunks.COUNT);
             int chunks = Chunks.head(wanted, capacity(peer, fetch, nowUs));
-            if (chunks != wanted) {
+            if (chunks != wanted && !fetch.timing.isWithin(IMPATIENT, nowUs)) {
                 onLate(peer, 0);
             }
             if (chunks != 0) {

@@ -71,6 +71,11 @@ final class RangeTransfer {
         return expiresUs;
     }
 
+    /** Whether it has waited or run for longer than it may. */
+    boolean isOverdue(long nowUs) {
+        return nowUs >= fetch.timing.aimUs(createdUs, nowUs);
+    }
+
     int end() {
         return end;
     }
@@ -147,7 +152,8 @@ final class RangeTransfer {
                 : nominalChunkBytes;
         double bytes;
         if (peer != null && !isLeased()) {
-            long startUs = Math.max(nowUs, peer.queuedUntilUs)
+            // A wait that has outlasted its estimates is likely to go on.
+            long startUs = Math.max(nowUs + (nowUs - createdUs) / 2, peer.queuedUntilUs)
                     + home.downlink().toPeers().meanUs();
             bytes = home.downlink().through(peer.bytesPerS) * (double) (byUs - startUs) / 1e6;
         } else {

@@ -58,6 +58,7 @@ final class Search {
     private boolean lean;
     private boolean crowd;
     private boolean single;
+    private boolean shortage;
     private boolean leisurely;
 
     Search(Surroundings home, LongSupplier relayShard, Consumer<Answer> listener) {
@@ -115,7 +116,7 @@ final class Search {
         awaited = step(query, live, first);
         awaitedNumber = home.asker().ask(awaited, query, this::onAnswer);
         overdueUs = now
-                + home.asker().overdueUs(awaited, !query.urgent() && (lean || asks > 0))
+                + home.asker().overdueUs(awaited, !query.urgent() && (shortage || asks > 0))
                 + 2 * home.alarm().lateUs(now);
         undecidedSinceUs = undecidedSinceUs < 0 && query.isForPlayer() ? now : undecidedSinceUs;
         unanswered++;
@@ -152,6 +153,7 @@ final class Search {
         boolean served = answer.covered() || answer.central() != null;
         if (awaited != null && (served || answer.number() == awaitedNumber)) {
             answeredBy = awaited.shard();
+            shortage = awaited.abroad() ? shortage : answer.shortage();
             awaited = null;
             if (answer.crowd() && !crowd) {
                 crowd = true;
@@ -169,14 +171,17 @@ final class Search {
 
     private void settle(Answer answer, long nowUs) {
         Query query = answer.query();
-        if (stage == Stage.ABROAD) {
+        if (stage == Stage.ABROAD || stage == Stage.ABROAD_LOWER) {
             abroadAfterUs = nowUs + Backoff.jittered(periodUs, 1, link.env().random());
         }
         Stage next = switch (stage) {
             case FIRST -> answer.shortage() ? Stage.ABROAD : Stage.SECOND;
             case SECOND -> Stage.ABROAD;
             case ABROAD -> Stage.CENTRAL;
-            case CENTRAL -> query.mayLower() && hasNeighbour() ? Stage.ABROAD_LOWER : null;
+            case CENTRAL ->
+                (query.mayLower() || (lean && !shortage && mayGoAbroad())) && hasNeighbour()
+                        ? Stage.ABROAD_LOWER
+                        : null;
             case ABROAD_LOWER -> null;
         };
         boolean mayUseCentral = query.missing() != 0 && query.purpose() != Purpose.STOCK;
@@ -191,7 +196,7 @@ final class Search {
     }
 
     private Stage start() {
-        return lean ? Stage.ABROAD : Stage.FIRST;
+        return !lean ? Stage.FIRST : shortage ? Stage.ABROAD : Stage.CENTRAL;
     }
 
     private long calmPause(long nowUs) {
@@ -206,8 +211,9 @@ final class Search {
             stage = Stage.CENTRAL;
         }
         long key = crowd ? link.me().id() : live ? ~SegmentKey.title(query.segment()) : Shelf.of(query.segment());
-        // A channel has one anchor. A shelf has two shards, and each viewer prefers one.
-        int swap = live ? 0 : (int) Scatter.mix(link.me().id() + key) & 1;
+        // A channel has one anchor. A shelf has two shards, and each viewer prefers one, or tries both in turn while it
+        // finds no box.
+        int swap = live ? 0 : (int) (Scatter.mix(link.me().id() + key) + (lean ? sequence : 0)) & 1;
         if (stage == Stage.ABROAD || stage == Stage.ABROAD_LOWER) {
             Region region = neighbour();
             long shard = region.shards()

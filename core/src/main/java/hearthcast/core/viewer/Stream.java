@@ -30,13 +30,16 @@ final class Stream {
     private static final long KEEP_US = 30_000_000;
 
     /** How long a relay's source may take, from when the segment is published. */
-    private static final long RELAY_PATIENCE_US = 3_000_000;
+    private static final long RELAY_PATIENCE_US = 4_000_000;
 
     /** With less than this share of the time left, a fetch takes whatever can be had. */
     private static final double PRESSED = 0.4;
 
     /** What a change of rung costs before bytes move. */
-    private static final long SWITCH_US = 350_000;
+    private static final long SWITCH_US = 450_000;
+
+    /** A request that is still late after so many asks only adds to the trouble on its own rung. */
+    private static final int MOST_ASKS = 6;
 
     private static final int MOST_ORIGIN_REFUSALS = 3;
 
@@ -343,7 +346,10 @@ final class Stream {
             return steering.fitting(title, title.descend(fetch.track(), 1), leftUs - SWITCH_US);
         }
         long neededUs = SWITCH_US + (long) (1.5e6 * lowestBytes / Math.max(lowestBytes, peers.bestBytesPerS()));
-        return leftUs <= neededUs && fetch.timing.isWithin(PRESSED, home.nowUs()) ? lowest : fetch.track();
+        boolean hopeless = fetch.asks >= MOST_ASKS && fetch.timing.isWithin(2 * PRESSED, home.nowUs());
+        return hopeless || (leftUs <= neededUs && fetch.timing.isWithin(PRESSED, home.nowUs()))
+                ? lowest
+                : fetch.track();
     }
 
     private void askFor(Fetch fetch, int missing, long nowUs) {
@@ -373,6 +379,7 @@ final class Stream {
                     segmentsAhead() > 1,
                     recollection.spares(),
                     peers.avoid(fetch, fetch.sequence));
+            fetch.asks++;
             ask(query, pressed);
         }
     }
