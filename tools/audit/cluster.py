@@ -1,8 +1,11 @@
 """Product processes on loopback, run through the documented commands, and a record of what was seen of them."""
+import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -10,7 +13,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-LAUNCHER = Path(__file__).resolve().parents[2] / "hearthcast"
+LAUNCHER = Path(os.environ.get("HEARTHCAST") or Path(__file__).resolve().parents[2] / "hearthcast")
 LOOPBACK = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -49,10 +52,15 @@ class Record:
 
 
 class Node:
-    def __init__(self, cluster, name, data, arguments, monitor=None):
+    def __init__(self, cluster, name, data, arguments, monitor=None, host=None):
         self.cluster, self.name, self.data, self.arguments, self.monitor = cluster, name, data, arguments, monitor
+        self.program, self.host = cluster.program, host
         self.copy = cluster.out / "old-disks" / name
         self.process, self.run, self.id, self.gateway = None, 0, None, None
+
+    def inside(self):
+        """Sockets made meanwhile are on this node's network."""
+        return self.host.inside() if self.host else contextlib.nullcontext()
 
     def note(self, action):
         self.cluster.record.add("node", node=self.name, action=action, run=self.run)
@@ -63,7 +71,8 @@ class Node:
             self.monitor = self.gateway = None
             (self.data / "box.json").unlink(missing_ok=True)
         with open(self.cluster.out / "logs" / f"{self.name}.log", "a") as log:
-            self.process = subprocess.Popen([LAUNCHER, *map(str, self.arguments)], stdout=log, stderr=log)
+            line = [*(self.host.prefix if self.host else []), self.program, *map(str, self.arguments)]
+            self.process = subprocess.Popen(line, stdout=log, stderr=log)
         self.note("start")
 
     def kill(self, disk="kept"):
@@ -92,6 +101,7 @@ class Node:
     def save_disk(self):
         self.pause()
         time.sleep(0.02)
+        shutil.rmtree(self.copy, ignore_errors=True)
         shutil.copytree(self.data, self.copy)
         self.resume()
 
@@ -100,7 +110,8 @@ class Node:
         monitor = self.monitor
         if monitor is None or self.process is None or self.process.poll() is not None:
             return None
-        return read_page(monitor + path)
+        with self.inside():
+            return read_page(monitor + path)
 
     def metrics(self):
         return parse_metrics(self.get("/metrics"))
@@ -120,35 +131,36 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, out):
-        self.out, self.folder = out, out / "cluster"
+    def __init__(self, out, program=LAUNCHER, config=None):
+        self.out, self.folder, self.program = out, out / "cluster", program
         (out / "logs").mkdir(parents=True)
         self.record = Record(out / "record.jsonl")
         self.nodes, self.closed = [], threading.Event()
-        self.command("init")
-        config = tomllib.loads((self.folder / "cluster.toml").read_text())
+        self.command("init", *(["--config", config] if config else []))
+        self.config = config = tomllib.loads((self.folder / "cluster.toml").read_text())
         region = config["region"][0]
         self.control = self.servers("control", config["control"])
         self.ledger = self.servers("ledger", config["ledger"])
         self.schedulers = self.servers("scheduler", region["scheduler"], "--region", region["name"])
-        [self.origin] = self.servers("origin", config["origin"])
+        self.origins = self.servers("origin", config["origin"])
+        self.origin = self.origins[0]
 
     def servers(self, role, entries, *options):
         for index, entry in enumerate(entries):
             data = self.folder / "data" / f"{role}-{index}"
             arguments = [role, "--cluster", self.folder, "--index", index, "--data", data, *options]
-            self.nodes.append(Node(self, data.name, data, arguments, f"http://127.0.0.1:{entry['metrics_port']}"))
+            self.nodes.append(Node(self, data.name, data, arguments, f"http://{entry['host']}:{entry['metrics_port']}"))
         return self.nodes[-len(entries) :]
 
-    def box(self, name, *options):
+    def box(self, name, *options, host=None):
         data = self.out / "homes" / name
         ports = ["--gateway", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
         arguments = ["box", "--join", self.folder / "join.json", "--data", data, *ports, *options]
-        self.nodes.append(Node(self, name, data, arguments))
+        self.nodes.append(Node(self, name, data, arguments, host=host))
         return self.nodes[-1]
 
     def command(self, *arguments):
-        line = [LAUNCHER, *map(str, arguments), "--cluster", self.folder]
+        line = [self.program, *map(str, arguments), "--cluster", self.folder]
         try:
             done = subprocess.run(line, capture_output=True, text=True, timeout=120)
         except subprocess.TimeoutExpired as late:
@@ -157,10 +169,45 @@ class Cluster:
             raise Stuck(f"{arguments} exited with {done.returncode}: {done.stderr[-400:]}")
         return done.stdout
 
-    def export(self, label=None):
+    def attempt(self, label, *arguments):
+        """Runs a command that may fail, and records whether it did."""
+        try:
+            succeeded, text = True, self.command(*arguments)
+        except Stuck as stuck:
+            succeeded, text = False, str(stuck)
+        self.record.add("attempt", label=label, succeeded=succeeded, text=text)
+        return succeeded
+
+    def export(self, label=None, period=None):
+        """Rows are box, receipts, bytes and, unless the program is an earlier release, viewers' and copies' bytes."""
         began = self.record.now()
-        rows = [line.split(",") for line in self.command("ledger", "export").splitlines()[1:]]
-        self.record.add("export", label=label, began=began, rows=[[box, int(n), int(size)] for box, n, size in rows])
+        options = ["--split"] * (self.program == LAUNCHER) + ["--period", period] * bool(period)
+        rows = [line.split(",") for line in self.command("ledger", "export", *options).splitlines()[1:]]
+        rows = [[box, *map(int, numbers)] for box, *numbers in rows]
+        self.record.add("period" if period else "export", label=label, name=period, began=began, rows=rows)
+
+    def settle(self, label, boxes):
+        """Exports the balances once no box holds a receipt."""
+        time.sleep(1)
+        self.wait("receipts drained", lambda: all(box.metrics().get("box_receipts_held") == 0 for box in boxes), 150)
+        self.export(label)
+
+    @contextlib.contextmanager
+    def phase(self, name, **facts):
+        began = self.record.now()
+        print(f"{self.out.name} {began:4.0f} s  {name}", file=sys.stderr)
+        yield
+        self.record.add("phase", name=name, began=began, **facts)
+
+    def perform(self, *steps):
+        try:
+            for step in steps:
+                step()
+            self.record.add("finished")
+        except Stuck as stuck:
+            self.record.add("stuck", why=str(stuck))
+        finally:
+            self.close()
 
     def wait(self, what, condition, seconds=60):
         end = time.monotonic() + seconds

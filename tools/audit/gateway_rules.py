@@ -59,7 +59,7 @@ def revoked(r, q):
 
 
 def balances(export):
-    return defaultdict(lambda: (0, 0), {box: (n, total) for box, n, total in export["rows"]})
+    return defaultdict(lambda: (0, 0), {box: (n, total) for box, n, total, *_ in export["rows"]})
 
 
 def samples(r, node):
@@ -73,20 +73,26 @@ def finished(r):
         yield "the run did not finish"
 
 
+def other_bytes(q, editions):
+    start, last = q["range"] or (0, size(q))
+    allowed = {hashlib.sha256(content(edition, q["path"])[start : last + 1]).hexdigest() for edition in editions}
+    if q["sha256"] not in allowed or q["status"] != (206 if q["range"] else 200):
+        yield f"{show(q)} got other bytes"
+
+
 def right_bytes(r):
     """The URL's own bytes, of the edition in force."""
     second = first(r["phase"], name="publish", edition=2)
     for q in served(r["request"]):
-        editions = [1] * (q["began"] < second["at"] + SPREAD_S) + [2] * (q["at"] > second["began"])
-        start, last = q["range"] or (0, size(q))
-        allowed = {hashlib.sha256(content(edition, q["path"])[start : last + 1]).hexdigest() for edition in editions}
-        if q["sha256"] not in allowed or q["status"] != (206 if q["range"] else 200):
-            yield f"{show(q)} got other bytes"
+        yield from other_bytes(q, [1] * (q["began"] < second["at"] + SPREAD_S) + [2] * (q["at"] > second["began"]))
 
 
 def ends_in_time(r):
-    gone = phase(r, "unpublish")["began"]
-    for q in r["request"]:
+    yield from undocumented(r, r["request"], phase(r, "unpublish")["began"])
+
+
+def undocumented(r, requests, gone=math.inf):
+    for q in requests:
         explicit = {
             200: source(q) in ("peer", "central", "mixed", "cache"),
             206: source(q) in ("peer", "central", "mixed", "cache"),
@@ -117,7 +123,7 @@ def ledger_keeps_credit(r):
             yield f"the export at {earlier['at']:.1f} s lists a box twice"
         for later in (e for e in r["export"] if e["began"] > earlier["at"]):
             now = balances(later)
-            for box, n, total in earlier["rows"]:
+            for box, n, total, *_ in earlier["rows"]:
                 if now[box][0] < n or now[box][1] < total:
                     yield f"box {box} fell from {n, total} at {earlier['at']:.1f} s to {now[box]} at {later['at']:.1f} s"
     if balances(first(r["export"], label="end")) != balances(first(r["export"], label="end, restarted")):
@@ -147,7 +153,7 @@ def credit_is_earned(r):
             kills = [n["at"] for n in r["node"] if (n["node"], n["run"], n["action"]) == (limit["node"], run, "kill")]
             unseen_s = max(0, kills[0] + 0.1 - seen[-1]["began"]) if kills else 0
             sent[ids[limit["node"], run]] += seen[-1][UPLOADED] + unseen_s * limit["mbps"] * 125_000
-    for box, _, total in first(r["export"], label="end")["rows"]:
+    for box, _, total, *_ in first(r["export"], label="end")["rows"]:
         if total > sent[box]:
             yield f"box {box} was credited {total} bytes and sent at most {sent[box]:.0f}"
 

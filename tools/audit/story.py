@@ -1,7 +1,6 @@
 """What the black-box run does to the cluster. It only acts and records; gateway_rules.py judges."""
 import contextlib
 import random
-import sys
 from time import sleep
 
 from cluster import Cluster, Stuck
@@ -14,18 +13,11 @@ BOX_METRICS = ("box_uploaded_bytes_total", "box_cache_bytes", "box_receipts_held
 
 class Story:
     def __init__(self, cluster):
-        self.cluster, self.record = cluster, cluster.record
+        self.cluster, self.record, self.phase = cluster, cluster.record, cluster.phase
         self.servers = list(cluster.nodes)
         self.boxes = [cluster.box(name, "--upload-mbps", mbps, "--cache-gb", 1) for name, mbps in UPLOAD_MBPS.items()]
         self.homes = [cluster.box(f"home-{n}", "--slots", 0) for n in range(4)]
         self.viewers = Viewers(self.record, self.homes)
-
-    @contextlib.contextmanager
-    def phase(self, name, **facts):
-        print(f"{self.record.now():4.0f} s  {name}", file=sys.stderr)
-        began = self.record.now()
-        yield
-        self.record.add("phase", name=name, began=began, **facts)
 
     def publish(self, edition, *options):
         playlist = write_package(self.cluster.out / f"edition-{edition}", edition)
@@ -37,13 +29,7 @@ class Story:
             self.cluster.command("set", "--cap-mbps", mbps)
 
     def settle(self, label):
-        """Exports the balances once no box holds a receipt."""
-        def drained():
-            return all(box.metrics().get("box_receipts_held") == 0 for box in self.boxes)
-
-        sleep(1)
-        self.cluster.wait("receipts drained", drained, 90)
-        self.cluster.export(label)
+        self.cluster.settle(label, self.boxes)
 
     def set_up(self):
         cluster = self.cluster
@@ -118,7 +104,7 @@ class Story:
             self.spoil_cache(boxes[0])
             self.spoil_cache(boxes[4])
             for _ in range(30):
-                self.viewers.ask(boxes[0], False)
+                self.viewers.ask(boxes[0])
             sleep(3)
             boxes[1].restart("old")
             boxes[2].pause()
@@ -222,17 +208,5 @@ class Story:
 
 def run(out):
     cluster = Cluster(out)
-    try:
-        story = Story(cluster)
-        story.set_up()
-        story.servers_fail()
-        story.boxes_fail()
-        story.shortage()
-        story.stale_restart()
-        story.editions()
-        story.finish()
-        cluster.record.add("finished")
-    except Stuck as stuck:
-        cluster.record.add("stuck", why=str(stuck))
-    finally:
-        cluster.close()
+    s = Story(cluster)
+    cluster.perform(s.set_up, s.servers_fail, s.boxes_fail, s.shortage, s.stale_restart, s.editions, s.finish)

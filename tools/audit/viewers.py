@@ -1,11 +1,13 @@
 """An HLS package of known bytes, and HTTP clients that ask for it at a fixed rate whatever became of earlier requests."""
 import collections
+import contextlib
 import functools
 import hashlib
 import http.client
 import itertools
 import random
 import threading
+import time
 
 SEGMENTS = 64
 RUNGS = {"high": 250_000, "low": 62_500}
@@ -15,6 +17,21 @@ PATIENCE_S = 15
 @functools.cache
 def content(edition, path):
     return hashlib.shake_128(f"{edition}/{path}".encode()).digest(RUNGS[path.split("/")[0]])
+
+
+def paths(rung):
+    return [f"{rung}/{n}.ts" for n in range(SEGMENTS)]
+
+
+def stored(folder, edition):
+    """The files in a box's or an origin's folder that hold this edition's segments, by path. Each ends with its content."""
+    by_ending = {content(edition, path)[-32:]: path for rung in RUNGS for path in paths(rung)}
+    found = {}
+    for file in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            if path := by_ending.get(file.read_bytes()[-32:]):
+                found[path] = file
+    return found
 
 
 def write_package(folder, edition):
@@ -61,18 +78,32 @@ class Viewers:
             rung = "high" if self.random.random() < 0.8 else "low"
             path = f"{rung}/{next(self.position[home.name]) % SEGMENTS}.ts"
             part = sorted(self.random.sample(range(RUNGS[rung]), 2)) if self.random.random() < 0.1 else None
-            request = dict(id=next(self.ids), node=home.name, path=path, range=part)
-            self.requests.append(threading.Thread(target=self.fetch, args=(gateway, request), daemon=True))
+            self.requests.append(threading.Thread(target=self.fetch, args=(home, gateway, path, part), daemon=True))
             self.requests[-1].start()
 
-    def fetch(self, gateway, request):
-        headers = {}
+    def play(self, paths, per_home_per_s):
+        """Each home asks for these in turn, and waits for each. To a title's end, that leaves nothing read ahead."""
+        def watch(home):
+            for path in paths:
+                due = time.monotonic() + 1 / per_home_per_s
+                self.fetch(home, home.gateway, path)
+                time.sleep(max(0, due - time.monotonic()))
+
+        players = [threading.Thread(target=watch, args=(home,), daemon=True) for home in self.homes]
+        for player in players:
+            player.start()
+        for player in players:
+            player.join()
+
+    def fetch(self, home, gateway, path, part=None, title="film"):
+        request, headers = dict(id=next(self.ids), node=home.name, title=title, path=path, range=part), {}
         if request["range"]:
             headers["Range"] = "bytes={}-{}".format(*request["range"])
         self.record.add("request", **request)
         connection = http.client.HTTPConnection(gateway.removeprefix("http://").rstrip("/"), timeout=PATIENCE_S)
         try:
-            connection.request("GET", f"/film/{request['path']}", headers=headers)
+            with home.inside():
+                connection.request("GET", f"/{title}/{path}", headers=headers)
             answer = connection.getresponse()
             body = answer.read()
             self.record.add(

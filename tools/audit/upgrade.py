@@ -1,0 +1,240 @@
+"""Upgrades a running cluster of an earlier release as docs/deployment.md says, then asks it for segments that no origin has."""
+import math
+from collections import Counter
+from time import sleep
+
+from cluster import LAUNCHER, Cluster
+from drill_rules import first, group
+from gateway_rules import ANSWER_S, EGRESS, UPLOADED, balances, during, finished, load, other_bytes, phase, served, show, source, undocumented
+from viewers import RUNGS, SEGMENTS, Viewers, paths, stored, write_package
+
+EDITIONS = {"film": 1, "rare": 2}
+PERIODS = ("first", "second")
+LOST, ROTTEN = "high/5.ts", "high/40.ts"
+QUICK_S = 2  # What docs/origins.md allows even a source that hangs.
+FEW_TRIES = 50
+
+
+class Story:
+    def __init__(self, cluster):
+        self.cluster, self.record, self.phase = cluster, cluster.record, cluster.phase
+        self.servers = list(cluster.nodes)
+        self.boxes = [cluster.box(f"box-{n}", "--upload-mbps", 40, "--cache-gb", 1) for n in range(4)]
+        self.homes = [cluster.box(f"home-{n}", "--slots", 0) for n in range(2)]
+        self.viewers = Viewers(self.record, self.homes)
+
+    def publish(self, title, *options):
+        playlist = write_package(self.cluster.out / title, EDITIONS[title])
+        self.cluster.command("publish", playlist, "--title", title, *options)
+
+    def take_stock(self, label):
+        for box in self.boxes:
+            self.record.add("stock", label=label, node=box.name, paths=sorted(stored(box.data / "cache", 1)))
+
+    def fill(self):
+        cluster = self.cluster
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait_ready(*cluster.nodes)
+        self.publish("film", "--preheat")
+        for period in PERIODS:
+            with self.phase(f"old, {period} period"):
+                self.viewers.play(paths("high") + paths("low"), 20)
+            cluster.settle(period, self.boxes)
+            cluster.command("ledger", "close", period)
+            cluster.export("before", period)
+
+    def switch_off(self):
+        """The two boxes with most unsettled receipts are off until the servers are upgraded. The others stay on."""
+        cluster = self.cluster
+        with self.phase("old, unsettled"):
+            for node in cluster.ledger:
+                node.kill()
+            self.viewers.play(paths("high"), 20)
+            sleep(4)
+        self.take_stock("before")
+        held = {box: box.metrics()["box_receipts_held"] for box in self.boxes}
+        off = sorted(self.boxes, key=held.get)[2:]
+        for box in self.boxes:
+            self.record.add("held", node=box.name, receipts=held[box], uploaded=box.metrics()[UPLOADED], off=box in off)
+        for box in off:
+            box.kill()
+        for node in cluster.ledger:
+            node.start()
+        cluster.wait_ready(*cluster.ledger)
+
+    def replace(self, node):
+        node.program = LAUNCHER
+        node.restart()
+        self.cluster.wait_ready(node)
+
+    def upgrade_servers(self):
+        cluster = self.cluster
+        self.viewers.start(2)
+        for node in cluster.ledger + cluster.origins + cluster.schedulers + cluster.control:
+            with self.phase(f"upgrade {node.name}"):
+                drain = ["drain", "--region", "local", "--index", node.name[-1]] if node in cluster.schedulers else None
+                if drain:
+                    cluster.attempt(f"drain {node.name}", *drain)
+                self.replace(node)
+                if drain:
+                    cluster.command(*drain, "--undo")
+                cluster.wait(f"status after {node.name}", lambda: cluster.attempt("status", "status"))
+        cluster.program = LAUNCHER
+        with self.phase("old homes, new servers"):
+            sleep(10)
+        self.viewers.stop()
+
+    def upgrade_homes(self):
+        cluster = self.cluster
+        with self.phase("upgrade homes"):
+            for node in self.homes + self.boxes:
+                self.replace(node)
+            self.record.add("egress", label="homes upgraded", bytes=cluster.origin.metrics()[EGRESS])
+            sleep(15)
+            cluster.settle("upgraded", self.boxes)
+        for period in PERIODS:
+            cluster.export("after", period)
+        with self.phase("new, with origin"):
+            self.viewers.play(paths("high") + paths("low"), 10)
+            sleep(20)
+        self.record.add("egress", label="played", bytes=cluster.origin.metrics()[EGRESS])
+        cluster.origin.kill()
+        self.viewers.homes = [cluster.box("home-new", "--slots", 0)]
+        self.viewers.homes[0].program = LAUNCHER
+        self.viewers.homes[0].start()
+        cluster.wait_ready(*self.viewers.homes)
+        with self.phase("new, without origin"):
+            self.viewers.play(paths("high")[:4], 10)
+            if self.viewers.homes[0].metrics()['viewer_bytes_total{source="peer"}']:
+                self.viewers.play(paths("high")[4:], 10)
+        self.take_stock("after")
+        cluster.origin.start()
+        cluster.wait_ready(cluster.origin)
+        cluster.settle("end", self.boxes)
+        cluster.command("ledger", "close", "third")
+        cluster.export("closed")
+        for period in (*PERIODS, "third"):
+            cluster.export("end", period)
+
+    def lose_segments(self):
+        cluster, home = self.cluster, self.homes[0]
+        self.publish("rare")
+        files = stored(cluster.origin.data, EDITIONS["rare"])
+        files[LOST].unlink()
+        data = files[ROTTEN].read_bytes()
+        files[ROTTEN].write_bytes(data[:-9] + bytes([data[-9] ^ 1]) + data[-8:])
+        self.viewers.fetch(home, home.gateway, "high/63.ts", title="rare")
+        for path in (LOST, ROTTEN, LOST):
+            before = cluster.origin.metrics()["origin_segments_missing_total"]
+            with self.phase("missing"):
+                self.viewers.fetch(home, home.gateway, path, title="rare")
+            sleep(ANSWER_S)
+            self.record.add("tries", path=path, count=cluster.origin.metrics()["origin_segments_missing_total"] - before)
+        with self.phase("beside the missing"):
+            for path in ("high/3.ts", "high/4.ts", "high/6.ts", "high/7.ts", "high/41.ts", "low/5.ts"):
+                self.viewers.fetch(home, home.gateway, path, title="rare")
+
+
+def run(out, earlier):
+    cluster = Cluster(out, earlier)
+    s = Story(cluster)
+    cluster.perform(s.fill, s.switch_off, s.upgrade_servers, s.upgrade_homes, s.lose_segments)
+
+
+def right_bytes(r):
+    for q in served(r["request"]):
+        yield from other_bytes(q, [EDITIONS[q["title"]]])
+
+
+def ends_in_time(r):
+    """Of upgraded homes. The earlier release has other limits."""
+    yield from undocumented(r, [q for q in r["request"] if q["began"] > phase(r, "upgrade homes")["at"]])
+
+
+def ids_are_kept(r):
+    for node, rows in group(r["box"], "node").items():
+        if len({row["id"] for row in rows}) > 1:
+            yield f"{node} changed its id"
+
+
+def periods_are_kept(r):
+    for name, exports in group(r["period"], "name").items():
+        if not exports[0]["rows"] or any(balances(export) != balances(exports[0]) for export in exports):
+            yield f"the period {name} is empty, or changed"
+    paid = Counter()
+    for export in group(r["period"], "label")["end"]:
+        paid.update({row[0]: row[2] for row in export["rows"]})
+    earned = balances(first(r["export"], label="end"))
+    for box, (_, total) in balances(first(r["export"], label="closed")).items():
+        if not earned[box][1] <= paid[box] <= total:
+            yield f"box {box} earned {earned[box][1]} to {total} bytes, and the periods paid {paid[box]}"
+
+
+def receipts_are_kept(r):
+    """What a box held unsettled is credited once: nobody plays between the two exports, and new copies are counted apart."""
+    before, after = balances(first(r["export"], label=PERIODS[-1])), {row[0]: row for row in first(r["export"], label="upgraded")["rows"]}
+    if sum(held["receipts"] > 0 for held in r["held"]) < 2:
+        yield "fewer than two boxes held receipts"
+    for held in r["held"]:
+        box = first(r["box"], node=held["node"])["id"]
+        _, receipts, _, viewers, copies = after.get(box, (box, 0, 0, 0, 0))
+        gained = receipts - before[box][0]
+        if gained < held["receipts"] or held["off"] and (viewers > held["uploaded"] or not copies and gained > held["receipts"]):
+            yield f"{held['node']} held {held['receipts']:.0f} receipts and gained {gained}; it sent {held['uploaded']:.0f} bytes and has {viewers}"
+
+
+def refetched(r):
+    return first(r["egress"], label="played")["bytes"] - first(r["egress"], label="homes upgraded")["bytes"]
+
+
+def caches_are_kept(r):
+    """The boxes held the whole title, so the origin need send none of it. Two homes play it; a twentieth may be for urgent starts."""
+    for label, rows in group(r["stock"], "label").items():
+        if lacking := {path for rung in RUNGS for path in paths(rung)}.difference(*(row["paths"] for row in rows)):
+            yield f"{label} the upgrade, no box held {len(lacking)} of the segments"
+    if refetched(r) > SEGMENTS * sum(RUNGS.values()) / 20:
+        yield f"the origin sent {refetched(r):.0f} bytes, of a title of {SEGMENTS * sum(RUNGS.values())}"
+    yield from (show(q) for q in during(r, "new, with origin") if q["status"] != 200)
+    yield from (f"with no origin: {show(q)}" for q in during(r, "new, without origin") if source(q) != "peer")
+
+
+def missing(r):
+    return [q for q in r["request"] if q["title"] == "rare" and q["path"] in (LOST, ROTTEN)]
+
+
+def missing_is_refused(r):
+    for q in missing(r):
+        if q["status"] != 503 or q["at"] - q["began"] > QUICK_S or "slow" in q["text"].lower():
+            yield f"{show(q)} ended after {q['at'] - q['began']:.2f} s"
+    yield from (f"the origin was asked {t['count']:.0f} times for {t['path']}" for t in r["tries"] if t["count"] > FEW_TRIES)
+    yield from (f"beside a missing segment: {show(q)}" for q in during(r, "beside the missing") if q["status"] != 200)
+
+
+def summary(r):
+    steps = [span["name"] for span in r["phase"] if span["name"].startswith(("upgrade ", "old homes"))]
+    refused = {name: f"{len(qs) - len(served(qs))}/{len(qs)}" for name in steps if len(served(qs := during(r, name))) < len(qs)}
+    return {
+        "refused_while_upgrading": refused,
+        "held": [int(held["receipts"]) for held in r["held"]],
+        "origin_bytes_after": refetched(r),
+        "missing": [(round(q["at"] - q["began"], 2), q["text"].strip()) for q in missing(r)],
+        "tries": [t["count"] for t in r["tries"]],
+    }
+
+
+def shift_receipts(r, amount):
+    for row in first(r["export"], label="upgraded")["rows"]:
+        row[1], row[4] = row[1] + amount, 0
+
+
+RULES = {
+    finished: [lambda r: r["finished"].clear()],
+    right_bytes: [lambda r: served(r["request"])[-1].update(sha256="")],
+    ends_in_time: [lambda r: r["request"][-1].update(at=math.inf)],
+    ids_are_kept: [lambda r: r["box"][0].update(id="1")],
+    periods_are_kept: [lambda r: r["period"][0]["rows"].pop(), lambda r: r["period"][-1]["rows"].pop()],
+    receipts_are_kept: [lambda r: shift_receipts(r, -1000), lambda r: shift_receipts(r, 1)],
+    caches_are_kept: [lambda r: first(r["egress"], label="played").update(bytes=10**10)],
+    missing_is_refused: [lambda r: missing(r)[0].update(at=math.inf), lambda r: r["tries"][0].update(count=1900)],
+}
