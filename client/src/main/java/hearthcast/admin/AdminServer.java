@@ -102,6 +102,13 @@ public final class AdminServer implements AutoCloseable {
         secure.route(method, path, access, maxBodyBytes, handler);
     }
 
+    /** Says that the role has added all its routes. */
+    public void ready() {
+        if (secure != null) {
+            secure.ready();
+        }
+    }
+
     public ServerStatus status() {
         return new ServerStatus(problems(), metrics.samples());
     }

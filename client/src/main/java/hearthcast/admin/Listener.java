@@ -60,11 +60,13 @@ public final class Listener implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Map<Refusal, LongAdder> refusals = new EnumMap<>(Refusal.class);
+    private volatile boolean starting;
 
     private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, @Nullable String tokenHash) {
         this.server = server;
         this.tls = tls;
         this.tokenHash = tokenHash;
+        this.starting = tls != null;
         for (Refusal refusal : Refusal.values()) {
             refusals.put(refusal, new LongAdder());
         }
@@ -89,7 +91,7 @@ public final class Listener implements AutoCloseable {
         return new Listener(HttpServer.create(), address, null, null);
     }
 
-    /** Without a token's hash, nobody is an administrator here. */
+    /** Without a token's hash, nobody is an administrator here. Call {@link #ready} once it has all its routes. */
     public static Listener tls(InetSocketAddress address, Tls tls, @Nullable String tokenHash) throws IOException {
         HttpsServer server = HttpsServer.create();
         server.setHttpsConfigurator(new HttpsConfigurator(tls.context()) {
@@ -106,6 +108,11 @@ public final class Listener implements AutoCloseable {
 
     public void route(String method, String path, Access access, int maxBodyBytes, Handler handler) {
         routes.put(method + " " + path, new Route(access, maxBodyBytes, handler));
+    }
+
+    /** Until this, a route that is missing may yet be added, so its caller is told to try again. */
+    public void ready() {
+        starting = false;
     }
 
     public void reportTo(Metrics metrics, String name) {
@@ -144,10 +151,13 @@ public final class Listener implements AutoCloseable {
     }
 
     private Reply answer(HttpExchange exchange) throws IOException {
+        boolean complete = !starting;
         Route route = routes.get(
                 exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath());
         if (route == null) {
-            return refuse(Refusal.NO_ROUTE, 404, "this server has no such route");
+            return complete
+                    ? refuse(Refusal.NO_ROUTE, 404, "this server has no such route")
+                    : Reply.error(503, "this server is still starting");
         }
         if (!isAllowed(exchange, route.access)) {
             discard(exchange.getRequestBody(), route.maxBodyBytes);

@@ -146,6 +146,8 @@ public final class ControlServer implements AutoCloseable {
         supply.serveHomes(homes);
         homes.reportTo(admin.metrics(), "homes");
         new EnrolmentDesk(log, () -> view().settings().keys()).serve(homes, admin.metrics());
+        homes.ready();
+        admin.ready();
     }
 
     private Reply command(Request request) throws IOException, InterruptedException {

@@ -84,6 +84,7 @@ public final class LedgerServer implements AutoCloseable {
         for (int number = 0; number < fronts; number++) {
             startFront(number, me, replica, keys, metrics);
         }
+        admin.ready();
         admin.health("fronts", () -> null);
     }
 

@@ -137,6 +137,7 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("decide whether to lend", this::decideLending);
         chores.repeat("look for frozen channels", this::checkChannels);
         report(admin);
+        admin.ready();
         routes = new OriginRoutes(store, directory, peers, repair, partials, this::announceIfLive);
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }

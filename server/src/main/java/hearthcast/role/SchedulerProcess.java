@@ -55,6 +55,7 @@ public final class SchedulerProcess implements AutoCloseable {
                         "scheduler_uploads_off",
                         "1 while the operator has switched peer uploads off.",
                         () -> directory.topology().peerUpload() ? 0 : 1);
+        admin.ready();
         admin.health("start", () -> null);
         LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
     }

@@ -154,6 +154,21 @@ class AdminServerTest {
     }
 
     @Test
+    void aRouteThatAStartingServerLacksIsWorthAnotherTry() {
+        try (AdminClient client = AdminClient.operator(cluster)) {
+            assertThatThrownBy(() -> client.get(me, "/later", String.class))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("still starting");
+
+            admin.ready();
+
+            assertThatThrownBy(() -> client.get(me, "/later", String.class))
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageContaining("no such route");
+        }
+    }
+
+    @Test
     void healthNamesWhatIsWrong() throws IOException {
         assertThat(plain("/health")).isEqualTo("ok\n");
         admin.health("disk", () -> "full");
