@@ -149,7 +149,7 @@ class Cluster:
         for index, entry in enumerate(entries):
             data = self.folder / "data" / f"{role}-{index}"
             arguments = [role, "--cluster", self.folder, "--index", index, "--data", data, *options]
-            self.nodes.append(Node(self, data.name, data, arguments, f"http://{entry['host']}:{entry['metrics_port']}"))
+            self.nodes.append(Node(self, data.name, data, arguments, f"http://{entry['host']}:{entry.get('metrics_port', entry['port'] + 2)}"))
         return self.nodes[-len(entries) :]
 
     def box(self, name, *options, host=None):
@@ -166,7 +166,7 @@ class Cluster:
         except subprocess.TimeoutExpired as late:
             raise Stuck(str(late)) from late
         if done.returncode:
-            raise Stuck(f"{arguments} exited with {done.returncode}: {done.stderr[-400:]}")
+            raise Stuck(f"{arguments} exited with {done.returncode}: {done.stderr[-400:] or done.stdout}")
         return done.stdout
 
     def attempt(self, label, *arguments):

@@ -11,6 +11,8 @@ from viewers import RUNGS, content
 ANSWER_S = 7.5  # The gateway tries for 7 s; the rest is for this program's own threads.
 SPREAD_S = 3  # For a change to reach every server and home, which poll every 0.5 s.
 CREDIT_SLACK = 0.01  # Chunks that two racing sources both sent, and indexes, earn credit that no HTTP client sees.
+READ_AHEAD_BYTES = 12 * RUNGS["high"]  # 24 s
+BYTES, VIEWERS, COPIES = 2, 3, 4
 UPLOADED, EGRESS = "box_uploaded_bytes_total", "origin_egress_bytes_total"
 
 
@@ -130,16 +132,17 @@ def ledger_keeps_credit(r):
         yield "the balances changed when all replicas restarted"
 
 
+def delivered(requests):
+    """The least and most that boxes can have sent for these."""
+    return sum(size(q) for q in served(requests) if source(q) == "peer"), sum(size(q) for q in requests if source(q) not in ("central", "cache"))
+
+
 def credit_and_delivery(r):
-    """Between two drained exports: credit, and the least and most that boxes delivered to clients and each other."""
+    """Between two drained exports: credit for viewers' bytes, and the least and most that boxes delivered to them."""
     start, end = first(r["export"], label="start"), first(r["export"], label="after servers fail")
-    credit = sum(row[2] for row in end["rows"]) - sum(row[2] for row in start["rows"])
-    requests = during(r, "servers fail")
-    least = sum(size(q) for q in served(requests) if source(q) == "peer")
-    most = sum(size(q) for q in requests if source(q) not in ("central", "cache"))
-    for limit in r["limit"]:
-        cached = [s["box_cache_bytes"] for s in samples(r, limit["node"]) if start["began"] - 1 < s["at"] < end["at"]]
-        most += max(cached) - min(cached)
+    credit = sum(row[VIEWERS] for row in end["rows"]) - sum(row[VIEWERS] for row in start["rows"])
+    least, most = delivered(during(r, "servers fail"))
+    most += READ_AHEAD_BYTES  # One home is killed.
     return credit, least, most
 
 
@@ -254,7 +257,9 @@ def other_rendition(r):
 
 
 def add_credit(r, label, amount):
-    first(r["export"], label=label)["rows"][0][2] += amount
+    row = first(r["export"], label=label)["rows"][0]
+    row[BYTES] += amount
+    row[VIEWERS] += amount
 
 
 def add_served(r, name, after_s, origin, count=1, **fields):

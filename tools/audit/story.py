@@ -55,7 +55,7 @@ class Story:
         """Faults that are promised to cost viewers nothing, long enough for receipts to be sent into them."""
         cluster = self.cluster
         with self.phase("servers fail"):
-            self.viewers.start(5)
+            self.viewers.start(5, steady=True)
             for node in cluster.control:
                 node.kill()
             sleep(4)

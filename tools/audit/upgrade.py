@@ -5,7 +5,7 @@ from time import sleep
 
 from cluster import LAUNCHER, Cluster
 from drill_rules import first, group
-from gateway_rules import ANSWER_S, EGRESS, UPLOADED, balances, during, finished, load, other_bytes, phase, served, show, source, undocumented
+from gateway_rules import ANSWER_S, EGRESS, UPLOADED, balances, during, finished, other_bytes, phase, served, show, source, undocumented
 from viewers import RUNGS, SEGMENTS, Viewers, paths, stored, write_package
 
 EDITIONS = {"film": 1, "rare": 2}

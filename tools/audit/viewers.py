@@ -54,14 +54,16 @@ class Viewers:
     def __init__(self, record, homes):
         self.record, self.homes = record, homes
         self.ids, self.random = itertools.count(), random.Random(1)
-        self.position = collections.defaultdict(lambda: itertools.count(17 * len(self.position)))
+        self.position = collections.defaultdict(lambda: 17 * len(self.position))
         self.requests, self.stopped, self.pacer = [], threading.Event(), None
 
-    def start(self, per_home_per_s):
+    def start(self, per_home_per_s, steady=False):
+        """Steady players keep to the top rung and stop only at the title's end, so they take all that is read ahead."""
         def pace():
-            while not self.stopped.wait(1 / per_home_per_s):
-                for home in self.homes:
-                    self.ask(home)
+            while homes := [home for home in self.homes if not self.stopped.is_set() or steady and self.position[home.name] % SEGMENTS]:
+                for home in homes:
+                    self.ask(home, steady)
+                time.sleep(1 / per_home_per_s)
 
         self.stopped.clear()
         self.pacer = threading.Thread(target=pace, daemon=True)
@@ -73,10 +75,11 @@ class Viewers:
         while self.requests:
             self.requests.pop().join(PATIENCE_S)
 
-    def ask(self, home):
+    def ask(self, home, steady=False):
         if gateway := home.gateway:
-            rung = "high" if self.random.random() < 0.8 else "low"
-            path = f"{rung}/{next(self.position[home.name]) % SEGMENTS}.ts"
+            rung = "high" if steady or self.random.random() < 0.8 else "low"
+            path = f"{rung}/{self.position[home.name] % SEGMENTS}.ts"
+            self.position[home.name] += 1
             part = sorted(self.random.sample(range(RUNGS[rung]), 2)) if self.random.random() < 0.1 else None
             self.requests.append(threading.Thread(target=self.fetch, args=(home, gateway, path, part), daemon=True))
             self.requests[-1].start()
