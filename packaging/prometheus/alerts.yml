@@ -6,11 +6,11 @@ groups:
       - alert: HearthcastViewersGetNoSource
         expr: |
           sum by (region) (rate(hearthcast_scheduler_asks_unmet_last_resort_total[2m]))
-            / sum by (region) (rate(hearthcast_scheduler_asks_first_total[2m])) > 0.001
+            / sum by (region) (rate(hearthcast_scheduler_segments_granted_total[2m]) + rate(hearthcast_scheduler_leases_central_total[2m])) > 0.001
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanizePercentage }} as many last-resort asks as requests find no source in {{ $labels.region }}."
+          summary: "{{ $value | humanizePercentage }} as many last-resort asks as granted segments find no source in {{ $labels.region }}."
           runbook: docs/operations.md#viewers-are-refused-or-downgraded
 
       - alert: HearthcastViewersDowngraded
@@ -20,7 +20,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Schedulers in {{ $labels.region }} lower the rung of {{ $value | humanizePercentage }} of requests."
+          summary: "Schedulers in {{ $labels.region }} lower the rung of {{ $value | humanizePercentage }} of runs."
           runbook: docs/operations.md#viewers-are-refused-or-downgraded
 
       - alert: HearthcastSampledViewersRefused
@@ -43,6 +43,43 @@ groups:
         annotations:
           summary: "{{ $labels.region }} has lost over half its boxes in ten minutes."
           runbook: docs/operations.md#boxes-have-gone
+
+      - alert: HearthcastConnectionsFailing
+        expr: |
+          sum by (region, router) (rate(hearthcast_scheduler_connections_total{outcome="unreachable"}[15m]))
+            / sum by (region, router) (rate(hearthcast_scheduler_connections_total[15m])) > 0.25
+          and sum by (region, router) (increase(hearthcast_scheduler_connections_total[15m])) >= 100
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of connections to {{ $labels.router }} boxes fail in {{ $labels.region }}."
+          runbook: docs/operations.md#boxes-cannot-be-reached
+
+      - alert: HearthcastFleetCarriesNothing
+        expr: |
+          (
+            sum by (region) (hearthcast_scheduler_recent_connections) >= 20
+              and sum by (region) (hearthcast_scheduler_recent_connections{outcome="connected"})
+                < 0.25 * sum by (region) (hearthcast_scheduler_recent_connections)
+            or sum by (region) (hearthcast_scheduler_recent_segments_granted) == 0
+              and (
+                sum by (region) (hearthcast_scheduler_recent_asks_first) >= 100
+                or sum by (region) (hearthcast_scheduler_boxes) > 0 and sum by (region) (hearthcast_scheduler_boxes_reachable) == 0
+              )
+          ) unless max by (region) (hearthcast_scheduler_uploads_off) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Boxes in {{ $labels.region }} carry next to nothing; `hearthcast status` says why."
+          runbook: docs/operations.md#boxes-cannot-be-reached
+
+      - alert: HearthcastHomesOnAnotherVersion
+        expr: sum by (region) (hearthcast_scheduler_homes_other_version) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Up to {{ $value }} homes in {{ $labels.region }} speak another version of the protocol, and get no service."
+          runbook: docs/operations.md#boxes-cannot-be-reached
 
       - alert: HearthcastCapNearlyUsed
         expr: |

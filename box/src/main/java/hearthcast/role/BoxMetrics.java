@@ -2,6 +2,7 @@ package hearthcast.role;
 
 import hearthcast.admin.AdminServer;
 import hearthcast.admin.Metrics;
+import hearthcast.admin.RouterLabel;
 import hearthcast.client.Fetched;
 import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
@@ -14,10 +15,9 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.net.Loop;
+import hearthcast.wire.Router;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -63,7 +63,15 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
     }
 
     void onStarted(Home home) {
-        metrics.counters("home", home.counters(), Set.of());
+        metrics.counters(home.counters(), BoxSeries::of);
+        for (Router kind : RouterLabel.KINDS) {
+            metrics.gauge(
+                    "home_router",
+                    "1 for the kind of router that this home is behind.",
+                    () -> home.router() == kind ? 1 : 0,
+                    RouterLabel.NAME,
+                    RouterLabel.of(kind));
+        }
         String region = host.directory()
                 .topology()
                 .regions()
@@ -133,8 +141,7 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
     }
 
     private LongAdder refusals(Refusal reason) {
-        return counter(
-                "viewer_refusals", "Requests refused.", "reason", reason.name().toLowerCase(Locale.ROOT));
+        return counter("viewer_refusals", "Requests refused.", "reason", BoxSeries.label(reason));
     }
 
     private void countBytes(int peer, int central, int cache) {

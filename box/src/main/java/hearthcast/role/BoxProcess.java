@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A box: plays for its household through the gateway and, within the household's limits, uploads to others. */
@@ -58,7 +57,7 @@ public final class BoxProcess implements AutoCloseable {
         Gateway gateway = settings.gateway() == null ? null : resources.add(Gateway.start(settings.gateway(), fetcher));
         if (admin != null) {
             if (gateway != null) {
-                admin.metrics().counters("gateway", gateway.counters(), Set.of());
+                admin.metrics().counters(gateway.counters(), BoxSeries::of);
             }
             admin.health("start", () -> null);
         }

@@ -13,12 +13,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The numbers that a process reports, read when they are scraped and from any thread. Names leave out the common prefix
@@ -40,24 +40,16 @@ public final class Metrics {
         register(name, help, true, value, labels);
     }
 
-    /**
-     * Reports each constant as a counter, apart from the {@code gauges} and those that start with {@code NOW_}, which is
-     * dropped from the name. Microseconds are reported as seconds.
-     */
-    public <E extends Enum<E>> void counters(String prefix, Counters<E> counters, Set<E> gauges, String... labels) {
+    /** Reports each constant as the series that {@code names} gives it. */
+    public <E extends Enum<E>> void counters(Counters<E> counters, Function<E, Series> names, String... labels) {
         for (E constant : counters.names().getEnumConstants()) {
-            String name = constant.name().toLowerCase(Locale.ROOT);
-            double scale = name.endsWith("_us") ? 1e-6 : 1;
-            boolean isGauge = gauges.contains(constant) || name.startsWith("now_");
-            name = name.replaceFirst("^now_", "")
-                    .replaceFirst("_us$", "_seconds")
-                    .replaceFirst("_per_s$", "_per_second");
+            Series series = names.apply(constant);
             register(
-                    prefix + "_" + name,
-                    prefix + ": " + name.replace('_', ' '),
-                    !isGauge,
-                    () -> (double) counters.get(constant) * scale,
-                    labels);
+                    series.name(),
+                    series.help(),
+                    series.isCounter(),
+                    () -> (double) counters.get(constant) * series.scale(),
+                    Stream.concat(Stream.of(labels), series.labels().stream()).toArray(String[]::new));
         }
     }
 

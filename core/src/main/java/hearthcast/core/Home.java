@@ -144,7 +144,7 @@ public final class Home implements Node, Viewer, Source {
         return fetcher.liveEdge(rendition);
     }
 
-    /** What the home has learned about its router. */
+    /** What the home has learned about its router. From any thread. */
     public Router router() {
         return reach.router();
     }

@@ -14,6 +14,7 @@ import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.Outcome;
 import hearthcast.wire.Purpose;
 import hearthcast.wire.Router;
 import java.util.ArrayList;
@@ -62,6 +63,30 @@ class RoutersTest {
         assertThat(ending.ends).containsExactly(possible ? "PLAYED" : "NO_CAPACITY");
         assertThat(shard.counters().get(ShardCounter.LEASES)).isEqualTo(possible ? 1 : 0);
         assertThat(stage.sent).noneMatch(datagram -> Routers.isLan(datagram.to()));
+    }
+
+    @Test
+    void everyConnectionThatAHolderReportsIsCountedOnceByTheBoxsRouter() {
+        stage.routers.add(Router.RESTRICTED, 1);
+        stage.box(1, 1);
+        stage.runMs(13_000);
+        Puppet holder = new Puppet(stage, 50);
+        for (Outcome outcome : List.of(Outcome.DELIVERED, Outcome.DELIVERED, Outcome.UNUSED, Outcome.UNREACHABLE)) {
+            holder.ask(SEGMENT, Purpose.PLAY, _ -> {});
+            stage.runMs(100);
+            holder.review(holder.runs.getLast(), outcome, 1e6f);
+            holder.review(holder.runs.getLast(), outcome, 1e6f);
+            stage.runMs(100);
+        }
+
+        assertThat(shard.counters().get(ShardCounter.connected(Router.RESTRICTED)))
+                .isEqualTo(2);
+        assertThat(shard.counters().get(ShardCounter.unreachable(Router.RESTRICTED)))
+                .isEqualTo(1);
+        assertThat(shard.counters().get(ShardCounter.SEGMENTS_GRANTED))
+                .isEqualTo(holder.runs.stream()
+                        .mapToInt(run -> run.grant().segments())
+                        .sum());
     }
 
     @Test

@@ -37,10 +37,10 @@ class DashboardPageTest {
 
     static Tab tab;
 
-    /** Of each process. A key may end in {@code :label=value}. */
+    /** Of each process. A key may have any number of {@code :label=value}. */
     private final Map<String, Double> rates = new HashMap<>(Map.of(
             "scheduler_asks_first", 50.0,
-            "scheduler_leases", 45.0,
+            "scheduler_segments_granted", 45.0,
             "scheduler_leases_central", 5.0,
             "origin_egress_bytes", 250_000.0,
             "home_requests", 2.0,
@@ -154,6 +154,29 @@ class DashboardPageTest {
     }
 
     @Test
+    void boxesThatNobodyCanConnectTo() throws Exception {
+        levels.putAll(Map.of(
+                "scheduler_boxes_reachable", 15.0,
+                "scheduler_router_boxes:router=symmetric", 5.0,
+                "scheduler_recent_connections:router=symmetric:outcome=connected", 5.0,
+                "scheduler_recent_connections:router=symmetric:outcome=unreachable", 45.0));
+        show();
+
+        assertThat(header()).startsWith("bad: Boxes in north carry next to nothing");
+        assertThat(supply()).isEqualTo("bad: carries nothing");
+        assertThat(tab.text("#regions")).containsPattern("40\\s+75%\\s+10%");
+        assertThat(tab.text("#routers")).containsPattern("symmetric\\s+10\\s+25%\\s+100\\s+10%");
+    }
+
+    @Test
+    void homesThatNeedAnUpgrade() throws Exception {
+        levels.put("scheduler_homes_other_version", 3.0);
+        show();
+
+        assertThat(header()).startsWith("warn: Up to 6 homes speak another version");
+    }
+
+    @Test
     void uploadsOff() throws Exception {
         loseBoxes();
         levels.put("scheduler_uploads_off", 1.0);
@@ -191,7 +214,7 @@ class DashboardPageTest {
 
     private void loseBoxes() {
         levels.put("scheduler_boxes", 0.0);
-        rates.put("scheduler_leases", 0.0);
+        rates.put("scheduler_segments_granted", 0.0);
     }
 
     /** Also checks that every verdict and alarm is on the first screen. */
@@ -229,7 +252,11 @@ class DashboardPageTest {
         values.forEach((key, value) -> {
             String[] parts = key.split("[:=]", -1);
             if (key.matches("(" + prefixes + ")_.*")) {
-                samples.add(new Sample(parts[0], parts.length == 1 ? Map.of() : Map.of(parts[1], parts[2]), value));
+                Map<String, String> labels = new HashMap<>();
+                for (int at = 1; at < parts.length; at += 2) {
+                    labels.put(parts[at], parts[at + 1]);
+                }
+                samples.add(new Sample(parts[0], labels, value));
             }
         });
         return new ServerStatus(List.of(), samples);

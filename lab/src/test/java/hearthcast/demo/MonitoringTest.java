@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringTest {
     private static final Path RULES = Path.of("packaging/prometheus/alerts.yml");
+    private static final Path RELEASED = Path.of("lab/src/test/resources/hearthcast/demo/released-metrics.txt");
 
     @TempDir
     static Path root;
@@ -104,6 +105,8 @@ class MonitoringTest {
         String page = demo.text(demo.info().watch() + "dashboard.js")
                 + demo.text(demo.info().watch() + "verdict.js");
 
+        // Operators' graphs and alerts rest on these. Dropping a line takes an upgrade step in the changelog.
+        assertThat(all.toString().lines().map(MonitoringTest::withoutValues)).containsAll(Files.readAllLines(RELEASED));
         assertThat(matches("(hearthcast_\\w+)", Files.readString(RULES)))
                 .isNotEmpty()
                 .isSubsetOf(matches("(?m)^(hearthcast_\\w+)", all.toString()));
@@ -123,6 +126,7 @@ class MonitoringTest {
                 .map(group -> "http://" + group.at("/targets/0").asString() + "/metrics")
                 .toList();
 
+        assertThat(demo.succeed("status")).contains("4 boxes, 100% of them reachable");
         assertThat(addresses).hasSize(9).isSubsetOf(demo.info().metrics());
         assertThat(Program.run("promtool", "check", "config", config.toString()).output())
                 .contains("rules found");
@@ -164,6 +168,12 @@ class MonitoringTest {
             tab.awaitText("#home-charts", "no scheduler\\s*0\\.\\d");
             tab.awaitText("#tiles", "Decision time, p99\\s+–");
         }
+    }
+
+    /** A scraped line's name and labels. A label keeps its value only if that is one of a fixed set of words. */
+    private static String withoutValues(String line) {
+        return line.replaceAll("(reason|source|percentile)=\"([^\"]*)\"", "$1=$2")
+                .replaceAll("=\"[^\"]*\"| \\S+$", "");
     }
 
     private static Set<String> matches(String pattern, String text) {

@@ -23,10 +23,12 @@ tests:
     interval: 30s
     input_series:
       - {series: 'hearthcast_scheduler_boxes{region="shore"}', values: 1000x20 50x20}
-      - {series: 'hearthcast_scheduler_asks_first_total{region="shore"}', values: 0+5000x40}
+      - {series: 'hearthcast_scheduler_segments_granted_total{region="shore"}', values: 0+5000x40}
+      - {series: 'hearthcast_scheduler_leases_central_total{region="shore"}', values: 0+50x40}
       - {series: 'hearthcast_scheduler_asks_unmet_last_resort_total{region="shore"}', values: 0x20 100+100x20}
       - {series: 'hearthcast_scheduler_boxes{region="city"}', values: 2000x20 1600x20}
-      - {series: 'hearthcast_scheduler_asks_first_total{region="city"}', values: 0x40}
+      - {series: 'hearthcast_scheduler_segments_granted_total{region="city"}', values: 0x40}
+      - {series: 'hearthcast_scheduler_leases_central_total{region="city"}', values: 0x40}
       - {series: 'hearthcast_scheduler_asks_unmet_last_resort_total{region="city"}', values: 0x40}
     promql_expr_test:
       - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
@@ -76,3 +78,45 @@ tests:
         eval_time: 8m
         exp_samples:
           - {labels: '{alertname="HearthcastChannelFrozen"}', value: 1}
+
+  - name: a fleet that carries nothing pages, unless uploads are off, and hard routers or old homes are tickets
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_scheduler_recent_connections{region="blocked", outcome="connected"}', values: 1x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="blocked", outcome="unreachable"}', values: 50x70}
+      - {series: 'hearthcast_scheduler_recent_segments_granted{region="blocked"}', values: 800x70}
+      - {series: 'hearthcast_scheduler_recent_asks_first{region="blocked"}', values: 60x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="well", outcome="connected"}', values: 50x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="well", outcome="unreachable"}', values: 5x70}
+      - {series: 'hearthcast_scheduler_recent_segments_granted{region="well"}', values: 800x70}
+      - {series: 'hearthcast_scheduler_recent_asks_first{region="well"}', values: 500x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="bare", outcome="connected"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="bare", outcome="unreachable"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_segments_granted{region="bare"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_asks_first{region="bare"}', values: 500x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="off", outcome="connected"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="off", outcome="unreachable"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_segments_granted{region="off"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_asks_first{region="off"}', values: 500x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="idle", outcome="connected"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_connections{region="idle", outcome="unreachable"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_segments_granted{region="idle"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_asks_first{region="idle"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_uploads_off{region="off"}', values: 1x70}
+      - {series: 'hearthcast_scheduler_boxes{region="walled"}', values: 8x70}
+      - {series: 'hearthcast_scheduler_boxes_reachable{region="walled"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_recent_segments_granted{region="walled"}', values: 0x70}
+      - {series: 'hearthcast_scheduler_homes_other_version{region="well"}', values: 2x70}
+      - {series: 'hearthcast_scheduler_connections_total{region="well", router="open", outcome="connected"}', values: 0+100x70}
+      - {series: 'hearthcast_scheduler_connections_total{region="well", router="open", outcome="unreachable"}', values: 0+1x70}
+      - {series: 'hearthcast_scheduler_connections_total{region="well", router="symmetric", outcome="connected"}', values: 0+10x70}
+      - {series: 'hearthcast_scheduler_connections_total{region="well", router="symmetric", outcome="unreachable"}', values: 0+10x70}
+    promql_expr_test:
+      - expr: count by (alertname, region, router) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="HearthcastFleetCarriesNothing", region="blocked"}', value: 1}
+          - {labels: '{alertname="HearthcastFleetCarriesNothing", region="bare"}', value: 1}
+          - {labels: '{alertname="HearthcastFleetCarriesNothing", region="walled"}', value: 1}
+          - {labels: '{alertname="HearthcastConnectionsFailing", region="well", router="symmetric"}', value: 1}
+          - {labels: '{alertname="HearthcastHomesOnAnotherVersion", region="well"}', value: 1}

@@ -7,6 +7,7 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.RegionSpec;
 import hearthcast.control.ControlClient;
 import hearthcast.control.Explanation;
+import hearthcast.control.Fleet;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.scheduler.BoxReport;
@@ -71,7 +72,8 @@ final class ExplainCommand extends OperatorCommand {
         for (RegionSpec region : listing.settings().spec().regions()) {
             say("Region " + region.name() + ":");
             List<TitleReport> reports = ask(client, region, "/explain/title?id=" + title.id(), TitleReport[].class);
-            Explanation.ofTitle(title, !frozen.isEmpty(), listing.settings(), reports)
+            Fleet fleet = Fleet.of(region, Survey.of(client, region.schedulers(), TIMEOUT));
+            Explanation.ofTitle(title, !frozen.isEmpty(), listing.settings(), reports, fleet)
                     .forEach(line -> say("  " + line));
         }
     }

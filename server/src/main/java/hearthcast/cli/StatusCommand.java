@@ -7,9 +7,11 @@ import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.KeyKind;
 import hearthcast.cluster.Mbps;
+import hearthcast.cluster.RegionSpec;
 import hearthcast.cluster.Server;
 import hearthcast.cluster.Trust;
 import hearthcast.control.ControlClient;
+import hearthcast.control.Fleet;
 import hearthcast.control.Rollout;
 import hearthcast.directory.Fetcher;
 import hearthcast.directory.Listing;
@@ -23,13 +25,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** Asks the servers themselves and not control's leader, so that it works while control is down. */
 @Command(
         name = "status",
         description =
-                "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory, and no live title is frozen.")
+                "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory, boxes carry what viewers ask for, and no live title is frozen.")
 final class StatusCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -65,12 +68,29 @@ final class StatusCommand extends OperatorCommand {
                             : Rollout.await(client, answering, version, SETTLE_LIMIT)
                                     .lagging(),
                     listing == null ? Set.of() : listing.settings().drained());
+            boolean carrying = describeFleets(spec, survey);
             List<Server> origins =
                     spec.origins().stream().filter(answering::contains).toList();
             List<Frozen> frozen = Channels.ask(client, origins, TIMEOUT);
             frozen.forEach(channel -> say(channel.sentence()));
-            return frozen.isEmpty() ? status : INCOMPLETE;
+            return frozen.isEmpty() && carrying ? status : INCOMPLETE;
         }
+    }
+
+    /** Returns whether no region's fleet has a problem. */
+    private boolean describeFleets(ClusterSpec spec, Survey<ServerStatus> survey) {
+        boolean well = true;
+        for (RegionSpec region : spec.regions()) {
+            Fleet fleet = Fleet.of(region, survey);
+            List<String> lines = Stream.concat(fleet.problem().stream(), fleet.summary().stream())
+                    .toList();
+            if (!lines.isEmpty()) {
+                say("\nRegion " + region.name() + (fleet.problem().isEmpty() ? ":" : " needs attention:"));
+                lines.forEach(line -> say("  " + line));
+            }
+            well &= fleet.problem().isEmpty();
+        }
+        return well;
     }
 
     private void summarise(Listing listing, Trust trust) {
@@ -154,7 +174,7 @@ final class StatusCommand extends OperatorCommand {
                                 Mbps.format((long) status.sum("origin_cap_bytes_per_second")),
                                 status.sum("origin_egress_bytes") / 1e6);
             case SCHEDULER ->
-                "%,.0f boxes, %,.0f of %,.0f slots leased, %,.0f asks since its start%s"
+                "%,.0f boxes, %,.0f of %,.0f slots booked, %,.0f asks since its start%s"
                         .formatted(
                                 status.sum("scheduler_boxes"),
                                 status.sum("scheduler_leased_slots"),

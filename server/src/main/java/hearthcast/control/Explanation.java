@@ -19,7 +19,8 @@ public final class Explanation {
     private Explanation() {}
 
     /** Why a title is, or is not, being refused in one region. A {@code frozen} one has nothing new to be sent. */
-    public static List<String> ofTitle(Title title, boolean frozen, Settings settings, List<TitleReport> shards) {
+    public static List<String> ofTitle(
+            Title title, boolean frozen, Settings settings, List<TitleReport> shards, Fleet fleet) {
         if (shards.isEmpty()) {
             return List.of("No scheduler answers, so viewers go to a neighbouring region or are refused.");
         }
@@ -36,6 +37,8 @@ public final class Explanation {
             lines.add("Peer upload is off, so every request needs central.");
         } else if (boxes == 0) {
             lines.add("No box is lending, so every request needs central.");
+        } else if (fleet.problem().isPresent()) {
+            lines.add(fleet.problem().get());
         } else if (title.live() && relays == 0) {
             lines.add("No box relays it yet; relays grow with its audience, or ahead of it after `announce`.");
         } else if (!title.live() && copies == 0) {
@@ -59,6 +62,7 @@ public final class Explanation {
                 ? "it has %,d relays, counting a box once for each track".formatted(relays)
                 : "each shard has at least %,d copies of its parts".formatted(copies == Integer.MAX_VALUE ? 0 : copies);
         lines.add("%,d boxes are lending and %s. Central allows %s Mbps.".formatted(boxes, held, roundMbps(central)));
+        lines.addAll(fleet.summary());
         return lines;
     }
 
@@ -77,11 +81,13 @@ public final class Explanation {
         if (box == null) {
             RegionSpec region = settings.spec().regions().get(HomeId.region(id));
             return List.of("No scheduler that answers in " + region.name() + " knows it. It is offline, has only just"
-                    + " started, offers no slots, cannot reach them over UDP, or has a key that was retired.");
+                    + " started, offers no slots, cannot reach them over UDP, speaks another version of the protocol,"
+                    + " or has a key that was retired.");
         }
         return List.of(
                 verdict(box),
-                "%d of %d slots are leased, and it holds %,d shelves."
+                reach(box),
+                "%d of %d slots are booked, and it holds %,d shelves."
                         .formatted(box.leased(), box.slots(), box.shelves()),
                 "Its speed is put at %s Mbps, its trust at %.2f, and its chance of staying another minute at %.3f."
                         .formatted(roundMbps(box.measuredBytesPerS()), box.trust(), box.stays()));
@@ -101,6 +107,18 @@ public final class Explanation {
             return "It holds no shelves yet, so it can only relay live or hot titles.";
         }
         return box.leased() > 0 ? "It is at work." : "It is ready, and gets work when viewers ask for what it holds.";
+    }
+
+    private static String reach(BoxReport box) {
+        String overIpv4 = switch (box.router()) {
+            case OPEN -> "It has a public address, so every home can reach it";
+            case RESTRICTED -> "Its router is restricted, so every home can reach it";
+            case PORT_RESTRICTED, NULL_VAL ->
+                "Its router is port-restricted, so homes behind symmetric ones cannot reach it over IPv4";
+            case SYMMETRIC ->
+                "Its router is symmetric, so only open homes and those behind restricted routers reach it over IPv4";
+        };
+        return overIpv4 + (box.ipv6() ? ". It has IPv6." : ". It has no IPv6.");
     }
 
     private static String roundMbps(long bytesPerS) {

@@ -2,13 +2,14 @@ package hearthcast.dashboard;
 
 import hearthcast.admin.ServerStatus.Sample;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * How one metric of many processes becomes one number.
  *
- * @param label the metric's label that splits it into {@code metric.value} figures, or empty
+ * @param labels those that split it into {@code metric.value.value} figures
  */
-record Figure(String metric, Kind kind, String label) {
+record Figure(String metric, Kind kind, List<String> labels) {
     enum Kind {
         /** The sum of counters' rates a second. */
         RATE,
@@ -18,12 +19,18 @@ record Figure(String metric, Kind kind, String label) {
 
     static final List<Figure> OF_SERVERS = List.of(
             rate("scheduler_asks_first"),
-            rate("scheduler_leases"),
+            rate("scheduler_segments_granted"),
             rate("scheduler_leases_central"),
             rate("scheduler_answers_lowered"),
             rate("scheduler_asks_unmet_last_resort"),
             rate("scheduler_asks_over_limit"),
             sum("scheduler_boxes"),
+            sum("scheduler_boxes_reachable"),
+            new Figure("scheduler_router_boxes", Kind.SUM, "router"),
+            new Figure("scheduler_recent_connections", Kind.SUM, "outcome", "router"),
+            sum("scheduler_recent_asks_first"),
+            sum("scheduler_recent_segments_granted"),
+            sum("scheduler_homes_other_version"),
             max("scheduler_uploads_off"),
             sum("scheduler_slots"),
             sum("scheduler_leased_slots"),
@@ -43,8 +50,14 @@ record Figure(String metric, Kind kind, String label) {
             new Figure("viewer_segments", Kind.RATE, "kbps"),
             new Figure("viewer_decision_seconds", Kind.MAX, "percentile"));
 
+    Figure(String metric, Kind kind, String... labels) {
+        this(metric, kind, List.of(labels));
+    }
+
     String key(Sample sample) {
-        return label.isEmpty() ? metric : metric + "." + sample.labels().get(label);
+        return labels.stream()
+                .map(label -> "." + sample.labels().get(label))
+                .collect(Collectors.joining("", metric, ""));
     }
 
     double combine(double one, double other) {
@@ -52,14 +65,14 @@ record Figure(String metric, Kind kind, String label) {
     }
 
     private static Figure rate(String metric) {
-        return new Figure(metric, Kind.RATE, "");
+        return new Figure(metric, Kind.RATE);
     }
 
     private static Figure sum(String metric) {
-        return new Figure(metric, Kind.SUM, "");
+        return new Figure(metric, Kind.SUM);
     }
 
     private static Figure max(String metric) {
-        return new Figure(metric, Kind.MAX, "");
+        return new Figure(metric, Kind.MAX);
     }
 }

@@ -4,7 +4,6 @@ import hearthcast.admin.Metrics;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What a ledger replica reports, beyond what every replica does. */
@@ -31,6 +30,6 @@ final class LedgerMetrics {
 
     void watch(int number, Front front, ReplicaLog log) {
         logs.add(log);
-        metrics.counters("ledger", front.counters(), Set.of(), "front", Integer.toString(number));
+        metrics.counters(front.counters(), FrontSeries::of, "front", Integer.toString(number));
     }
 }

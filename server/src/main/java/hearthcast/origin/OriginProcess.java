@@ -244,7 +244,7 @@ public final class OriginProcess implements AutoCloseable {
 
     private void report(AdminServer admin) {
         Metrics metrics = admin.metrics();
-        metrics.counters("origin", origin.counters(), Set.of());
+        metrics.counters(origin.counters(), OriginSeries::of);
         metrics.gauge("origin_cap_bytes_per_second", "This origin's share of the cap.", directory::originCapBytesPerS);
         metrics.counter("origin_egress_bytes", "Bytes sent, with headers and manifests.", egressBytes::sum);
         metrics.counter("origin_segments_missing", "Leased segments that could be had nowhere.", reads::failedReads);

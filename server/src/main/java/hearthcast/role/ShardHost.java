@@ -10,7 +10,6 @@ import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +72,11 @@ final class ShardHost implements AutoCloseable {
         loop.close();
     }
 
+    private void step(RecentCounts recent) {
+        recent.step();
+        loop.after(RecentCounts.STEP_US, () -> step(recent));
+    }
+
     private void moveTo(int place) {
         if (shard != null) {
             shard.moveTo(place);
@@ -83,7 +87,10 @@ final class ShardHost implements AutoCloseable {
                     wiring,
                     env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
             socket.dedicate(READ_EVERY_US);
-            admin.metrics().counters("scheduler", shard.counters(), Set.of(), "shard", Integer.toString(local));
+            admin.metrics().counters(shard.counters(), ShardSeries::of, "shard", Integer.toString(local));
+            RecentCounts recent = new RecentCounts(shard.counters());
+            recent.reportTo(admin.metrics(), Integer.toString(local));
+            step(recent);
         }
     }
 }

@@ -1,13 +1,14 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
-import { follow, refusedShare, supply } from "./verdict.js";
+import { connections, follow, refusedShare, supply } from "./verdict.js";
 
 const LEAST_SPAN_S = 120;
 const MOST_SPAN_S = 600;
 const BUDGET_MS = 30;
 const RUNG_COLOURS = ["peer", "cache", "mixed", "lowered", "central", "pink"];
+const ROUTERS = ["open", "restricted", "port_restricted", "symmetric"];
 const REASONS = {
   no_capacity: "bad", too_slow: "lowered", no_scheduler: "mixed",
-  over_limit: "cache", not_published: "rival", unknown_title: "pink",
+  over_limit: "cache", not_published: "rival", unknown_title: "pink", unavailable: "central",
 };
 
 let view = { regions: [], servers: [], homes: 0 };
@@ -15,7 +16,7 @@ let frames = [];
 
 const chart = (parent, title, unit, options) => new Chart($(parent), title, unit, { time: true, ...options });
 const charts = {
-  leases: chart("#server-charts", "Peers against central", "leases/s", { stacked: true }),
+  leases: chart("#server-charts", "Peers against central", "segments granted/s", { stacked: true }),
   shortage: chart("#server-charts", "Asks not met in full", "asks/s"),
   cap: chart("#server-charts", "Central egress", "Mbps"),
   ledger: chart("#server-charts", "Ledger lag", "ms", { least: 10 }),
@@ -33,7 +34,7 @@ function chosenRegion() {
 }
 
 const figuresOf = (frame, region) => (region === null ? frame.all : frame.regions[region] ?? {});
-const peerShare = (f) => f.scheduler_leases / (f.scheduler_leases + f.scheduler_leases_central);
+const peerShare = (f) => f.scheduler_segments_granted / (f.scheduler_segments_granted + f.scheduler_leases_central);
 const lagMs = (f) => (f.ledger_groups_stopped > 0 ? NaN : f.ledger_lag_seconds * 1e3);
 const commitMs = (f) => (1e3 * f.ledger_settle_seconds) / f.ledger_settled;
 
@@ -49,8 +50,8 @@ function drawTiles(all, f) {
     : f.scheduler_uploads_off > 0 ? "with uploads off" : `with ${number(f.scheduler_boxes)} boxes lending`;
   const tile = (label, value, note, tone) => stat(label, value, { note, tone: tone || "", className: "card" });
   $("#tiles").replaceChildren(
-    tile("Requests a second", number(f.scheduler_asks_first), lending),
-    tile("Leases on peers", percent(peerShare(f)), "the rest are on central"),
+    tile("Asks a second", number(f.scheduler_asks_first), lending),
+    tile("Granted on peers", percent(peerShare(f)), "the rest are on central"),
     tile("Cap in use", percent(capUsed), cap, capUsed > 0.9 && "warn"),
     tile("Refused per 100,000", number(refusedShare(f) * 1e5), "in the sampled homes", refusedShare(f) > 0 && "bad"),
     tile("Decision time, p99", number(p99, " ms"), `last 10 s; budget ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
@@ -75,7 +76,16 @@ function regionRow(region, f) {
     alarm(f.scheduler_answers_lowered, "warn"),
     alarm(f.scheduler_asks_unmet_last_resort, "bad"),
     el("td", {}, number(f.scheduler_boxes)),
+    el("td", {}, percent(f.scheduler_boxes_reachable / f.scheduler_boxes)),
+    el("td", {}, percent(connections(f).success)),
     el("td", {}, el("span", { className: "meter" }, bar), el("span", {}, percent(used))));
+}
+
+function routerRow(router, f) {
+  const boxes = f[`scheduler_router_boxes.${router}`];
+  const { tried, success } = connections(f, router);
+  return el("tr", {}, el("th", { scope: "row" }, router.replace("_", "-")),
+    ...[number(boxes), percent(boxes / f.scheduler_boxes), number(tried), percent(success)].map((text) => el("td", {}, text)));
 }
 
 function drawCharts(region) {
@@ -87,7 +97,7 @@ function drawCharts(region) {
   const draw = (name, lines) => charts[name].draw(times, lines, range);
 
   draw("leases", [
-    line("peers", "peer", local, (f) => f.scheduler_leases),
+    line("peers", "peer", local, (f) => f.scheduler_segments_granted),
     line("central", "central", local, (f) => f.scheduler_leases_central)]);
   draw("shortage", [
     line("lowered", "lowered", local, (f) => f.scheduler_answers_lowered),
@@ -150,11 +160,12 @@ function draw() {
   const focused = [...$("#regions").querySelectorAll("a")].indexOf(document.activeElement);
   $("#regions tbody").replaceChildren(...rows.map((name) => regionRow(name, figuresOf(now, name))));
   $("#regions").querySelectorAll("a")[focused]?.focus({ preventScroll: true });
+  $("#routers tbody").replaceChildren(...ROUTERS.map((router) => routerRow(router, figures)));
   drawCharts(region);
   drawServers();
 
   $("#about-servers").textContent = region === null
-    ? "Counted by schedulers, origins and the ledger, for every viewer. Leases include copies between boxes."
+    ? "Counted by schedulers, origins and the ledger, for every viewer. One ask arranges a run of segments."
     : `Counted by the schedulers of ${region}, for every viewer there. Egress and the ledger are the whole cluster's.`;
   $("#home-charts").hidden = view.homes === 0;
   $("#about-homes").textContent = view.homes === 0

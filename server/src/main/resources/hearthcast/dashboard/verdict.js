@@ -1,6 +1,6 @@
 // What a round of figures means for viewers. Both pages put it in their header.
 
-import { $, percent } from "./page.js";
+import { $, number, percent } from "./page.js";
 
 const POLL_MS = 2000;
 
@@ -14,11 +14,29 @@ export function refusedShare(f) {
   return Math.min(1, refused / f.home_requests);
 }
 
+/** To boxes behind one kind of router, or to all. */
+export function connections(f, router) {
+  const count = (outcome) => {
+    const key = `scheduler_recent_connections.${outcome}`;
+    return router ? f[`${key}.${router}`] : total(f, key);
+  };
+  const tried = count("connected") + count("unreachable");
+  return { tried, success: count("connected") / tried };
+}
+
+/** As `hearthcast status` judges it. */
+function carriesNothing(f) {
+  const { tried, success } = connections(f);
+  return (tried >= 20 && success < 0.25)
+    || (f.scheduler_recent_segments_granted === 0 && (f.scheduler_boxes_reachable === 0 || f.scheduler_recent_asks_first >= 100));
+}
+
 /** A tone and a few words. */
 export function supply(f) {
   if (f.scheduler_boxes === undefined) return ["bad", "no scheduler"];
   if (f.scheduler_uploads_off > 0) return ["warn", "uploads off"];
   if (f.scheduler_boxes === 0) return ["bad", "no boxes"];
+  if (carriesNothing(f)) return ["bad", "carries nothing"];
   return f.scheduler_shortage > 0 ? ["warn", "short"] : ["good", "enough"];
 }
 
@@ -26,7 +44,8 @@ export function supply(f) {
 function alarms(view, { all, regions }) {
   const where = (test) => view.regions.filter((name) => test(regions[name] ?? {})).join(", ");
   const supplied = (words) => where((f) => supply(f)[1] === words);
-  const [unscheduled, boxless] = [supplied("no scheduler"), supplied("no boxes")];
+  const [unscheduled, boxless, idle] = ["no scheduler", "no boxes", "carries nothing"].map(supplied);
+  const strangers = all.scheduler_homes_other_version;
   const unmet = where((f) => f.scheduler_asks_unmet_last_resort > 0);
   const lowered = where((f) => f.scheduler_answers_lowered > 0 || f.scheduler_shortage > 0);
   const refused = refusedShare(all);
@@ -41,6 +60,8 @@ function alarms(view, { all, regions }) {
       [noOrigin && all.scheduler_boxes === 0, "bad", "Viewers have no source: no box and no origin"],
       [unmet, "bad", `Some viewers in ${unmet} find no source`],
       [boxless, "bad", `Viewers in ${boxless} have no boxes, and depend on central or other regions`],
+      [idle, "bad", `Boxes in ${idle} carry next to nothing: viewers cannot reach them, or what they hold`],
+      [strangers > 0, "warn", `Up to ${number(strangers)} homes speak another version of the protocol, and get no service`],
       [all.scheduler_uploads_off > 0, "warn", "Uploads are off: viewers get only what central can send"],
       [all.home_requests > 0 && Number.isNaN(refused), "warn", "Sampled viewers are waiting, and have got nothing yet"],
       [lowered, "warn", `Some viewers in ${lowered} get a lower bit rate`]),

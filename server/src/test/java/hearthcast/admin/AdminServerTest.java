@@ -18,7 +18,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,7 +181,18 @@ class AdminServerTest {
         Counters<Sample> counters = new Counters<>(Sample.class);
         counters.add(Sample.ASKS, 3);
         counters.set(Sample.SLOWEST_CYCLE_US, 500_000);
-        admin.metrics().counters("shard", counters, Set.of(Sample.BOXES, Sample.SLOWEST_CYCLE_US), "region", "a\"b");
+        admin.metrics()
+                .counters(
+                        counters,
+                        constant -> switch (constant) {
+                            case ASKS -> Series.counter("shard_asks", "Asks.");
+                            case BOXES -> Series.gauge("shard_boxes", "Boxes.");
+                            case SLOWEST_CYCLE_US ->
+                                Series.gauge("shard_slowest_cycle_seconds", "The slowest.")
+                                        .inSeconds();
+                        },
+                        "region",
+                        "a\"b");
 
         String metrics = plain("/metrics");
         assertThat(metrics)

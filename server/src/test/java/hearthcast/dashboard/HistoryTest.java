@@ -24,7 +24,7 @@ class HistoryTest {
     private static final URI NORTH = SPEC.server(Role.SCHEDULER, "north", 0).metricsUri();
     private static final URI SOUTH = SPEC.server(Role.SCHEDULER, "south", 0).metricsUri();
     private static final URI HOME = URI.create("http://127.0.0.1:1/");
-    private static final String LEASES = "scheduler_leases";
+    private static final String LEASES = "scheduler_leases_central";
 
     private final History history = new History(SPEC, List.of(HOME));
 

@@ -24,7 +24,7 @@ public final class Reach {
     private static final long AGAIN_US = 3_600_000_000L;
 
     private final HomeLink link;
-    private Router router;
+    private volatile Router router;
     private long dueUs;
     private long greetedUs = -1;
     private int attempts;

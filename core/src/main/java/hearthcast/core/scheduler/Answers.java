@@ -66,6 +66,7 @@ final class Answers {
         int lifeUs = (int) (ask.isForShelf() ? MOST_LIFE_US : Math.min(MOST_LIFE_US, plannedUs));
         int leases = Math.min(Run.MAX_LEASES, segments * 3 / 2 + SLACK_SEGMENTS);
         int largest = track.largestBytes() > 0 ? track.largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
+        counters.add(ShardCounter.SEGMENTS_GRANTED, ask.isForViewer() ? segments : 0);
         for (granted = 0; granted < plan.size(); granted++) {
             Member box = plan.box(granted);
             int stripe = plan.stripe(granted);

@@ -76,6 +76,11 @@ final class Reputation {
         long age = box.nextGrant - 1L - review.grant();
         long bit = age >= 0 && age < Long.SIZE ? box.unreviewed & 1L << age : 0;
         box.unreviewed &= outcome == Outcome.UNUSED ? -1 : ~bit;
+        if (bit != 0 && outcome == Outcome.UNREACHABLE) {
+            counters.increment(ShardCounter.unreachable(box.candidates.router));
+        } else if (bit != 0 && outcome != Outcome.UNUSED) {
+            counters.increment(ShardCounter.connected(box.candidates.router));
+        }
         if (bit != 0
                 && outcome != Outcome.UNUSED
                 && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
@@ -94,10 +99,7 @@ final class Reputation {
             case SLOW -> measure(box, bytesPerS, sharers, 0.95f * weight);
             case CORRUPT -> box.trust *= 1 - 0.75f * weight;
             case TURNED_AWAY -> box.trust *= 1 - 0.05f * weight;
-            case UNREACHABLE -> {
-                counters.increment(ShardCounter.unreachable(box.candidates.router));
-                rollCall.onComplaint(box, nowUs);
-            }
+            case UNREACHABLE -> rollCall.onComplaint(box, nowUs);
             default -> {
                 box.trust *= 1 - 0.12f * weight;
                 rollCall.onComplaint(box, nowUs);

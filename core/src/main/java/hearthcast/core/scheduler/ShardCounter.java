@@ -14,6 +14,7 @@ public enum ShardCounter {
     ASKS_OVER_LIMIT,
     ASKS_SHED,
     ANSWERS_LOWERED,
+    SEGMENTS_GRANTED,
     LEASES,
     LEASES_ABROAD,
     LEASES_CENTRAL,
@@ -33,6 +34,10 @@ public enum ShardCounter {
     INTRODUCTIONS_RESTRICTED,
     INTRODUCTIONS_PORT_RESTRICTED,
     INTRODUCTIONS_SYMMETRIC,
+    CONNECTED_OPEN,
+    CONNECTED_RESTRICTED,
+    CONNECTED_PORT_RESTRICTED,
+    CONNECTED_SYMMETRIC,
     UNREACHABLE_OPEN,
     UNREACHABLE_RESTRICTED,
     UNREACHABLE_PORT_RESTRICTED,
@@ -58,7 +63,12 @@ public enum ShardCounter {
         return ALL[INTRODUCTIONS_OPEN.ordinal() + router.value()];
     }
 
-    /** Those of them whose holders could not connect. */
+    /** Those of them whose holders reported that they had connected. */
+    public static ShardCounter connected(Router router) {
+        return ALL[CONNECTED_OPEN.ordinal() + router.value()];
+    }
+
+    /** Those whose holders reported that they could not. */
     public static ShardCounter unreachable(Router router) {
         return ALL[UNREACHABLE_OPEN.ordinal() + router.value()];
     }

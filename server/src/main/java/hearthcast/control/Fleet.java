@@ -1,0 +1,117 @@
+package hearthcast.control;
+
+import hearthcast.admin.RouterLabel;
+import hearthcast.admin.ServerStatus;
+import hearthcast.admin.Survey;
+import hearthcast.cluster.RegionSpec;
+import hearthcast.wire.Router;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Whether one region's boxes can be reached, and carry anything, as its schedulers' metrics show. The dashboard's
+ * verdict.js and alerts.yml judge by the same shares.
+ */
+public record Fleet(List<ServerStatus> schedulers) {
+    /** Longer than a run, since a holder reports a good connection only when its run ends. */
+    public static final Duration RECENT = Duration.ofMinutes(3);
+
+    public static final String CONNECTED = "connected";
+    public static final String UNREACHABLE = "unreachable";
+
+    private static final String CONNECTIONS = "scheduler_recent_connections";
+    private static final double LEAST_SUCCESS = 0.25;
+
+    /** Fewer are what a few boxes that were switched off cause. */
+    private static final int ENOUGH_CONNECTIONS = 20;
+
+    /** Fewer are what a new title causes while it is being copied. */
+    private static final int ENOUGH_ASKS = 100;
+
+    public static Fleet of(RegionSpec region, Survey<ServerStatus> survey) {
+        return new Fleet(region.schedulers().stream()
+                .map(survey.answers()::get)
+                .filter(Objects::nonNull)
+                .toList());
+    }
+
+    /** Why the boxes carry next to nothing, unless they do, or nobody has asked them to. */
+    public Optional<String> problem() {
+        double tried = sum(CONNECTIONS);
+        if (sum("scheduler_uploads_off") > 0) {
+            return Optional.empty();
+        }
+        if (tried >= ENOUGH_CONNECTIONS && sum(CONNECTIONS, CONNECTED) < LEAST_SUCCESS * tried) {
+            return Optional.of("Most connections to boxes fail: the boxes have gone, or UDP between homes is blocked.");
+        }
+        if (sum("scheduler_recent_segments_granted") > 0) {
+            return Optional.empty();
+        }
+        if (boxes() > 0 && sum("scheduler_boxes_reachable") == 0) {
+            return Optional.of("Boxes carry nothing: all are behind symmetric routers, without IPv6.");
+        }
+        if (sum("scheduler_recent_asks_first") >= ENOUGH_ASKS) {
+            return Optional.of(
+                    boxes() == 0
+                            ? "Boxes carry nothing: viewers are asking, and none is lending."
+                            : "Boxes carry nothing: none that viewers can reach holds what they ask for.");
+        }
+        return Optional.empty();
+    }
+
+    /** The whole fleet, a line for each kind of router in it, and any homes that need an upgrade. */
+    public List<String> summary() {
+        List<String> lines = new ArrayList<>();
+        if (boxes() > 0 || sum(CONNECTIONS) > 0) {
+            lines.add("%,.0f boxes, %s of them reachable by most homes; %s in the last %d minutes."
+                    .formatted(
+                            boxes(),
+                            percent(sum("scheduler_boxes_reachable"), boxes()),
+                            success(sum(CONNECTIONS, CONNECTED), sum(CONNECTIONS)),
+                            RECENT.toMinutes()));
+        }
+        for (Router router : RouterLabel.KINDS) {
+            String kind = RouterLabel.of(router);
+            double behind = sum("scheduler_router_boxes", kind);
+            if (behind > 0 || sum(CONNECTIONS, kind) > 0) {
+                lines.add("  %-15s  %,.0f boxes (%s); %s"
+                        .formatted(
+                                kind,
+                                behind,
+                                percent(behind, boxes()),
+                                success(sum(CONNECTIONS, kind, CONNECTED), sum(CONNECTIONS, kind))));
+            }
+        }
+        // An unanswered home tries one shard after another, and each counts it.
+        double strangers = sum("scheduler_homes_other_version");
+        if (strangers > 0) {
+            lines.add("Up to %,.0f homes speak another version of the protocol, and get no service."
+                    .formatted(strangers));
+        }
+        return lines;
+    }
+
+    private double boxes() {
+        return sum("scheduler_boxes");
+    }
+
+    private double sum(String metric, String... labelValues) {
+        return schedulers.stream()
+                .mapToDouble(status -> status.sum(metric, labelValues))
+                .sum();
+    }
+
+    private static String success(double connected, double tried) {
+        return tried == 0
+                ? "no connections reported"
+                : "%s of %,.0f connections succeeded".formatted(percent(connected, tried), tried);
+    }
+
+    /** Never rounds up to 100%. */
+    private static String percent(double part, double whole) {
+        return (int) (100 * part / Math.max(1, whole)) + "%";
+    }
+}

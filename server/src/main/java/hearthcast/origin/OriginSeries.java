@@ -1,0 +1,26 @@
+package hearthcast.origin;
+
+import static hearthcast.admin.Series.counter;
+
+import hearthcast.admin.Series;
+import hearthcast.core.origin.OriginCounter;
+
+/** The names of the origin core's metrics. */
+final class OriginSeries {
+    private OriginSeries() {}
+
+    static Series of(OriginCounter counter) {
+        return switch (counter) {
+            case DATAGRAMS_REFUSED ->
+                counter("origin_datagrams_refused", "Datagrams that were not authentic, or made no sense.");
+            case UPLOADS -> counter("origin_uploads", "Leases honoured.");
+            case UPLOADS_CUT_OFF -> counter("origin_uploads_cut_off", "Uploads that outlasted their leases.");
+            case LEASES_FORGED -> counter("origin_leases_forged", "Leases with a wrong MAC.");
+            case LEASES_STALE -> counter("origin_leases_stale", "Leases that had expired or been used.");
+            case LEASES_OVER_BACKLOG ->
+                counter(
+                        "origin_leases_over_backlog",
+                        "Leases turned away because the cap could not carry them in time.");
+        };
+    }
+}
