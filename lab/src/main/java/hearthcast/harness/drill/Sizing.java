@@ -14,18 +14,18 @@ import java.util.Objects;
 final class Sizing {
     static final int DEFAULT_BASE_PORT = 12_000;
 
-    /** Both ends of one request, whatever its size: datagrams, a connection, its pacing, a signature. */
-    private static final double CORE_S_PER_REQUEST = 1.2e-3;
-    /** Making, hashing, sending, receiving and hashing again. */
-    private static final double CORE_S_PER_BYTE = 7e-9;
+    /** Both ends of one request, whatever its size: packets for as long as it lasts, and a signature. */
+    private static final double CORE_S_PER_REQUEST = 2e-3;
+    /** Making, hashing, encrypting, sending, receiving and hashing again. */
+    private static final double CORE_S_PER_BYTE = 10e-9;
     /** Timers stay punctual while fleets use about this much of a machine. */
     private static final double TARGET_LOAD = 0.3;
     /** Shrinking further frees too little to be worth the distortion of headers that do not shrink. */
     private static final double LEAST_LOAD_FOR_BYTES = 0.06;
 
-    private static final double LANE_LOAD = 0.3;
+    private static final double LANE_LOAD = 0.5;
     private static final int LARGEST_SHRINK = 128;
-    /** A transfer takes a descriptor at each end, and a process has 20,000. */
+    /** A transfer from the origin takes a descriptor, and a process has 20,000. */
     private static final int HOMES_PER_PROCESS = 12_000;
 
     private static final int BYTES_PER_HOME = 48 << 10;

@@ -47,7 +47,6 @@ final class Session implements Node {
     private final Rate uplink = new Rate(0);
     private final Home core;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>(1);
-    private final LoopEnv pathEnv;
     private final PeerPath path;
     private boolean frozen;
     private boolean over;
@@ -63,17 +62,7 @@ final class Session implements Node {
         loopEnv = new LoopEnv(lane.loop(), wire, wire::ownAddresses);
         env = new DriftingEnv(loopEnv, world.driftPpm(home), wire);
         downlink = new Link(lane.timers(), (double) world.downlinkBytesPerS(home) * lane.lineShare());
-        pathEnv = new LoopEnv(lane.loop(), this::sendPacket);
-        path = new PeerPath(pathEnv);
-        pathEnv.start(new Node() {
-            @Override
-            public void onDatagram(DirectBuffer datagram, int length, long from) {}
-
-            @Override
-            public void onWake() {
-                whenRunning(path::onWake);
-            }
-        });
+        path = new PeerPath(new PathEnv(loopEnv, lane.timers(), this::sendPacket, this::wakePath));
         Dialer dialer = new Dialer() {
             @Override
             public Call dial(long address, Ticket ticket, int first, int end, Receiver to) {
@@ -160,7 +149,6 @@ final class Session implements Node {
         over = true;
         wire.deliverTo(null);
         loopEnv.stop();
-        pathEnv.stop();
         run(0);
     }
 
@@ -190,6 +178,10 @@ final class Session implements Node {
 
     private void deliver(DirectBuffer datagram, int length, long from) {
         (PeerPath.isPacket(datagram, length) ? path : core).onDatagram(datagram, length, from);
+    }
+
+    private void wakePath() {
+        whenRunning(path::onWake);
     }
 
     private void sendPacket(long to, DirectBuffer packet, int length) {

@@ -27,7 +27,15 @@ public final class DelayLine {
 
     /** The task never runs from within this call. Tasks with equal delays keep their order. */
     public void after(long delayUs, Runnable task) {
-        long step = (Loop.nowUs() + Math.max(0, delayUs) + STEP_US / 2) / STEP_US;
+        add((Loop.nowUs() + Math.max(0, delayUs) + STEP_US / 2) / STEP_US, task);
+    }
+
+    /** The same for a time on the loop's clock, which is never anticipated. */
+    public void notBefore(long atUs, Runnable task) {
+        add(Math.ceilDiv(Math.max(atUs, Loop.nowUs()), STEP_US), task);
+    }
+
+    private void add(long step, Runnable task) {
         List<Runnable> due = steps.get(step);
         if (due == null) {
             due = new ArrayList<>();
