@@ -184,8 +184,9 @@ class Story:
         cluster = self.cluster
         cluster.origin.restart("empty")
         self.viewers.start(5)
-        cluster.wait_ready(cluster.origin)
+        cluster.wait("the origin's port", cluster.origin.metrics)
         self.publish(2)
+        cluster.wait_ready(cluster.origin)  # It is unwell while it lacks a title.
         sleep(5)
         with self.phase("new edition"):
             sleep(5)

@@ -119,11 +119,15 @@ class Story:
 
     def lose_segments(self):
         cluster, home = self.cluster, self.homes[0]
+        cluster.command("set", "--peer-upload", "off")  # Or boxes would copy the segments first.
+        sleep(20)
         self.publish("rare")
         files = stored(cluster.origin.data, EDITIONS["rare"])
         files[LOST].unlink()
         data = files[ROTTEN].read_bytes()
         files[ROTTEN].write_bytes(data[:-9] + bytes([data[-9] ^ 1]) + data[-8:])
+        cluster.command("set", "--peer-upload", "on")
+        sleep(15)
         self.viewers.fetch(home, home.gateway, "high/63.ts", title="rare")
         for path in (LOST, ROTTEN, LOST):
             before = cluster.origin.metrics()["origin_segments_missing_total"]
