@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.viewer.Refusal;
 import hearthcast.hls.gateway.GatewayCounter;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -252,6 +253,18 @@ class GatewayTest {
         cluster.retryAfterMs = 10;
 
         assertThat(cluster.text("show/one.ts")).isEqualTo("first");
+    }
+
+    @Test
+    void aSegmentThatNobodyHasIsAskedForOnlyTwiceAndTheRefusalSaysWhy() throws Exception {
+        AtomicInteger tries = new AtomicInteger();
+        cluster.refusal = Refusal.UNAVAILABLE;
+        cluster.refuses = key -> SegmentKey.track(key) == Layout.FIRST_MEDIA_TRACK && tries.incrementAndGet() > 0;
+        HttpResponse<byte[]> response = cluster.get("show/all.mp4");
+
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.body()).asString().contains("no box or origin can supply it");
+        assertThat(tries).hasValue(2);
     }
 
     @Test

@@ -48,6 +48,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public final List<Long> asked = new CopyOnWriteArrayList<>();
 
     public volatile LongPredicate refuses = _ -> false;
+    public volatile Refusal refusal = Refusal.NO_CAPACITY;
     public volatile Duration needs = Duration.ZERO;
     public volatile int rungsDown;
     public volatile int retryAfterMs = 500;
@@ -158,7 +159,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         byte[] content = stored.get(segment);
         if (content == null || refuses.test(segment) || deadline.compareTo(needs) < 0) {
             return CompletableFuture.failedFuture(
-                    new RefusedException(content == null ? Refusal.NOT_PUBLISHED : Refusal.NO_CAPACITY, retryAfterMs));
+                    new RefusedException(content == null ? Refusal.NOT_PUBLISHED : refusal, retryAfterMs));
         }
         return CompletableFuture.completedFuture(
                 new Fetched(segment, content, isCentral.test(segment) ? Fetched.From.CENTRAL : Fetched.From.PEER));

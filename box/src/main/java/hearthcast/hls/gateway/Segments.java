@@ -26,6 +26,9 @@ final class Segments {
     private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(1);
     private static final Duration LONG_ATTEMPT = Duration.ofSeconds(20);
     private static final Duration GRACE = Duration.ofMillis(200);
+    /** An origin that has just restarted turns tickets away for less than this, just as if it lacked the segment. */
+    private static final Duration SECOND_OPINION = Duration.ofSeconds(1);
+
     private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
     private static final Duration SHORTAGE_LASTS = Duration.ofSeconds(30);
     private static final Duration MOST_GIVING_WAY = Duration.ofSeconds(1);
@@ -58,6 +61,7 @@ final class Segments {
             giveWay(segment, Collections.min(List.of(MOST_GIVING_WAY, patience.dividedBy(4))));
         }
         Duration left = patience.minusNanos(System.nanoTime() - startNs);
+        boolean wasLacking = false;
         while (true) {
             Duration deadline = isShortage() ? LONG_ATTEMPT : Collections.min(List.of(left, attempt));
             try {
@@ -73,11 +77,15 @@ final class Segments {
                 if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
                     onShortage();
                 }
-                Duration pause = Duration.ofMillis(Math.max(LEAST_PAUSE.toMillis(), refused.retryAfterMs()));
+                boolean lacking = refused.reason() == Refusal.UNAVAILABLE && !isShortage();
+                Duration pause = lacking
+                        ? SECOND_OPINION
+                        : Duration.ofMillis(Math.max(LEAST_PAUSE.toMillis(), refused.retryAfterMs()));
                 left = patience.minusNanos(System.nanoTime() - startNs).minus(pause);
-                if (left.compareTo(LEAST_ATTEMPT) < 0) {
+                if (left.compareTo(LEAST_ATTEMPT) < 0 || (lacking && wasLacking)) {
                     throw Unavailable.of(refused);
                 }
+                wasLacking = lacking;
                 Thread.sleep(pause);
             }
         }

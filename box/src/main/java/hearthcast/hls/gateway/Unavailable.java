@@ -1,6 +1,7 @@
 package hearthcast.hls.gateway;
 
 import hearthcast.client.RefusedException;
+import hearthcast.core.viewer.Refusal;
 
 /** Something exists, but could not be had in time. */
 final class Unavailable extends Exception {
@@ -14,7 +15,8 @@ final class Unavailable extends Exception {
     }
 
     static Unavailable of(RefusedException refused) {
-        return new Unavailable(refused.reason().name(), refused.retryAfterMs());
+        String why = refused.reason() == Refusal.UNAVAILABLE ? " (no box or origin can supply it)" : "";
+        return new Unavailable(refused.reason().name() + why, refused.retryAfterMs());
     }
 
     int retryAfterMs() {
