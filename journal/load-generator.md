@@ -34,4 +34,4 @@ bytes a decision to 1.7, and from 716 to 825 bytes a box. The memory is real: it
   up. That takes an answer some 0.3 s late. The cause was worked out, not recorded; after the fix no run, however overloaded, had any.
 - **Hedge timers without a history.** A viewer's first answer, often from cold code, ruled its timer for the whole trial. Timers now
   start from the thread's usual round trip. No run showed a gain from this, and it is one of three changes after which
-  [the figures on many machines](../docs/scale.md#results) were worse.
+  [the figures on many machines](0.2.0/scale.md#results) were worse.

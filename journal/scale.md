@@ -1,7 +1,7 @@
 # Running the schedulers at full scale
 
 **Problem.** Lanternfly's peak is about ten million datagrams a second, and the test machines' traffic goes through tunnels in user
-space. The current figures are in [the manual](../docs/scale.md).
+space. The current figures are in [the manual](0.2.0/scale.md).
 
 ## What a machine carries
 

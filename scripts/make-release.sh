@@ -41,6 +41,8 @@ add_runtime() {
 case $kind in
   all)
     cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,prometheus} "$root"/{docs,scenarios} "$root"/*.md "$home"
+    mkdir "$home/lab"
+    cp -R "$root/lab/docs" "$home/lab"
     add_runtime --generate-cds-archive
     if ! "$root/scripts/archive-classes.sh" "$home" >"$work/log" 2>&1; then
       cat "$work/log" >&2

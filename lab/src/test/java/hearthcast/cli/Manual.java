@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The README and the pages under docs/. */
+/** The README and the pages under docs/ and lab/docs/. */
 final class Manual {
     static final Pattern FENCE = Pattern.compile("^ *```([^\\n]*)\\n(.*?)^ *```", Pattern.DOTALL | Pattern.MULTILINE);
 
@@ -19,7 +19,7 @@ final class Manual {
 
     static List<Path> pages() throws IOException {
         try (Stream<Path> top = Files.list(Path.of(""));
-                Stream<Path> docs = Files.list(Path.of("docs"))) {
+                Stream<Path> docs = Stream.concat(Files.list(Path.of("docs")), Files.list(Path.of("lab/docs")))) {
             return Stream.concat(
                             top.filter(page -> page.endsWith("README.md") || page.endsWith("CHANGELOG.md")),
                             docs.sorted())

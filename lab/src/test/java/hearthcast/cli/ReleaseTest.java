@@ -53,7 +53,7 @@ class ReleaseTest {
         Program.run(
                         "sh",
                         "-c",
-                        "tar -c hearthcast pom.xml */pom.xml */src .mvn packaging scripts scenarios docs LICENSE NOTICE *.md | tar -xC \"$0\"",
+                        "tar -c hearthcast pom.xml */pom.xml */src .mvn packaging scripts scenarios docs lab/docs LICENSE NOTICE *.md | tar -xC \"$0\"",
                         checkout.toString())
                 .output();
         Files.writeString(checkout.resolve("lab/src/main/resources/leftover.txt"), "");

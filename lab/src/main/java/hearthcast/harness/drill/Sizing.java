@@ -10,7 +10,7 @@ import hearthcast.harness.world.World;
 import java.util.List;
 import java.util.Objects;
 
-/** Fits a scenario to the machines. The costs are measured ones, from docs/drills.md. */
+/** Fits a scenario to the machines. The costs are measured ones, from lab/docs/drills.md. */
 final class Sizing {
     static final int DEFAULT_BASE_PORT = 12_000;
 

@@ -1,112 +1,6 @@
-# Drills
+# Drills of version 0.2.0
 
-A drill runs a [scenario](scenarios.md) in real time on real processes, sockets, disks and signals, records what the
-clients saw, and checks the five promises against that record.
-
-```
-./hearthcast drill scenarios/drill/two-crashes.toml --out out/two-crashes
-```
-
-It takes the scenario's duration plus about a minute and a half, needs no root, and exits with 0 if every promise held,
-1 if one did not or the drill could not be finished, and 2 on bad input.
-
-| In `--out` | Holds |
-|---|---|
-| `report.json`, `report.html`, `series.csv`, `record/` | The result and its evidence |
-| `load.json` | How hard the machine worked, and the homes' counters |
-| `drill/logs/` | Each process's log, and each server's counters at the end |
-| `drill/cluster/` | The cluster's configuration, keys and data |
-
-A second drill with the same `--out` replaces all of these.
-
-| Scenario in `scenarios/drill/` | For |
-|---|---|
-| `two-crashes.toml` | The test suite; fits two cores |
-| `every-fault.toml` | Every kind of event and every network key in two minutes |
-| `starved.toml` | One core, which `tools/starve` takes away for a while |
-| `one-core.toml` | 27 machines, of which it saturates 24 |
-| `three-storms-small.toml` | About ten machines with segments at their real size |
-| `three-storms-large.toml` | About a hundred machines |
-| `three-storms-huge.toml` | A thousand machines; one core each is not enough |
-
-## What runs
-
-| Process | How many | What it is |
-|---|---|---|
-| control, ledger | 3 each; 3 more ledgers for each further 500,000 boxes | The commands that an operator runs |
-| scheduler | As the scenario says; one shard per 50,000 boxes | The product's scheduler, on a drifting clock |
-| origin | 1, or one per 1,000 segments a second of cap | The product's origin, with synthetic titles as its store |
-| fleet | One per 12,000 homes | The product's box and viewer cores on the product's transport. The homes of one thread share a UDP socket. |
-
-Boxes are switched on 22 s before the first request, since a box waits out one term before it lends. After
-`duration_s` every fault heals, every box returns, and receipts drain for up to 120 s. Then all ledger replicas are killed
-at once and started again, and the balances are read through the ledger's export.
-
-**Titles are synthetic.** A segment's bytes are generated from the seed and its key whenever a disk would have been read.
-Its manifest is signed with the cluster's key. The bytes cross the encrypted transport, and the viewer checks the signature and
-every chunk. The harness then hashes what the viewer handed over, and records that beside the publisher's hash. A fleet
-box's disk is the set of keys that it holds, and a box asked for any other key has nothing to send.
-
-## How the world is applied
-
-| Scenario | In a drill |
-|---|---|
-| `scheduler_rtt_ms`, `cross_region_rtt_ms`, `loss` | Each datagram is held or dropped on its way in and out. Servers' TCP links to each other run through relays that add `scheduler_rtt_ms`. |
-| `peer_rtt_ms` | A transfer starts two round trips late, and its proof reaches the source half a round trip late. |
-| Uplinks | The product's pacer, at the box's real rate, in steps of 80 ms |
-| `downlink_mbps`, `cross_region_mbps` | A queue at the receiver, shared equally by waiting transfers. Each fleet thread has the part of a region's link that matches its part of the region's homes. |
-| `clock_drift_ppm` | Every home, shard and origin has a clock with its own zero and rate. Raft's election timers keep true time. |
-| Stall, truncate, corrupt | Applied to the bytes on their way into the socket |
-| A box offline | Its core is discarded and its connections fall silent. It returns with a new core and the same disk. |
-| A box paused | Its timers, datagrams and connections wait, and are handled in order afterwards. |
-| `kill`, `pause` | SIGKILL and the same command again; SIGSTOP and SIGCONT. `"old"` puts back a copy of the data folder taken 20 s before the kill. |
-| `partition` | Datagrams are dropped, and TCP passes nothing, not even a close, until it heals. |
-| `index = "leader"` | The replicas are asked 0.7 s before the event. |
-
-`unsynced_lost` is applied as `kept` and listed under `not_applied`, because only a power cut empties the kernel's cache.
-An origin killed with an `empty` or `old` disk loses its data folder but not the titles, which are generated.
-Fleet homes are given their keys and the catalogue directly, so a drill does not exercise enrolment or a box's disk cache.
-
-## Shrinking, and a saturated machine
-
-`--shrink N` divides every size and rate by N. The default is the least power of two at which the fleets are expected to
-use no more than 30% of the cores and half the memory. The cost of a request apart from its bytes does not shrink, so a
-scenario can still be too large for a machine. The last line of the output says how it went:
-
-```
-harness: 1.0 of 2 cores used; machine 49% busy (peak 100%); timers late by 4.1 ms at p99, 24 ms at most
-```
-
-Every fleet thread measures how late its timers run. If the 99th percentile passes 30 ms, or the machine averages over 85%
-busy, the line says `SATURATED`: late and refused requests may then be the machine's doing. `load.json` has the cores that
-each process used. Plan on 1.2 ms of a core for each request, plus 7 ns for each byte moved: 18,000 viewers need over five cores
-at any shrink.
-
-## Several machines
-
-Run the same command on each machine, changing only `--host-index`, then gather the folders and check them:
-
-```
-./hearthcast drill SCENARIO --out out/host3 --hosts a,b,c,d --host-index 3 --start-at 1799100000
-./hearthcast check out/host0 out/host1 out/host2 out/host3
-```
-
-| Option | Default | Meaning |
-|---|---|---|
-| `--start-at` | | When viewers start. Leave 90 s; a host that is not ready in time says so under `not_applied`. |
-| `--server-hosts` | 1 of up to five hosts; else a quarter, at least 3 | The first hosts run the servers, dealt in turn: control, origins, ledger, then each region's schedulers. Regions lie side by side along the other hosts. |
-| `--base-port` | 12000 | Every port that other hosts reach is within 1,000 of this, plus one per fleet thread. |
-| `--shrink` | What hosts of 2 cores can carry | Hosts must agree on it without talking, so give it when they are larger. |
-| `--sample` | What leaves 30,000 boxes | Leases, receipts and balances are recorded for one box in N. Above 1, each host checks all its requests itself and keeps only a summary. |
-
-Each host works out the layout, its homes and its faults from the scenario. Keys come from the scenario's seed, so **anyone
-who can reach the ports and has the scenario can administer the drill's cluster**: use a private network.
-
-Hosts send the first host a datagram five times a second. The answer gives them its clock, with an error bound that goes into
-the record, and tells them when all hosts have drained and when all ledger replicas are down. It carries no commands.
-
-A server host other than the first can be restarted in mid-run with the same command. It keeps the data that it finds in
-`--out`, and starts with empty disks on a new machine.
+That version leased every segment at the shard, and moved it over TCP. [Drills](../../lab/docs/drills.md) describes the method.
 
 ## Results
 
@@ -195,7 +89,7 @@ process is about a quarter of its machine's load; the rest is outside it, in the
 ## Overload
 
 When machines cannot keep up, viewers get lower rungs, then some are refused, and the promises hold.
-[Architecture](architecture.md#when-the-network-or-a-host-is-overloaded) says how. "Before" is commit `ef2fa70`, which has none of that.
+"Before" is commit `ef2fa70`, which has none of that.
 
 **One starved core.** 7,800 homes need half a core. For 25 s, busy loops leave them less:
 

@@ -1,4 +1,4 @@
-# Schedulers at full scale
+# Version 0.2.0's schedulers at full scale
 
 The placement benchmark has run twice at Lanternfly's size: 14 million boxes in 18 regions, and 2.75 million decisions a second of
 the full mix from other machines, for 55 s, with one scheduler killed. Both runs decided every request, and no grant was wrong. The
@@ -35,7 +35,7 @@ its own (4 AMD EPYC cores, 16 GiB). One more runs control and the origin; it has
 
 Times are in milliseconds and include the network. "After the kill" is the first region alone, from the kill to the end. "Busiest
 machines" are a scheduler's and a generator's, over the whole trial. Runs with the same letter had the same machines. `wrong` was 0 in
-all. Nine more runs, of other shapes, are in the [journal](../journal/scale.md).
+all. Nine more runs, of other shapes, are in the [journal](../scale.md).
 
 - **The rate grows in proportion to machines**, since regions share nothing on this path. With the later builds a region cost 2.3
   cores in a run of 18, 2.4 in a run of four, and 2.0 to 3.6 alone, where the kill weighs more. Control's machine was 5 to 8% busy with one
@@ -55,13 +55,13 @@ all. Nine more runs, of other shapes, are in the [journal](../journal/scale.md).
 
 A viewer that asks the dead shard hedges to the next one after its usual round trip and a margin, which is most of the tail. In all the
 runs above, a successor first granted on one of the dead scheduler's boxes after 5.7 to 6.2 s. Half of those boxes had moved after
-27 to 28 s, and the last after 43 to 48 s, since [idle boxes are patient](protocols.md). In a region of 2,000 boxes that had only just
+27 to 28 s, and the last after 43 to 48 s, since [idle boxes are patient](../../docs/protocols.md). In a region of 2,000 boxes that had only just
 joined, and so were all patient, the first grant took 18 s.
 
 The successor takes half as many asks again, twice the boxes, and their lists of shelves. If its queue then grows longer than viewers'
 hedge timers, most asks are sent twice and win two leases, and the overload spreads round the ring and outlasts its cause. That is
 a weakness of the product, and the cause of the figures above 500 ms. With four schedulers a region instead of eight, it left 3 to 5% of
-requests undecided. The only remedy so far is [headroom](sizing.md).
+requests undecided. The only remedy so far is [headroom](../../docs/sizing.md).
 
 ## Running it
 
