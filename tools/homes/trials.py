@@ -112,9 +112,9 @@ def idle(cluster):
     yield from sources(watch(viewers, 10), 98)
 
 
-def crowd(cluster, router, others):
+def crowd(cluster, router, others, *options):
     """One box, whose limit is well above its line, and viewers that take all they can and cannot reach the origin."""
-    options = ["--upload-mbps", 2 * LINE_MBPS]
+    options = ["--upload-mbps", 2 * LINE_MBPS, *options]
     (box,), viewers = stock(cluster, [router.host()], hosts(others), 96, BIG_SEGMENT_BYTES, BIG_SEGMENT_S, options)
     players = [Player(viewer, "film") for viewer in viewers]
     for place, (other, player) in enumerate(zip(others, players)):
@@ -135,15 +135,27 @@ def goodput_percent(players, since):
     return percent_of_line(sum(size for _, _, size in arrivals[1:]), arrivals[-1][0] - arrivals[0][0])
 
 
-def uplink(cluster):
+def uplink_live(cluster):
     """A box fills a 20 Mbps uplink while it plays a 4 Mbps live stream."""
+    return fill_and_play(cluster, live=True)
+
+
+def uplink_on_demand(cluster):
+    """The same, reading ahead in a film that its cache has no room for."""
+    return fill_and_play(cluster, live=False)
+
+
+def fill_and_play(cluster, live):
     (router,) = routers("cone")
     laptop = router.host()
     quiet_ms = household.round_trips_ms(laptop, 3)
-    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
-    cluster.broadcast("tv", BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
-    own = Player(box, "tv")
-    background(own.follow, 10_000)
+    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)], "--cache-gb", 0.235)
+    if live:
+        cluster.broadcast("show", BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
+    else:
+        cluster.publish("show", 48, BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
+    own = Player(box, "show")
+    background(own.follow, 10_000) if live else background(own.play, 0, 10_000, BIG_SEGMENT_S)
     time.sleep(4 * WARM_UP_S)  # Until the JVM has compiled it.
 
     began, cpu_s, sent = time.monotonic(), box.cpu_s(), box.metric("box_uploaded_bytes_total")
@@ -151,7 +163,8 @@ def uplink(cluster):
     yield "cores", (box.cpu_s() - cpu_s) / (time.monotonic() - began), None, 0.1
     yield "sent, % of the line", percent_of_line(box.metric("box_uploaded_bytes_total") - sent, time.monotonic() - began), None, None
     yield "goodput, % of the line", goodput_percent(players, began), 85, None
-    yield "segments that the box played", own.outcomes.total() - own.outcomes["failed"], 4 * MEASURE_S / BIG_SEGMENT_S, None
+    yield "segments that it played from the network", own.outcomes.total() - own.outcomes["failed"] - own.outcomes["cache"], None, None
+    yield "failed", own.outcomes["failed"], None, 0
     yield "peak resident MB", box.peak_resident_mb(), None, 128
     yield "rise in the household's round trip at p95, ms", busy_ms[len(busy_ms) * 95 // 100] - quiet_ms[len(quiet_ms) // 2], None, 30
 
@@ -179,5 +192,5 @@ def lossy(cluster):
 
 TRIALS = {
     trial.__name__.replace("_", "-"): trial
-    for trial in (short, port_restricted, mixed, ipv6, same_router, rebind, idle, uplink, own_upload, lossy)
+    for trial in (short, port_restricted, mixed, ipv6, same_router, rebind, idle, uplink_live, uplink_on_demand, own_upload, lossy)
 }
