@@ -31,6 +31,11 @@ then share one class for routers.
 
 The first drill of this world dropped 4,005 datagrams at its schedulers, and the simulator 44,389. The simulator was wrong: it switched every viewer
 on in the same microsecond, which had cost nothing while viewers said nothing until they asked. Both now spread that over the 4 s before the start.
+After that, neither refused or downgraded a request there; waste was 1.6% against the drill's 1.7%, and scheduler datagrams 2.34 a request against 2.37.
+
+Moving every packet made a fleet dearer: 0.74 of a core for 2,000 boxes and their viewers, with the earlier cores. Little of it showed in a profile
+of the Java code; the threads woke for each packet and timer. Working in turns of 2 ms brought it to 0.51. With runs, it is 0.54 once settled and
+0.78 with the start, which misses the aim of 0.6 in the worst ten seconds. What is left is flat: two packets for every 80 ms of a transfer, whatever the shrink.
 
 ## Waste
 
