@@ -24,6 +24,17 @@ record Claim(Need need, long leftUs) {
         return new Claim(NEEDS[(int) (ticket.holder() % NEEDS.length)], ticket.holder() / NEEDS.length);
     }
 
+    /** On a box, a higher priority takes the slot of a lower. */
+    int priority(boolean lowestRung) {
+        return switch (need) {
+            case COPY -> 0;
+            case AHEAD -> leftUs < 3L * Client.URGENT_US ? 1 : 0;
+            case WANTED -> lowestRung && leftUs < 3_000_000 ? 4 : 2;
+            case PROMISED -> lowestRung ? 4 : 3;
+            case RELAYED -> 4;
+        };
+    }
+
     Ticket ticket(long segment) {
         long holder = Math.max(0, leftUs) * NEEDS.length + need.ordinal();
         return new Ticket(0, 0, 0, holder, segment, 0, Chunks.COUNT, 0, 0, 0);

@@ -19,7 +19,7 @@ public final class Client {
     private static final int MOST_AT_ONCE = 3;
     private static final double FULL_LINE = 0.85;
     /** A line that carries so many streams has room for reading ahead beside an urgent download. */
-    private static final double WIDE_LINE = 3.2;
+    private static final double WIDE_LINE = 6;
 
     private static final Comparator<Download> BY_DEADLINE = Comparator.comparingLong(download -> download.dueUs);
 
@@ -28,6 +28,8 @@ public final class Client {
     final long ipv6;
     final Transport transport;
     final Witness witness;
+    /** What its box advertises, or 0 for a viewer. */
+    final long uplinkBytesPerS;
     /** Whether it fetches for a box's cache. */
     final boolean copies;
 
@@ -38,14 +40,15 @@ public final class Client {
     private long bytesSinceSample;
     private double peakBytesPerS;
 
-    public Client(Surroundings around, long id, Transport transport, Witness witness, boolean copies) {
+    public Client(Surroundings around, long id, Transport transport, Witness witness, long uplinkBytesPerS) {
         this.around = around;
         this.env = around.env();
         this.id = id;
         this.ipv6 = around.ownAddress(true);
         this.transport = transport;
         this.witness = witness;
-        this.copies = copies;
+        this.uplinkBytesPerS = uplinkBytesPerS;
+this.copies = uplinkBytesPerS > 0;
     }
 
     Swarm join(long key) {
@@ -87,10 +90,18 @@ public final class Client {
             swarm.onPeers(from, words);
         } else if (swarm != null) {
             swarm.onHave(from, words);
-            if (!downloads.isEmpty()) {
+            if (downloads.stream().anyMatch(download -> download.swarm == swarm && download.wantsPeer())) {
                 // The peers of one list answer together, and the best should be chosen from them all.
                 env.wakeAt(env.nowUs() + 2_000);
             }
+        }
+    }
+
+    /** A relay that is pinged by another fetches from it too, so that late relays are as useful as early ones. */
+    void onPing(long from, long[] words) {
+        Swarm swarm = find(words[0]);
+        if (swarm != null && words[2] > 0) {
+            swarm.meet(words[1], from, false, words[2], words[2] * 3 / 4);
         }
     }
 
@@ -107,9 +118,9 @@ public final class Client {
     boolean isLineFull(long segment) {
         double bytesPerS = 0;
         for (Download download : downloads) {
-            bytesPerS += download.bytesPerS();
+            bytesPerS += download.expectedBytesPerS();
         }
-        return bytesPerS >= FULL_LINE * lineBytesPerS(around.top(segment));
+        return !copies && bytesPerS >= FULL_LINE * lineBytesPerS(around.top(segment));
     }
 
     /** Looks at everything, and asks to be woken when it should again. */
@@ -131,18 +142,20 @@ public final class Client {
         boolean hurried = first.dueUs - nowUs < URGENT_US;
         long top = around.top(first.segment);
         boolean narrow = !copies && peakBytesPerS < WIDE_LINE * around.bytesPerS(top);
-        int most = narrow && first.dueUs - nowUs < 2 * URGENT_US ? 1 : MOST_AT_ONCE;
+        int most = narrow && hurried ? 1 : MOST_AT_ONCE;
         for (int i = 0; i < downloads.size(); i++) {
             Download download = downloads.get(i);
-            if (i < most || download.dueUs - nowUs < URGENT_US) {
+            if (i == 0 || download.dueUs - nowUs < URGENT_US || (i < most && !isLineFull(top))) {
                 download.work(nowUs, true);
-            } else if (narrow && hurried && first.segment == top) {
+            } else if (narrow && first.dueUs - nowUs < 2 * URGENT_US && first.segment == top && isLineFull(top) && !first.arrivesBy(first.dueUs - URGENT_US / 3)) {
                 download.hangUp();
             } else {
                 download.work(nowUs, false);
             }
         }
-        env.wakeAt(Math.max(sampledUs, nowUs - URGENT_TICK_US / 2) + (hurried ? URGENT_TICK_US : CALM_TICK_US));
+        if (!downloads.stream().allMatch(Download::isStuck)) {
+            env.wakeAt(Math.max(sampledUs, nowUs - URGENT_TICK_US / 2) + (hurried ? URGENT_TICK_US : CALM_TICK_US));
+        }
     }
 
     private @Nullable Download firstDone() {

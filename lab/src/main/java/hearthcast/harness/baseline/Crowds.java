@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * from each other.
  */
 final class Crowds {
-    private static final int CANDIDATES = 6;
-    private static final int ORDERS_PER_ASK = 6;
-    private static final int LEAST_LIVE_RELAYS = 4;
+    private static final int CANDIDATES = 8;
+    
+    private static final int LEAST_LIVE_RELAYS = 4 * Stripes.COUNT;
     private static final int RECOUNT_US = 1_000_000;
     /** Copying on-demand video only moves the shortage when the fleet is busier than this. */
-    private static final int BUSIEST_PERCENT = 80;
+    private static final int BUSIEST_PERCENT = 50;
     /** A growing audience is supplied as it will be this much later. */
     private static final int FORESIGHT_US = 10_000_000;
 
@@ -39,6 +41,7 @@ final class Crowds {
         double spareBytesPerS;
         double joinsPerUs;
         int joins;
+int orders;
         long countedUs;
         int newest = -1;
     }
@@ -71,11 +74,15 @@ final class Crowds {
         recount(swarm, crowd);
         if (!crowd.audience.isEmpty()) {
             supply(swarm, crowd);
-            int seeds = 2 + (int) (crowd.relays.size() * around.tactics().seedShare());
-            for (int i = 0; i < seeds && !crowd.relays.isEmpty(); i++) {
-                Peer seed = best(crowd.relays, 0);
-                if (seed != null) {
-                    Message.send(env, seed.address, Message.Type.RELAY, swarm, crowd.newest, 1);
+            for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
+                int wanted = stripe;
+                List<Peer> carriers = crowd.relays.stream().filter(box -> Stripes.of(box.id) == wanted).collect(Collectors.toCollection(ArrayList::new));
+                for (int seeds = (carriers.size() > 2 * LEAST_LIVE_RELAYS / Stripes.COUNT ? 2 : 1) + (int) (carriers.size() * around.tactics().seedShare()); seeds > 0; seeds--) {
+                    Peer seed = best(carriers, _ -> true);
+                    if (seed != null) {
+                        carriers.remove(seed);
+                        Message.send(env, seed.address, Message.Type.RELAY, swarm, crowd.newest, 1);
+                    }
                 }
             }
         }
@@ -95,7 +102,7 @@ final class Crowds {
             if (live) {
                 supply(swarm, crowd);
             } else if ((reason == Swarm.Reason.SHORT || !held)
-                    && crowd.audience.size() > 1
+                    && crowd.audience.size() > (held ? Integer.getInteger("a",8) : 1)
                     && loadPercent < BUSIEST_PERCENT
                     && crowd.relays.size() < 2 * crowd.audience.size() + 2) {
                 order(swarm, crowd, !held && crowd.relays.isEmpty());
@@ -108,15 +115,17 @@ final class Crowds {
         double viewers = crowd.audience.size() + Math.max(crowd.joins, crowd.joinsPerUs * FORESIGHT_US);
         double wanted = viewers * around.bytesPerS(swarm) * around.tactics().relaySupply();
         for (int i = 0;
-                i < ORDERS_PER_ASK && (crowd.spareBytesPerS < wanted || crowd.relays.size() < LEAST_LIVE_RELAYS);
+                i < LEAST_LIVE_RELAYS && (crowd.spareBytesPerS < wanted || crowd.relays.size() < LEAST_LIVE_RELAYS);
                 i++) {
-            order(swarm, crowd, crowd.relays.size() < LEAST_LIVE_RELAYS);
+            order(swarm, crowd, crowd.relays.size() < Stripes.COUNT);
         }
     }
 
     private void order(long swarm, Crowd crowd, boolean seed) {
-        Peer box = best(boxes, swarm);
-        if (box != null && (!around.isLive(swarm) || spare(box, swarm) > 0)) {
+        boolean live = around.isLive(swarm);
+int stripe = crowd.orders++ % Stripes.COUNT;
+Peer box = best(boxes, each -> !each.relays(swarm) && (!live || Stripes.of(each.id) == stripe));
+        if (box != null && (!live || spare(box, swarm) > 0)) {
             box.relayed = Arrays.copyOf(box.relayed, box.relayed.length + 1);
             box.relayed[box.relayed.length - 1] = swarm;
             box.orderedUs = env.nowUs();
@@ -127,14 +136,18 @@ final class Crowds {
         }
     }
 
-    /** The best of a few that do not relay this swarm, so that the work is spread over the better boxes. */
-    private @Nullable Peer best(List<Peer> among, long swarm) {
+    /** The best of a few, so that the work is spread over the better boxes. */
+    private @Nullable Peer best(List<Peer> among, Predicate<Peer> eligible) {
         Peer best = null;
         double bestScore = 0;
-        for (int i = 0; i < CANDIDATES && !among.isEmpty(); i++) {
+        for (int i = 0, seen = 0; i < 2 * Stripes.COUNT * CANDIDATES && seen < CANDIDATES && !among.isEmpty(); i++) {
             Peer box = among.get(env.random().nextInt(among.size()));
-            double score = (double) box.measuredBytesPerS * (200 - box.loadPercent) / (1 + 2 * box.relayed.length);
-            if (score > bestScore && box.isAlive(env.nowUs()) && !box.relays(swarm)) {
+            if (!box.isAlive(env.nowUs()) || !eligible.test(box)) {
+                continue;
+            }
+            seen++;
+            double score = (double) Math.min(box.advertisedBytesPerS, 2 * box.measuredBytesPerS) * (200 - box.loadPercent) / (1 + 2 * box.relayed.length);
+            if (score > bestScore) {
                 best = box;
                 bestScore = score;
             }
@@ -157,9 +170,9 @@ final class Crowds {
         }
     }
 
-    /** A relay costs the swarm one copy. */
+    /** A relay costs the swarm one stripe. */
     private double spare(Peer box, long swarm) {
-        return (double) box.measuredBytesPerS - around.bytesPerS(swarm);
+        return Math.min(0.85 * (double) box.advertisedBytesPerS, 2.0 * (double) box.measuredBytesPerS) - around.bytesPerS(swarm) / Stripes.COUNT;
     }
 
     private Crowd crowd(long swarm) {

@@ -25,6 +25,8 @@ final class Download {
     final Swarm swarm;
     final long segment;
     final long createdUs;
+/** The mask of the chunks that it is for. */
+final int wanted;
     final Runnable onDone;
     Claim.Need need;
     long dueUs;
@@ -60,7 +62,9 @@ final class Download {
         assembly = client.transport.assemble(segment);
         chunkBytes = Chunks.bytes(around.track(segment).segmentBytes(), 1);
         lowest = segment == around.lowest(segment);
-        createdUs = env.nowUs();
+        wanted = client.copies && !lowest && around.isLive(segment) ? Stripes.chunks(client.id) : ALL;
+verified = ~wanted;
+createdUs = env.nowUs();
         coveredUs = createdUs;
     }
 
@@ -69,7 +73,7 @@ final class Download {
     }
 
     Segment content() {
-        return assembly.segment();
+        return wanted == ALL ? assembly.segment() : assembly.part(Chunks.first(wanted), Chunks.rangeEnd(wanted));
     }
 
     int centralBytes() {
@@ -81,8 +85,17 @@ final class Download {
         return turnedAway;
     }
 
+    boolean wantsPeer() {
+        return free() != 0;
+    }
+
+    /** Whether nothing can happen until a peer says that it has the segment. */
+    boolean isStuck() {
+        return ranges.isEmpty() && !mayUseCentral && holders() == 0;
+    }
+
     int holders() {
-        return swarm.holders(segment, lowest);
+        return swarm.holders(segment, lowest, wanted);
     }
 
     double heldBytes() {
@@ -101,6 +114,15 @@ final class Download {
         double sum = 0;
         for (Range range : ranges) {
             sum += range.bytesPerS;
+        }
+        return sum;
+    }
+
+    /** Counts a peer that has only just been asked at the speed that it is known for. */
+    double expectedBytesPerS() {
+        double sum = 0;
+        for (Range range : ranges) {
+            sum += range.bytesPerS == 0 && range.link != null ? range.link.bytesPerS : range.bytesPerS;
         }
         return sum;
     }
@@ -137,8 +159,8 @@ final class Download {
                 sending |= Chunks.mask(range.first, range.end);
             }
         }
-        coveredUs = sending == ALL || lineFull ? nowUs : coveredUs;
-        if (mayDial && (!lineFull || ranges.isEmpty())) {
+        coveredUs = sending == ALL || (lineFull && sending != verified) ? nowUs : coveredUs;
+        if (mayDial) {
             dial(nowUs);
         }
     }
@@ -152,17 +174,18 @@ final class Download {
 
     private void dial(long nowUs) {
         long leftUs = dueUs - nowUs;
-        for (int free = free(); free != 0; free = free()) {
-            Link link = ranges.size() < tactics.sources() ? swarm.choose(segment, lowest, nowUs) : null;
+        for (int free = free(); free != 0 && (ranges.isEmpty() || !client.isLineFull(segment)); free = free()) {
+            Link link = ranges.size() < tactics.sources() ? swarm.choose(segment, lowest, free, nowUs) : null;
             if (turnsToCentral(nowUs, link != null)) {
                 ranges.add(new Range(null, Chunks.first(free), Chunks.rangeEnd(free)));
             } else if (link != null) {
-                double forUs = Math.min(LONGEST_RANGE_US, tactics.peerShare() * (double) leftUs);
+                // Boxes that each took a part of a scarce segment would leave none able to pass it on.
+                double forUs = client.copies ? Seeder.LONGEST_UPLOAD_US : Math.min(LONGEST_RANGE_US, tactics.peerShare() * (double) leftUs);
                 int chunks = (int) Math.clamp(link.bytesPerS * forUs / 1e6 / chunkBytes, 1, Chunks.COUNT);
-                int taken = Chunks.head(free, chunks);
+                int taken = Chunks.head(free & link.offers(segment, lowest), chunks);
                 ranges.add(new Range(link, Chunks.first(taken), Chunks.rangeEnd(taken)));
             } else {
-                if (nowUs - coveredUs > Math.max(SHORT_AFTER_US, leftUs / 8) && ranges.size() < tactics.sources()) {
+                if (!client.copies && (holders() > 0 || need != Claim.Need.AHEAD || mayUseCentral) && nowUs - coveredUs > Math.max(SHORT_AFTER_US, leftUs / 8) && ranges.size() < tactics.sources()) {
                     swarm.onShort();
                 }
                 return;
@@ -245,7 +268,7 @@ final class Download {
                 }
                 return false;
             }
-            if (link == null || bytesPerS == 0 || lineFull) {
+            if (link == null || bytesPerS == 0 || (lineFull && keepsUp(nowUs))) {
                 return true;
             }
             link.bytesPerS = link.measured ? (link.bytesPerS + bytesPerS) / 2 : bytesPerS;
@@ -266,6 +289,11 @@ final class Download {
                 transfer.shorten(end);
             }
             return true;
+        }
+
+        /** On a full line a source is not blamed for its speed, unless that is far below its share. */
+        private boolean keepsUp(long nowUs) {
+            return bytesPerS > client.lineBytesPerS(around.top(segment)) / (2 * tactics.sources()) || bytes + bytesPerS * (double) (dueUs - nowUs) / 2e6 > (end - first) * chunkBytes;
         }
 
         @Override

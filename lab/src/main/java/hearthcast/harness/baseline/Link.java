@@ -10,6 +10,9 @@ final class Link {
     final long id;
     final boolean far;
     final long advertisedBytesPerS;
+/** The mask of the chunks that it has of a segment on the top rung. */
+final int chunks;
+
     long address;
     double bytesPerS;
     boolean measured;
@@ -25,9 +28,10 @@ final class Link {
 
     long lowestSegments;
 
-    Link(long id, boolean far, long advertisedBytesPerS, long measuredBytesPerS) {
+    Link(long id, boolean live, boolean far, long advertisedBytesPerS, long measuredBytesPerS) {
         this.id = id;
         this.far = far;
+chunks = live ? Stripes.chunks(id) : -1;
         this.advertisedBytesPerS = advertisedBytesPerS;
         this.bytesPerS = (double) measuredBytesPerS;
     }
@@ -36,7 +40,9 @@ final class Link {
         return 1L << SegmentKey.sequence(segment);
     }
 
-    boolean has(long segment, boolean lowest) {
-        return connected && ((lowest ? lowestSegments : topSegments) & bit(segment)) != 0;
+    /** The mask of the segment's chunks that it offers. */
+int offers(long segment, boolean lowest) {
+boolean has = connected && ((lowest ? lowestSegments : topSegments) & bit(segment)) != 0;
+return !has ? 0 : lowest ? -1 : chunks;
     }
 }

@@ -25,7 +25,7 @@ record Message(Type type, long[] words) {
         PEERS,
         /** Tracker to box: a swarm and a client's address, to which the box opens its router. */
         INTRODUCE,
-        /** Client to box: a swarm. */
+        /** Client to box: a swarm, and the id and uplink of a client that relays it. */
         PING,
         /** Box to client: id, swarm, and masks of the segments that it has on the top and lowest rungs. */
         HAVE,

@@ -20,11 +20,16 @@ public final class Player implements Node, Viewer {
     /** It joins the next swarm so many segments before it fetches from it. */
     private static final int JOIN_AHEAD = 3;
     /** With this little time left, it does not wait for central to say no. */
-    private static final int LAST_CHANCE_US = 1_000_000;
+    private static final int LAST_CHANCE_US = 1_400_000;
+
+private static final int CLOSE_CALL_US = 400_000;
     /** A segment this nearly whole is kept going beside its stand-in. */
     private static final double NEARLY_WHOLE = 0.3;
 
-    private static final int FEW_HOLDERS = 3;
+    /** A player that has peers and has not failed lately waits until this share of the usual time is left. */
+private static final double PATIENCE = 0.72;
+
+private static final int FEW_HOLDERS = 3;
     private static final int WARY_US = 10_000_000;
 
     private final Client client;
@@ -38,7 +43,9 @@ public final class Player implements Node, Viewer {
 
     private long askedDueUs;
     private boolean starting;
-    private int failuresInRow;
+    /** About how many segments the next failure keeps it on the lowest rung. */
+private double stay;
+
     private int segmentsToStay;
     private long waryUntilUs;
 
@@ -73,7 +80,8 @@ public final class Player implements Node, Viewer {
             top.mayUseCentral = !around.isLive(segment);
         } else if (top != null) {
             around.counters().increment(BaselineCounter.STEPPED_DOWN);
-            client.stop(top);
+            waryUntilUs = Math.max(waryUntilUs, top.wasTurnedAway() ? env.nowUs() + WARY_US : 0);
+client.stop(top);
             ahead.set(ahead.indexOf(top), client.start(chosen, Claim.Need.PROMISED, top.dueUs, this::settle));
             client.work();
         }
@@ -158,11 +166,15 @@ public final class Player implements Node, Viewer {
             return true;
         }
         if (starting) {
-            return !isWary() && !around.isLive(segment);
+            return !isWary();
         }
-        boolean behind = !requests.isEmpty() && env.nowUs() - requests.getLast().download.createdUs > Client.URGENT_US;
-        boolean alone = top.holders() < FEW_HOLDERS && (top.wasTurnedAway() || around.isLive(segment));
-        return !behind && !alone && !isWary();
+        Download current = requests.isEmpty() ? null : requests.getLast().download;
+boolean live = around.isLive(segment);
+        boolean behind = current != null && env.nowUs() - current.createdUs > Client.URGENT_US && !current.arrivesBy(askedDueUs - Client.URGENT_US / 3);
+        boolean overdue = env.nowUs() - top.createdUs > Client.URGENT_US && top.wasTurnedAway();
+        boolean alone = live ? top.holders() < FEW_HOLDERS && current != null : top.holders() < FEW_HOLDERS && top.wasTurnedAway();
+        if (behind || alone || overdue || isWary()) System.err.println("DBG adv "+(env.wallMs()/1000-1799096400L)+" behind="+behind+" alone="+alone+" overdue="+overdue+" wary="+isWary()+" holders="+top.holders()+" line="+(int)(client.lineBytesPerS(segment)/125000)+" miss="+top.missingShare()+" age="+(env.nowUs()-top.createdUs)/1000+" title="+SegmentKey.title(segment));
+        return !behind && !alone && !overdue && !isWary();
     }
 
     private boolean isWary() {
@@ -180,7 +192,8 @@ public final class Player implements Node, Viewer {
 
     private void onTopRungFailed() {
         waryUntilUs = env.nowUs() + around.jittered(WARY_US);
-        segmentsToStay = env.random().nextInt(Math.min(around.tactics().longestStay(), failuresInRow++) + 1);
+        segmentsToStay = (int) (stay * (0.5 + env.random().nextDouble()));
+stay = Math.min(around.tactics().longestStay(), 2 * stay + 1);
     }
 
     private final class Request {
@@ -216,12 +229,13 @@ public final class Player implements Node, Viewer {
                 client.stop(standIn);
             }
             if (download.segment != lowest && played == download && (mayDowngrade || !download.wasTurnedAway())) {
-                failuresInRow = Math.max(0, failuresInRow - 1);
+                stay *= 0.8;
             } else if (download.segment != lowest || played == null) {
                 onTopRungFailed();
             }
             if (played == null) {
-                requester.onRefused(download.heldBytes() > 0 ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY, 0);
+System.err.println("DBG ref "+(env.wallMs()/1000-1799096400L)+" seg="+SegmentKey.format(download.segment)+" away="+download.wasTurnedAway()+" holders="+download.holders()+" line="+(int)(client.lineBytesPerS(asked)/125000)+" miss="+download.missingShare()+" age="+(env.nowUs()-download.createdUs)/1000+(standIn==null?"":" SI age="+(env.nowUs()-standIn.createdUs)/1000+" h="+standIn.holders()+" miss="+standIn.missingShare()));
+requester.onRefused(download.heldBytes() > 0 ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY, 0);
             } else {
                 requester.onPlayed(played.segment, played.content(), played.centralBytes());
             }
@@ -229,14 +243,18 @@ public final class Player implements Node, Viewer {
         }
 
         private boolean isFailing(long leftUs) {
-            boolean hopeless = download.wasTurnedAway()
-                    && (leftUs < around.tactics().dropUs() || (download.holders() == 0 && failuresInRow > 0));
-            return (hopeless || leftUs < LAST_CHANCE_US) && !download.arrivesBy(download.dueUs);
+            boolean failedLately = stay > 0.5;
+double dropUs = around.tactics().dropUs() * (failedLately || download.holders() == 0 ? 1 : PATIENCE);
+boolean hopeless = download.wasTurnedAway() && leftUs < dropUs;
+            if (leftUs < LAST_CHANCE_US) {
+return !download.arrivesBy(download.dueUs - CLOSE_CALL_US);
+}
+return hopeless && !download.arrivesBy(download.dueUs);
         }
 
         private void stepDown() {
             around.counters().increment(BaselineCounter.STEPPED_DOWN);
-            abandoned = download.missingShare() > NEARLY_WHOLE;
+            abandoned = download.missingShare() > NEARLY_WHOLE && !download.arrivesBy(download.dueUs);
             if (abandoned) {
                 client.stop(download);
             }

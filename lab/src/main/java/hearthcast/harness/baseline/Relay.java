@@ -7,13 +7,15 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import hearthcast.core.transfer.Chunks;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A box's copy of one swarm, on the top and lowest rungs: a whole run, or the newest segments of a live stream. */
 final class Relay {
     /** How many live segments are kept, and how many of the newest are fetched. */
-    private static final int LIVE_KEPT = 16;
+    private static final int LIVE_KEPT = 12;
 
     private static final int LIVE_FETCHED = 4;
     /** A live copy claims to be this urgent, since viewers will depend on it. */
@@ -32,7 +34,8 @@ final class Relay {
     private final Runnable onStored;
     private final TreeSet<Long> held = new TreeSet<>();
     private final TreeMap<Long, Download> coming = new TreeMap<>();
-    private int newest = -1;
+    private int first;
+private int newest = -1;
 
     Relay(Client client, Cache cache, long swarm, Runnable onStored) {
         this.client = client;
@@ -69,7 +72,8 @@ final class Relay {
     void onOrder(int published, boolean seed) {
         boolean fresh = newest < 0;
         if (live) {
-            advance(published);
+first = fresh && !seed ? Math.max(0, published - 1) : first;
+advance(published);
         } else {
             int end = Math.min(around.track(swarm).segments(), Shelf.runEnd(SegmentKey.sequence(swarm)));
             for (int sequence = SegmentKey.sequence(swarm); sequence < end; sequence++) {
@@ -77,7 +81,7 @@ final class Relay {
             }
         }
         coming.forEach((segment, download) ->
-                download.mayUseCentral |= seed && (fresh || SegmentKey.sequence(segment) == published));
+                download.mayUseCentral |= seed && (fresh || SegmentKey.sequence(segment) == published) && (!live || download.wanted != -1 || Stripes.of(client.id) % 2 == 0));
     }
 
     /** A neighbour's holdings show how far a live stream has got. */
@@ -100,8 +104,13 @@ final class Relay {
 
     void drop() {
         coming.values().forEach(client::stop);
-        held.forEach(cache::remove);
-    }
+        held.forEach(this::discard);
+}
+
+private void discard(long segment) {
+cache.remove(segment);
+cache.unrelay(segment, Chunks.first(Stripes.chunks(client.id)));
+}
 
     private void advance(int published) {
         newest = Math.max(newest, published);
@@ -113,10 +122,10 @@ final class Relay {
         for (long segment : new ArrayList<>(held)) {
             if (SegmentKey.sequence(segment) <= newest - LIVE_KEPT) {
                 held.remove(segment);
-                cache.remove(segment);
+discard(segment);
             }
         }
-        for (int sequence = Math.max(0, newest - LIVE_FETCHED + 1); sequence <= newest; sequence++) {
+        for (int sequence = Math.max(first, newest - LIVE_FETCHED + 1); sequence <= newest; sequence++) {
             want(sequence);
         }
     }
@@ -140,10 +149,11 @@ final class Relay {
     }
 
     private void store(long segment) {
-        Segment content = coming.remove(segment).content();
-        cache.put(segment, content);
+        Download download = Objects.requireNonNull(coming.remove(segment));
+Segment content = download.content();
+        if (download.wanted == -1) {cache.put(segment, content);} else {cache.relay(segment, Chunks.first(download.wanted), Chunks.rangeEnd(download.wanted), content);}
         client.witness.copyStored(segment, content.content().length);
-        held.add(segment);
+        held.add(segment);if(live&&SegmentKey.track(segment)==0)System.err.println("DBG st "+SegmentKey.sequence(segment)+" "+(env.wallMs()-1799096400000L)+" "+client.uplinkBytesPerS/125000);
         onStored.run();
     }
 }

@@ -39,7 +39,7 @@ public final class Seeder implements Node, Source {
     private long announceAtUs;
     private long busyUs;
 
-    private record Slot(long sinceUs, long dueUs, Runnable cutOff) {}
+    private record Slot(long sinceUs, long dueUs, int priority,  Runnable cutOff) {}
 
     private record Follower(long address, long swarm, long sinceUs) {}
 
@@ -62,7 +62,10 @@ public final class Seeder implements Node, Source {
         if (relay != null) {
             relay.usedUs = nowUs;
         }
-        Slot slot = new Slot(nowUs, nowUs + Claim.of(ticket).leftUs(), cutOff);
+        Claim claim = Claim.of(ticket);
+        boolean lowest = segment == around.lowest(segment);
+
+Slot slot = new Slot(nowUs, nowUs + claim.leftUs(), claim.priority(lowest), cutOff);
         if (!((relay != null && relay.holds(segment)) || shelved(segment)) || !makeRoom(slot)) {
             return null;
         }
@@ -77,7 +80,10 @@ public final class Seeder implements Node, Source {
         switch (message.type()) {
             case WHICH_SHELVES -> sendShelves(from);
             case INTRODUCE -> greet(words[1], words[0]);
-            case PING -> greet(from, words[0]);
+            case PING -> {
+greet(from, words[0]);
+client.onPing(from, words);
+}
             case RELAY -> onOrder(words[0], (int) words[1], words[2] == 1);
             case HAVE -> {
                 Relay relay = relay(words[1]);
@@ -109,13 +115,14 @@ public final class Seeder implements Node, Source {
     }
 
     private boolean makeRoom(Slot wanted) {
+        
         if (uploads.size() < box.offer().slots()) {
             return true;
         }
         for (Slot slot : uploads) {
             boolean overdue = wanted.sinceUs() - slot.sinceUs() > LONGEST_UPLOAD_US;
-            boolean pressing = wanted.dueUs() - wanted.sinceUs() < 2L * Client.URGENT_US;
-            if (overdue || (pressing && slot.dueUs() - wanted.dueUs() > PREEMPT_BY_US)) {
+            boolean sooner = wanted.priority() == slot.priority() && slot.dueUs() - wanted.dueUs() > PREEMPT_BY_US;
+            if (overdue || wanted.priority() > slot.priority() || (sooner && wanted.priority() > 0)) {
                 around.counters().increment(BaselineCounter.PREEMPTED);
                 free(slot);
                 slot.cutOff().run();

@@ -2,7 +2,9 @@ package hearthcast.harness.baseline;
 
 import hearthcast.core.Env;
 import hearthcast.core.auth.HomeId;
+import hearthcast.core.transfer.Chunks;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ final class Swarm {
     private static final int KEEP_OPEN_US = 9_000_000;
     private static final int DOUBT_EVERY_US = 3_000_000;
     private static final int MOST_LINKS = 48;
+private static final int LEAST_PER_STRIPE = 3;
     private static final double FAR_WEIGHT = 0.05;
 
     /** Why a client asks. */
@@ -33,7 +36,9 @@ final class Swarm {
     private final Surroundings around;
     private final Env env;
     private final List<Link> links = new ArrayList<>();
-    private int asks;
+    private final boolean live;
+private final int listSize;
+private int asks;
     private int rank;
     private long tracker;
     private long undecidedSinceUs = NEVER;
@@ -51,7 +56,9 @@ final class Swarm {
         this.around = client.around;
         this.env = around.env();
         this.key = key;
-        rank = around.isLive(key) ? 0 : env.random().nextInt(2);
+        live = around.isLive(key);
+listSize = around.tactics().listSize() * (live && !client.copies ? 2 : 1);
+rank = live ? 0 : env.random().nextInt(2);
     }
 
     /** Keeps enough peers, and returns when to call again. */
@@ -67,7 +74,7 @@ final class Swarm {
                 }
             }
         }
-        if (connected() >= around.tactics().listSize() / 2 && nowUs < renewUs) {
+        if (hasEnough() && nowUs < renewUs) {
             return keptOpenUs + KEEP_OPEN_US + 1;
         }
         if (nowUs >= askAgainUs) {
@@ -94,16 +101,20 @@ final class Swarm {
         boolean far = !around.region(HomeId.region(client.id)).shards().contains(from);
         tracker = far ? tracker : from;
         for (int word = 1; word < words.length; word += 4) {
-            Link link = find(words[word]);
-            if (link == null) {
-                link = new Link(words[word], far, words[word + 2], words[word + 3]);
-                links.add(link);
-            }
-            if (!link.connected) {
-                link.address = words[word + 1];
-                ping(link);
-            }
+            meet(words[word], words[word + 1], far, words[word + 2], words[word + 3]);
         }
+    }
+
+    void meet(long id, long address, boolean far, long advertisedBytesPerS, long measuredBytesPerS) {
+        Link link = find(id);
+        if (link == null) {
+            link = new Link(id, live, far, advertisedBytesPerS, measuredBytesPerS);
+            links.add(link);
+        } else if (link.connected || env.nowUs() - link.pingedUs < ASK_TIMEOUT_US) {
+            return;
+        }
+        link.address = address;
+        ping(link);
     }
 
     void onHave(long from, long[] words) {
@@ -125,7 +136,11 @@ final class Swarm {
         long nowUs = env.nowUs();
         boolean many = nowUs - silentUs < DOUBT_EVERY_US && nowUs - doubtedUs > DOUBT_EVERY_US;
         silentUs = nowUs;
-        doubtedUs = many ? nowUs : doubtedUs;
+        if (many) {
+doubtedUs = nowUs;
+asks = Math.min(asks, 2);
+askAgainUs = Math.min(askAgainUs, nowUs + CONNECTING_US);
+}
         for (Link link : links) {
             if (link == silent || (many && link.connected)) {
                 link.connected = false;
@@ -136,11 +151,11 @@ final class Swarm {
 
     /** The best peer that has the segment and is not known to be busy. */
     @Nullable
-    Link choose(long segment, boolean lowest, long nowUs) {
+    Link choose(long segment, boolean lowest, int chunks, long nowUs) {
         Link best = null;
         double bestRank = 0;
         for (Link link : links) {
-            if (!link.inUse && nowUs >= link.restsUntilUs && link.has(segment, lowest)) {
+            if (!link.inUse && nowUs >= link.restsUntilUs && (link.offers(segment, lowest) & chunks) != 0) {
                 // The greatest speed over an exponential draw is a draw weighted by speed.
                 double rank = around.tactics().fastestFirst()
                         ? (double) link.advertisedBytesPerS + env.random().nextDouble()
@@ -155,12 +170,17 @@ final class Swarm {
         return best;
     }
 
-    int holders(long segment, boolean lowest) {
-        int count = 0;
-        for (Link link : links) {
-            count += link.has(segment, lowest) ? 1 : 0;
+    /** How many peers have the rarest of these chunks. */
+int holders(long segment, boolean lowest, int chunks) {
+        int fewest = Integer.MAX_VALUE;
+        for (int chunk = 0; chunk < Chunks.COUNT; chunk += live && !lowest ? Chunks.COUNT / Stripes.COUNT : Chunks.COUNT) {
+            int count = 0;
+            for (Link link : links) {
+                count += link.offers(segment, lowest) >>> chunk & 1;
+            }
+            fewest = (chunks >>> chunk & 1) == 0 ? fewest : Math.min(fewest, count);
         }
-        return count;
+        return fewest;
     }
 
     /** Whether peers may be about to answer. */
@@ -186,13 +206,12 @@ final class Swarm {
     private void ask(Reason reason) {
         long nowUs = env.nowUs();
         boolean unanswered = answeredUs < askedUs;
-        boolean live = around.isLive(key);
         asks = nowUs - askedUs > 2L * LONGEST_BACKOFF_US ? Math.min(1, asks) : asks;
         // Two trackers that both supplied a live stream would seed it twice.
         rank += (unanswered && !askedFar) || (asks > 0 && !live && !askedFar) ? 1 : 0;
         int regions = around.regions().size();
         int region = HomeId.region(client.id);
-        askedFar = around.tactics().neighbours() && regions > 1 && asks >= 2 && !askedFar;
+        askedFar = around.tactics().neighbours() && regions > 1 && asks >= 2 && !askedFar && (!live || ((asks > 4 || nowUs - doubtedUs < 2L * LONGEST_BACKOFF_US) && connected() < listSize / 3));
         if (askedFar) {
             around.counters().increment(BaselineCounter.NEIGHBOUR_ASKED);
             region = (region + env.random().nextInt(1, regions)) % regions;
@@ -213,14 +232,22 @@ final class Swarm {
                 Message.Type.ASK,
                 client.id,
                 client.ipv6,
-                key,
-                around.tactics().listSize(),
+                key, listSize,
                 (client.copies ? Reason.COPYING : reason).ordinal());
     }
 
     private void ping(Link link) {
         link.pingedUs = env.nowUs();
-        Message.send(env, link.address, Message.Type.PING, key);
+        Message.send(env, link.address, Message.Type.PING, key, client.id, client.uplinkBytesPerS);
+    }
+
+    private boolean hasEnough() {
+        if (!live || client.copies) {
+            return connected() >= listSize * 3 / 8;
+        }
+        int[] counts = new int[Stripes.COUNT];
+        links.forEach(link -> counts[Stripes.of(link.id)] += link.connected ? 1 : 0);
+        return Arrays.stream(counts).allMatch(count -> count >= LEAST_PER_STRIPE);
     }
 
     private int connected() {

@@ -32,9 +32,9 @@ public record Tactics(
         double relaySupply,
         double seedShare) {
     public static final Tactics FASTEST_FIRST =
-            new Tactics(true, 0, 240_000, 0.6, 16, 6, true, 1_500_000, 1_500_000, 4, 200_000, 2, 0.03);
+            new Tactics(true, 0, 240_000, 0.6, 16, 6, true, 2_800_000, 3_300_000, 4, 200_000, 1.8, 0.07);
 
     /** After p2p-media-loader, whose own 2 s of silence is too long for a deadline of 4 s. */
     public static final Tactics TRACKER =
-            new Tactics(false, 3, 240_000, 0.6, 16, 6, true, 1_500_000, 1_500_000, 4, 200_000, 2, 0.03);
+            new Tactics(false, 3, 240_000, 0.6, 16, 6, true, 2_800_000, 3_300_000, 4, 200_000,  1.8, 0.07);
 }

@@ -35,11 +35,11 @@ record BaselinePolicy(String name, Tactics tactics) implements Policy {
             Witness witness,
             Home.@Nullable Box box) {
         Surroundings around = surroundings(env, directory);
-        Player player = new Player(new Client(around, me.id(), transport, witness, false));
+        Player player = new Player(new Client(around, me.id(), transport, witness, 0));
         if (box == null) {
             return new HomeCore(player, player, (_, _, _, _) -> null, around.counters());
         }
-        Seeder seeder = new Seeder(new Client(around, me.id(), transport, witness, true), box);
+        Seeder seeder = new Seeder(new Client(around, me.id(), transport, witness, box.offer().uplinkBytesPerS()), box);
         return new HomeCore(seeder, player, seeder, around.counters());
     }
 
