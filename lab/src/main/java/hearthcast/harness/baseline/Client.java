@@ -48,7 +48,7 @@ public final class Client {
         this.transport = transport;
         this.witness = witness;
         this.uplinkBytesPerS = uplinkBytesPerS;
-this.copies = uplinkBytesPerS > 0;
+        this.copies = uplinkBytesPerS > 0;
     }
 
     Swarm join(long key) {
@@ -147,7 +147,11 @@ this.copies = uplinkBytesPerS > 0;
             Download download = downloads.get(i);
             if (i == 0 || download.dueUs - nowUs < URGENT_US || (i < most && !isLineFull(top))) {
                 download.work(nowUs, true);
-            } else if (narrow && first.dueUs - nowUs < 2 * URGENT_US && first.segment == top && isLineFull(top) && !first.arrivesBy(first.dueUs - URGENT_US / 3)) {
+            } else if (narrow
+                    && first.dueUs - nowUs < 2 * URGENT_US
+                    && first.segment == top
+                    && isLineFull(top)
+                    && !first.arrivesBy(first.dueUs - URGENT_US / 3)) {
                 download.hangUp();
             } else {
                 download.work(nowUs, false);

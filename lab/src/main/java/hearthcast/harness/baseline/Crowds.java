@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Crowds {
     private static final int CANDIDATES = 8;
-    
+
     private static final int LEAST_LIVE_RELAYS = 4 * Stripes.COUNT;
+    /** A run that some boxes hold is copied only for more viewers than this. */
+    private static final int LEAST_SHORT_AUDIENCE = 8;
+
     private static final int RECOUNT_US = 1_000_000;
     /** Copying on-demand video only moves the shortage when the fleet is busier than this. */
     private static final int BUSIEST_PERCENT = 50;
@@ -41,7 +44,7 @@ final class Crowds {
         double spareBytesPerS;
         double joinsPerUs;
         int joins;
-int orders;
+        int orders;
         long countedUs;
         int newest = -1;
     }
@@ -76,8 +79,13 @@ int orders;
             supply(swarm, crowd);
             for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
                 int wanted = stripe;
-                List<Peer> carriers = crowd.relays.stream().filter(box -> Stripes.of(box.id) == wanted).collect(Collectors.toCollection(ArrayList::new));
-                for (int seeds = (carriers.size() > 2 * LEAST_LIVE_RELAYS / Stripes.COUNT ? 2 : 1) + (int) (carriers.size() * around.tactics().seedShare()); seeds > 0; seeds--) {
+                List<Peer> carriers = crowd.relays.stream()
+                        .filter(box -> Stripes.of(box.id) == wanted)
+                        .collect(Collectors.toCollection(ArrayList::new));
+                for (int seeds = (carriers.size() > 2 * LEAST_LIVE_RELAYS / Stripes.COUNT ? 2 : 1)
+                                + (int) (carriers.size() * around.tactics().seedShare());
+                        seeds > 0;
+                        seeds--) {
                     Peer seed = best(carriers, _ -> true);
                     if (seed != null) {
                         carriers.remove(seed);
@@ -102,7 +110,7 @@ int orders;
             if (live) {
                 supply(swarm, crowd);
             } else if ((reason == Swarm.Reason.SHORT || !held)
-                    && crowd.audience.size() > (held ? Integer.getInteger("a",8) : 1)
+                    && crowd.audience.size() > (held ? LEAST_SHORT_AUDIENCE : 1)
                     && loadPercent < BUSIEST_PERCENT
                     && crowd.relays.size() < 2 * crowd.audience.size() + 2) {
                 order(swarm, crowd, !held && crowd.relays.isEmpty());
@@ -123,8 +131,8 @@ int orders;
 
     private void order(long swarm, Crowd crowd, boolean seed) {
         boolean live = around.isLive(swarm);
-int stripe = crowd.orders++ % Stripes.COUNT;
-Peer box = best(boxes, each -> !each.relays(swarm) && (!live || Stripes.of(each.id) == stripe));
+        int stripe = crowd.orders++ % Stripes.COUNT;
+        Peer box = best(boxes, each -> !each.relays(swarm) && (!live || Stripes.of(each.id) == stripe));
         if (box != null && (!live || spare(box, swarm) > 0)) {
             box.relayed = Arrays.copyOf(box.relayed, box.relayed.length + 1);
             box.relayed[box.relayed.length - 1] = swarm;
@@ -146,7 +154,9 @@ Peer box = best(boxes, each -> !each.relays(swarm) && (!live || Stripes.of(each.
                 continue;
             }
             seen++;
-            double score = (double) Math.min(box.advertisedBytesPerS, 2 * box.measuredBytesPerS) * (200 - box.loadPercent) / (1 + 2 * box.relayed.length);
+            double score = (double) Math.min(box.advertisedBytesPerS, 2 * box.measuredBytesPerS)
+                    * (200 - box.loadPercent)
+                    / (1 + 2 * box.relayed.length);
             if (score > bestScore) {
                 best = box;
                 bestScore = score;
@@ -172,7 +182,8 @@ Peer box = best(boxes, each -> !each.relays(swarm) && (!live || Stripes.of(each.
 
     /** A relay costs the swarm one stripe. */
     private double spare(Peer box, long swarm) {
-        return Math.min(0.85 * (double) box.advertisedBytesPerS, 2.0 * (double) box.measuredBytesPerS) - around.bytesPerS(swarm) / Stripes.COUNT;
+        return Math.min(0.85 * (double) box.advertisedBytesPerS, 2.0 * (double) box.measuredBytesPerS)
+                - around.bytesPerS(swarm) / Stripes.COUNT;
     }
 
     private Crowd crowd(long swarm) {

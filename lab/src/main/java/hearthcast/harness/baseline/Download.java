@@ -25,8 +25,9 @@ final class Download {
     final Swarm swarm;
     final long segment;
     final long createdUs;
-/** The mask of the chunks that it is for. */
-final int wanted;
+    /** The mask of the chunks that it is for. */
+    final int wanted;
+
     final Runnable onDone;
     Claim.Need need;
     long dueUs;
@@ -63,8 +64,8 @@ final int wanted;
         chunkBytes = Chunks.bytes(around.track(segment).segmentBytes(), 1);
         lowest = segment == around.lowest(segment);
         wanted = client.copies && !lowest && around.isLive(segment) ? Stripes.chunks(client.id) : ALL;
-verified = ~wanted;
-createdUs = env.nowUs();
+        verified = ~wanted;
+        createdUs = env.nowUs();
         coveredUs = createdUs;
     }
 
@@ -180,12 +181,17 @@ createdUs = env.nowUs();
                 ranges.add(new Range(null, Chunks.first(free), Chunks.rangeEnd(free)));
             } else if (link != null) {
                 // Boxes that each took a part of a scarce segment would leave none able to pass it on.
-                double forUs = client.copies ? Seeder.LONGEST_UPLOAD_US : Math.min(LONGEST_RANGE_US, tactics.peerShare() * (double) leftUs);
+                double forUs = client.copies
+                        ? Seeder.LONGEST_UPLOAD_US
+                        : Math.min(LONGEST_RANGE_US, tactics.peerShare() * (double) leftUs);
                 int chunks = (int) Math.clamp(link.bytesPerS * forUs / 1e6 / chunkBytes, 1, Chunks.COUNT);
                 int taken = Chunks.head(free & link.offers(segment, lowest), chunks);
                 ranges.add(new Range(link, Chunks.first(taken), Chunks.rangeEnd(taken)));
             } else {
-                if (!client.copies && (holders() > 0 || need != Claim.Need.AHEAD || mayUseCentral) && nowUs - coveredUs > Math.max(SHORT_AFTER_US, leftUs / 8) && ranges.size() < tactics.sources()) {
+                if (!client.copies
+                        && (holders() > 0 || need != Claim.Need.AHEAD || mayUseCentral)
+                        && nowUs - coveredUs > Math.max(SHORT_AFTER_US, leftUs / 8)
+                        && ranges.size() < tactics.sources()) {
                     swarm.onShort();
                 }
                 return;
@@ -293,7 +299,8 @@ createdUs = env.nowUs();
 
         /** On a full line a source is not blamed for its speed, unless that is far below its share. */
         private boolean keepsUp(long nowUs) {
-            return bytesPerS > client.lineBytesPerS(around.top(segment)) / (2 * tactics.sources()) || bytes + bytesPerS * (double) (dueUs - nowUs) / 2e6 > (end - first) * chunkBytes;
+            return bytesPerS > client.lineBytesPerS(around.top(segment)) / (2 * tactics.sources())
+                    || bytes + bytesPerS * (double) (dueUs - nowUs) / 2e6 > (end - first) * chunkBytes;
         }
 
         @Override

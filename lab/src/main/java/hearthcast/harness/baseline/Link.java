@@ -10,8 +10,8 @@ final class Link {
     final long id;
     final boolean far;
     final long advertisedBytesPerS;
-/** The mask of the chunks that it has of a segment on the top rung. */
-final int chunks;
+    /** The mask of the chunks that it has of a segment on the top rung. */
+    final int chunks;
 
     long address;
     double bytesPerS;
@@ -31,7 +31,7 @@ final int chunks;
     Link(long id, boolean live, boolean far, long advertisedBytesPerS, long measuredBytesPerS) {
         this.id = id;
         this.far = far;
-chunks = live ? Stripes.chunks(id) : -1;
+        chunks = live ? Stripes.chunks(id) : -1;
         this.advertisedBytesPerS = advertisedBytesPerS;
         this.bytesPerS = (double) measuredBytesPerS;
     }
@@ -41,8 +41,8 @@ chunks = live ? Stripes.chunks(id) : -1;
     }
 
     /** The mask of the segment's chunks that it offers. */
-int offers(long segment, boolean lowest) {
-boolean has = connected && ((lowest ? lowestSegments : topSegments) & bit(segment)) != 0;
-return !has ? 0 : lowest ? -1 : chunks;
+    int offers(long segment, boolean lowest) {
+        boolean has = connected && ((lowest ? lowestSegments : topSegments) & bit(segment)) != 0;
+        return !has ? 0 : lowest ? -1 : chunks;
     }
 }

@@ -22,14 +22,14 @@ public final class Player implements Node, Viewer {
     /** With this little time left, it does not wait for central to say no. */
     private static final int LAST_CHANCE_US = 1_400_000;
 
-private static final int CLOSE_CALL_US = 400_000;
+    private static final int CLOSE_CALL_US = 400_000;
     /** A segment this nearly whole is kept going beside its stand-in. */
     private static final double NEARLY_WHOLE = 0.3;
 
     /** A player that has peers and has not failed lately waits until this share of the usual time is left. */
-private static final double PATIENCE = 0.72;
+    private static final double PATIENCE = 0.72;
 
-private static final int FEW_HOLDERS = 3;
+    private static final int FEW_HOLDERS = 3;
     private static final int WARY_US = 10_000_000;
 
     private final Client client;
@@ -44,7 +44,7 @@ private static final int FEW_HOLDERS = 3;
     private long askedDueUs;
     private boolean starting;
     /** About how many segments the next failure keeps it on the lowest rung. */
-private double stay;
+    private double stay;
 
     private int segmentsToStay;
     private long waryUntilUs;
@@ -81,7 +81,7 @@ private double stay;
         } else if (top != null) {
             around.counters().increment(BaselineCounter.STEPPED_DOWN);
             waryUntilUs = Math.max(waryUntilUs, top.wasTurnedAway() ? env.nowUs() + WARY_US : 0);
-client.stop(top);
+            client.stop(top);
             ahead.set(ahead.indexOf(top), client.start(chosen, Claim.Need.PROMISED, top.dueUs, this::settle));
             client.work();
         }
@@ -169,11 +169,15 @@ client.stop(top);
             return !isWary();
         }
         Download current = requests.isEmpty() ? null : requests.getLast().download;
-boolean live = around.isLive(segment);
-        boolean behind = current != null && env.nowUs() - current.createdUs > Client.URGENT_US && !current.arrivesBy(askedDueUs - Client.URGENT_US / 3);
+        boolean live = around.isLive(segment);
+        boolean behind = current != null
+                && env.nowUs() - current.createdUs > Client.URGENT_US
+                && !current.arrivesBy(askedDueUs - Client.URGENT_US / 3);
         boolean overdue = env.nowUs() - top.createdUs > Client.URGENT_US && top.wasTurnedAway();
-        boolean alone = live ? top.holders() < FEW_HOLDERS && current != null : top.holders() < FEW_HOLDERS && top.wasTurnedAway();
-        if (behind || alone || overdue || isWary()) System.err.println("DBG adv "+(env.wallMs()/1000-1799096400L)+" behind="+behind+" alone="+alone+" overdue="+overdue+" wary="+isWary()+" holders="+top.holders()+" line="+(int)(client.lineBytesPerS(segment)/125000)+" miss="+top.missingShare()+" age="+(env.nowUs()-top.createdUs)/1000+" title="+SegmentKey.title(segment));
+        boolean alone = live
+                ? top.holders() < FEW_HOLDERS && current != null
+                : top.holders() < FEW_HOLDERS && top.wasTurnedAway();
+
         return !behind && !alone && !overdue && !isWary();
     }
 
@@ -193,7 +197,7 @@ boolean live = around.isLive(segment);
     private void onTopRungFailed() {
         waryUntilUs = env.nowUs() + around.jittered(WARY_US);
         segmentsToStay = (int) (stay * (0.5 + env.random().nextDouble()));
-stay = Math.min(around.tactics().longestStay(), 2 * stay + 1);
+        stay = Math.min(around.tactics().longestStay(), 2 * stay + 1);
     }
 
     private final class Request {
@@ -234,8 +238,8 @@ stay = Math.min(around.tactics().longestStay(), 2 * stay + 1);
                 onTopRungFailed();
             }
             if (played == null) {
-System.err.println("DBG ref "+(env.wallMs()/1000-1799096400L)+" seg="+SegmentKey.format(download.segment)+" away="+download.wasTurnedAway()+" holders="+download.holders()+" line="+(int)(client.lineBytesPerS(asked)/125000)+" miss="+download.missingShare()+" age="+(env.nowUs()-download.createdUs)/1000+(standIn==null?"":" SI age="+(env.nowUs()-standIn.createdUs)/1000+" h="+standIn.holders()+" miss="+standIn.missingShare()));
-requester.onRefused(download.heldBytes() > 0 ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY, 0);
+
+                requester.onRefused(download.heldBytes() > 0 ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY, 0);
             } else {
                 requester.onPlayed(played.segment, played.content(), played.centralBytes());
             }
@@ -244,12 +248,12 @@ requester.onRefused(download.heldBytes() > 0 ? Refusal.TOO_SLOW : Refusal.NO_CAP
 
         private boolean isFailing(long leftUs) {
             boolean failedLately = stay > 0.5;
-double dropUs = around.tactics().dropUs() * (failedLately || download.holders() == 0 ? 1 : PATIENCE);
-boolean hopeless = download.wasTurnedAway() && leftUs < dropUs;
+            double dropUs = around.tactics().dropUs() * (failedLately || download.holders() == 0 ? 1 : PATIENCE);
+            boolean hopeless = download.wasTurnedAway() && leftUs < dropUs;
             if (leftUs < LAST_CHANCE_US) {
-return !download.arrivesBy(download.dueUs - CLOSE_CALL_US);
-}
-return hopeless && !download.arrivesBy(download.dueUs);
+                return !download.arrivesBy(download.dueUs - CLOSE_CALL_US);
+            }
+            return hopeless && !download.arrivesBy(download.dueUs);
         }
 
         private void stepDown() {

@@ -4,11 +4,11 @@ import hearthcast.core.Env;
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import hearthcast.core.transfer.Chunks;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -35,7 +35,7 @@ final class Relay {
     private final TreeSet<Long> held = new TreeSet<>();
     private final TreeMap<Long, Download> coming = new TreeMap<>();
     private int first;
-private int newest = -1;
+    private int newest = -1;
 
     Relay(Client client, Cache cache, long swarm, Runnable onStored) {
         this.client = client;
@@ -72,16 +72,17 @@ private int newest = -1;
     void onOrder(int published, boolean seed) {
         boolean fresh = newest < 0;
         if (live) {
-first = fresh && !seed ? Math.max(0, published - 1) : first;
-advance(published);
+            first = fresh && !seed ? Math.max(0, published - 1) : first;
+            advance(published);
         } else {
             int end = Math.min(around.track(swarm).segments(), Shelf.runEnd(SegmentKey.sequence(swarm)));
             for (int sequence = SegmentKey.sequence(swarm); sequence < end; sequence++) {
                 want(sequence);
             }
         }
-        coming.forEach((segment, download) ->
-                download.mayUseCentral |= seed && (fresh || SegmentKey.sequence(segment) == published) && (!live || download.wanted != -1 || Stripes.of(client.id) % 2 == 0));
+        coming.forEach((segment, download) -> download.mayUseCentral |= seed
+                && (fresh || SegmentKey.sequence(segment) == published)
+                && (!live || download.wanted != -1 || Stripes.of(client.id) % 2 == 0));
     }
 
     /** A neighbour's holdings show how far a live stream has got. */
@@ -105,12 +106,12 @@ advance(published);
     void drop() {
         coming.values().forEach(client::stop);
         held.forEach(this::discard);
-}
+    }
 
-private void discard(long segment) {
-cache.remove(segment);
-cache.unrelay(segment, Chunks.first(Stripes.chunks(client.id)));
-}
+    private void discard(long segment) {
+        cache.remove(segment);
+        cache.unrelay(segment, Chunks.first(Stripes.chunks(client.id)));
+    }
 
     private void advance(int published) {
         newest = Math.max(newest, published);
@@ -122,7 +123,7 @@ cache.unrelay(segment, Chunks.first(Stripes.chunks(client.id)));
         for (long segment : new ArrayList<>(held)) {
             if (SegmentKey.sequence(segment) <= newest - LIVE_KEPT) {
                 held.remove(segment);
-discard(segment);
+                discard(segment);
             }
         }
         for (int sequence = Math.max(first, newest - LIVE_FETCHED + 1); sequence <= newest; sequence++) {
@@ -150,10 +151,14 @@ discard(segment);
 
     private void store(long segment) {
         Download download = Objects.requireNonNull(coming.remove(segment));
-Segment content = download.content();
-        if (download.wanted == -1) {cache.put(segment, content);} else {cache.relay(segment, Chunks.first(download.wanted), Chunks.rangeEnd(download.wanted), content);}
+        Segment content = download.content();
+        if (download.wanted == -1) {
+            cache.put(segment, content);
+        } else {
+            cache.relay(segment, Chunks.first(download.wanted), Chunks.rangeEnd(download.wanted), content);
+        }
         client.witness.copyStored(segment, content.content().length);
-        held.add(segment);if(live&&SegmentKey.track(segment)==0)System.err.println("DBG st "+SegmentKey.sequence(segment)+" "+(env.wallMs()-1799096400000L)+" "+client.uplinkBytesPerS/125000);
+        held.add(segment);
         onStored.run();
     }
 }

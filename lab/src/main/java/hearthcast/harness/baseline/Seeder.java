@@ -39,7 +39,7 @@ public final class Seeder implements Node, Source {
     private long announceAtUs;
     private long busyUs;
 
-    private record Slot(long sinceUs, long dueUs, int priority,  Runnable cutOff) {}
+    private record Slot(long sinceUs, long dueUs, int priority, Runnable cutOff) {}
 
     private record Follower(long address, long swarm, long sinceUs) {}
 
@@ -65,7 +65,7 @@ public final class Seeder implements Node, Source {
         Claim claim = Claim.of(ticket);
         boolean lowest = segment == around.lowest(segment);
 
-Slot slot = new Slot(nowUs, nowUs + claim.leftUs(), claim.priority(lowest), cutOff);
+        Slot slot = new Slot(nowUs, nowUs + claim.leftUs(), claim.priority(lowest), cutOff);
         if (!((relay != null && relay.holds(segment)) || shelved(segment)) || !makeRoom(slot)) {
             return null;
         }
@@ -81,9 +81,9 @@ Slot slot = new Slot(nowUs, nowUs + claim.leftUs(), claim.priority(lowest), cutO
             case WHICH_SHELVES -> sendShelves(from);
             case INTRODUCE -> greet(words[1], words[0]);
             case PING -> {
-greet(from, words[0]);
-client.onPing(from, words);
-}
+                greet(from, words[0]);
+                client.onPing(from, words);
+            }
             case RELAY -> onOrder(words[0], (int) words[1], words[2] == 1);
             case HAVE -> {
                 Relay relay = relay(words[1]);
@@ -115,7 +115,7 @@ client.onPing(from, words);
     }
 
     private boolean makeRoom(Slot wanted) {
-        
+
         if (uploads.size() < box.offer().slots()) {
             return true;
         }

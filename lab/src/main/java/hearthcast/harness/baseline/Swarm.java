@@ -20,7 +20,7 @@ final class Swarm {
     private static final int KEEP_OPEN_US = 9_000_000;
     private static final int DOUBT_EVERY_US = 3_000_000;
     private static final int MOST_LINKS = 48;
-private static final int LEAST_PER_STRIPE = 3;
+    private static final int LEAST_PER_STRIPE = 3;
     private static final double FAR_WEIGHT = 0.05;
 
     /** Why a client asks. */
@@ -37,8 +37,8 @@ private static final int LEAST_PER_STRIPE = 3;
     private final Env env;
     private final List<Link> links = new ArrayList<>();
     private final boolean live;
-private final int listSize;
-private int asks;
+    private final int listSize;
+    private int asks;
     private int rank;
     private long tracker;
     private long undecidedSinceUs = NEVER;
@@ -57,8 +57,8 @@ private int asks;
         this.env = around.env();
         this.key = key;
         live = around.isLive(key);
-listSize = around.tactics().listSize() * (live && !client.copies ? 2 : 1);
-rank = live ? 0 : env.random().nextInt(2);
+        listSize = around.tactics().listSize() * (live && !client.copies ? 2 : 1);
+        rank = live ? 0 : env.random().nextInt(2);
     }
 
     /** Keeps enough peers, and returns when to call again. */
@@ -137,10 +137,10 @@ rank = live ? 0 : env.random().nextInt(2);
         boolean many = nowUs - silentUs < DOUBT_EVERY_US && nowUs - doubtedUs > DOUBT_EVERY_US;
         silentUs = nowUs;
         if (many) {
-doubtedUs = nowUs;
-asks = Math.min(asks, 2);
-askAgainUs = Math.min(askAgainUs, nowUs + CONNECTING_US);
-}
+            doubtedUs = nowUs;
+            asks = Math.min(asks, 2);
+            askAgainUs = Math.min(askAgainUs, nowUs + CONNECTING_US);
+        }
         for (Link link : links) {
             if (link == silent || (many && link.connected)) {
                 link.connected = false;
@@ -171,9 +171,11 @@ askAgainUs = Math.min(askAgainUs, nowUs + CONNECTING_US);
     }
 
     /** How many peers have the rarest of these chunks. */
-int holders(long segment, boolean lowest, int chunks) {
+    int holders(long segment, boolean lowest, int chunks) {
         int fewest = Integer.MAX_VALUE;
-        for (int chunk = 0; chunk < Chunks.COUNT; chunk += live && !lowest ? Chunks.COUNT / Stripes.COUNT : Chunks.COUNT) {
+        for (int chunk = 0;
+                chunk < Chunks.COUNT;
+                chunk += live && !lowest ? Chunks.COUNT / Stripes.COUNT : Chunks.COUNT) {
             int count = 0;
             for (Link link : links) {
                 count += link.offers(segment, lowest) >>> chunk & 1;
@@ -211,7 +213,11 @@ int holders(long segment, boolean lowest, int chunks) {
         rank += (unanswered && !askedFar) || (asks > 0 && !live && !askedFar) ? 1 : 0;
         int regions = around.regions().size();
         int region = HomeId.region(client.id);
-        askedFar = around.tactics().neighbours() && regions > 1 && asks >= 2 && !askedFar && (!live || ((asks > 4 || nowUs - doubtedUs < 2L * LONGEST_BACKOFF_US) && connected() < listSize / 3));
+        askedFar = around.tactics().neighbours()
+                && regions > 1
+                && asks >= 2
+                && !askedFar
+                && (!live || ((asks > 4 || nowUs - doubtedUs < 2L * LONGEST_BACKOFF_US) && connected() < listSize / 3));
         if (askedFar) {
             around.counters().increment(BaselineCounter.NEIGHBOUR_ASKED);
             region = (region + env.random().nextInt(1, regions)) % regions;
@@ -232,7 +238,8 @@ int holders(long segment, boolean lowest, int chunks) {
                 Message.Type.ASK,
                 client.id,
                 client.ipv6,
-                key, listSize,
+                key,
+                listSize,
                 (client.copies ? Reason.COPYING : reason).ordinal());
     }
 

@@ -36,5 +36,5 @@ public record Tactics(
 
     /** After p2p-media-loader, whose own 2 s of silence is too long for a deadline of 4 s. */
     public static final Tactics TRACKER =
-            new Tactics(false, 3, 240_000, 0.6, 16, 6, true, 2_800_000, 3_300_000, 4, 200_000,  1.8, 0.07);
+            new Tactics(false, 3, 240_000, 0.6, 16, 6, true, 2_800_000, 3_300_000, 4, 200_000, 1.8, 0.07);
 }

@@ -107,13 +107,15 @@ public final class Tracker implements Node {
         Swarm.Reason reason = Swarm.Reason.values()[(int) words[4]];
         List<Peer> relays = crowds.onAsk(swarm, client, reason, !named.isEmpty());
         boolean oneStripe = reason == Swarm.Reason.COPYING && around.isLive(swarm);
-// Relays have more to spare than the holders whose shortage called for them.
+        // Relays have more to spare than the holders whose shortage called for them.
         int relaysWanted = Math.min(relays.size(), Math.max(wanted - named.size(), wanted / 2));
         named.subList(Math.min(named.size(), wanted - relaysWanted), named.size())
                 .clear();
         for (int i = 0; i < Math.min(relays.size(), MAX_EXAMINED) && named.size() < wanted; i++) {
             Peer relay = draw(relays, i);
-            if (relay.isAlive(env.nowUs()) && relay.id != client && (!oneStripe || Stripes.of(relay.id) == Stripes.of(client))) {
+            if (relay.isAlive(env.nowUs())
+                    && relay.id != client
+                    && (!oneStripe || Stripes.of(relay.id) == Stripes.of(client))) {
                 named.add(relay);
             }
         }

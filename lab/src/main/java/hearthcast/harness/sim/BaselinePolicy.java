@@ -39,7 +39,8 @@ record BaselinePolicy(String name, Tactics tactics) implements Policy {
         if (box == null) {
             return new HomeCore(player, player, (_, _, _, _) -> null, around.counters());
         }
-        Seeder seeder = new Seeder(new Client(around, me.id(), transport, witness, box.offer().uplinkBytesPerS()), box);
+        Seeder seeder = new Seeder(
+                new Client(around, me.id(), transport, witness, box.offer().uplinkBytesPerS()), box);
         return new HomeCore(seeder, player, seeder, around.counters());
     }
 
