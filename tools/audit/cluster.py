@@ -2,8 +2,10 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -31,6 +33,26 @@ def parse_metrics(page):
     return {name: float(value) for name, value in pairs}
 
 
+def free_ports(count):
+    """The first of so many in a row, below those that the kernel hands out."""
+    while True:
+        base = random.randrange(10_000, 30_000)
+        with contextlib.suppress(OSError):
+            for port in range(base, base + count):
+                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                    with socket.socket(type=kind) as probe:
+                        probe.bind(("127.0.0.1", port))
+            return base
+
+
+def layout(host, origins):
+    """A cluster.toml. Each server takes up to four ports."""
+    roles = ["control"] * 3 + ["ledger"] * 3 + ["origin"] * origins + ["region.scheduler"] * 2
+    base = free_ports(4 * len(roles))
+    servers = (f'[[{role}]]\nhost = "{host}"\nport = {base + 4 * n}\n' for n, role in enumerate(roles))
+    return '[central]\ncap_mbps = 400\n[[region]]\nname = "local"\n' + "".join(servers)
+
+
 class Stuck(Exception):
     """The cluster did not reach a state that the rest of the run needs."""
 
@@ -56,7 +78,7 @@ class Node:
         self.cluster, self.name, self.data, self.arguments, self.monitor = cluster, name, data, arguments, monitor
         self.program, self.host = cluster.program, host
         self.copy = cluster.out / "old-disks" / name
-        self.process, self.run, self.id, self.gateway = None, 0, None, None
+        self.process, self.run, self.id, self.gateway, self.port = None, 0, None, None, None
 
     def inside(self):
         """Sockets made meanwhile are on this node's network."""
@@ -131,13 +153,14 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, out, program=LAUNCHER, config=None):
+    def __init__(self, out, program=LAUNCHER, origins=1, host="127.0.0.1"):
         self.out, self.folder, self.program = out, out / "cluster", program
         (out / "logs").mkdir(parents=True)
         self.record = Record(out / "record.jsonl")
         self.nodes, self.closed = [], threading.Event()
-        self.command("init", *(["--config", config] if config else []))
-        self.config = config = tomllib.loads((self.folder / "cluster.toml").read_text())
+        (out / "cluster.toml").write_text(layout(host, origins))
+        self.command("init", "--config", out / "cluster.toml")
+        config = tomllib.loads((out / "cluster.toml").read_text())
         region = config["region"][0]
         self.control = self.servers("control", config["control"])
         self.ledger = self.servers("ledger", config["ledger"])
@@ -149,7 +172,8 @@ class Cluster:
         for index, entry in enumerate(entries):
             data = self.folder / "data" / f"{role}-{index}"
             arguments = [role, "--cluster", self.folder, "--index", index, "--data", data, *options]
-            self.nodes.append(Node(self, data.name, data, arguments, f"http://{entry['host']}:{entry.get('metrics_port', entry['port'] + 2)}"))
+            self.nodes.append(Node(self, data.name, data, arguments, f"http://{entry['host']}:{entry['port'] + 2}"))
+            self.nodes[-1].port = entry["port"]
         return self.nodes[-len(entries) :]
 
     def box(self, name, *options, host=None):

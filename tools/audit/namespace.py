@@ -7,9 +7,9 @@ import sys
 OUTER = "AUDIT_OUTER_NETWORK"
 
 
-def start(program, out, log):
+def start(arguments, log):
     environment = os.environ | {OUTER: os.readlink("/proc/self/ns/net"), "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
-    command = ["unshare", "--map-root-user", "--net", "--mount", sys.executable, "-B", program, out]
+    command = ["unshare", "--map-root-user", "--net", "--mount", sys.executable, "-B", *arguments]
     return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
 

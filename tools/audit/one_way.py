@@ -70,8 +70,8 @@ def accompany(drill, out):
                     print(json.dumps({"kind": "healed", "cut": number, "dropped": heal(number)}), file=file)
 
 
-def perform(out):
-    drill = subprocess.Popen([LAUNCHER, "drill", SCENARIO, "--out", out])
+def perform(out, options):
+    drill = subprocess.Popen([LAUNCHER, "drill", SCENARIO, "--out", out, *options])
     try:
         accompany(drill, out)
         drill.wait()
@@ -95,4 +95,4 @@ RULES = drill_rules.RULES | {one_way: [lambda r: r["healed"].pop()]}
 
 if __name__ == "__main__":
     namespace.enter()
-    perform(Path(sys.argv[1]))
+    perform(Path(sys.argv[1]), sys.argv[2:])

@@ -21,16 +21,14 @@ import network
 
 BOX_ROUTERS = ("cone", "restricted", "port-restricted", "bare", "symmetric")
 HOME_ROUTERS = ("port-restricted", "symmetric", "cone")
-SERVERS = {"control": (7000, 3), "ledger": (7200, 3), "origin": (7400, 2), "region.scheduler": (7500, 2)}
 LOWERED_CAP_MBPS = 123
-
-
-def write_config(file):
-    text = '[central]\ncap_mbps = 400\n[[region]]\nname = "local"\n'
-    for role, (port, count) in SERVERS.items():
-        text += "".join(f'[[{role}]]\nhost = "{network.SERVER_IPV4}"\nport = {port + 10 * n}\n' for n in range(count))
-    file.write_text(text)
-    return file
+PAID_FOR = {
+    ("first", "second"): ("links fail", "unsettled"),
+    ("after-replay",): (),
+    ("third",): ("control restored",),
+    ("rotation",): ("before rotation",),
+    ("fourth",): ("unreconciled",),
+}
 
 
 class Story:
@@ -52,9 +50,7 @@ class Story:
             link = f'"to{self.routers[node.name].number}"'
             coming, going, through = f"iifname {link} drop", f"oifname {link} drop", f"iifname {link} drop; oifname {link} drop"
         else:
-            role, index = node.name.split("-")
-            port = SERVERS.get(role, SERVERS["region.scheduler"])[0] + 10 * int(index)
-            coming, going, through = f'iifname != "lo" th dport {port} drop', f'oifname != "lo" th sport {port} drop', "accept"
+            coming, going, through = f'iifname != "lo" th dport {node.port} drop', f'oifname != "lo" th sport {node.port} drop', "accept"
         table, hooks = node.name.replace("-", "_"), {"input": coming, "output": going, "forward": through}
         chains = "".join(f"chain on_{hook} {{ type filter hook {hook} priority 0; {rule}; }}; " for hook, rule in hooks.items())
         namespace.nft(f"table inet {table} {{ {chains} }}")
@@ -71,6 +67,18 @@ class Story:
             player.start()
             yield
             player.join()
+
+    @contextlib.contextmanager
+    def unsettled(self, name):
+        """Meanwhile boxes hold the receipts of a whole play, and cannot reach the ledger."""
+        with contextlib.ExitStack() as cuts:
+            for node in self.cluster.ledger:
+                cuts.enter_context(self.cut(node))
+            with self.playing(name, 10):
+                pass
+            sleep(4)
+            self.record.add("held", label=name, receipts=sum(box.metrics()["box_receipts_held"] for box in self.boxes))
+            yield
 
     def settle(self, label):
         self.cluster.settle(label, self.boxes)
@@ -129,14 +137,8 @@ class Story:
     def pay_and_restore(self):
         """After the backup, receipts are credited and paid. Then the ledger returns to it, and boxes to disks that still hold them."""
         cluster = self.cluster
-        with contextlib.ExitStack() as cuts:
-            for node in cluster.ledger:
-                cuts.enter_context(self.cut(node))
-            with self.playing("unsettled", 10):
-                pass
-            sleep(4)
+        with self.unsettled("unsettled"):
             for box in self.boxes:
-                self.record.add("held", node=box.name, receipts=box.metrics()["box_receipts_held"])
                 box.save_disk()
         self.settle("paid")
         self.close("second")
@@ -163,6 +165,22 @@ class Story:
         self.settle("after control")
         self.close("third")
 
+    def retire_keys(self):
+        """Receipts wait while the key that minted them is replaced and retired."""
+        cluster = self.cluster
+
+        def rekeyed():
+            return sum(node.metrics()["control_rekeyed_total"] for node in cluster.control)
+
+        with self.unsettled("before rotation"):
+            before = rekeyed()
+            cluster.command("rotate-keys", "--over-s", 1)
+            cluster.wait("new keys in all homes", lambda: rekeyed() >= before + len(self.boxes + self.homes))
+            cluster.command("rotate-keys", "--retire")
+        self.settle("rotated")
+        self.close("rotation")
+        sleep(30)  # Boxes lend nothing for half a minute.
+
     def restore_without_payouts(self):
         cluster = self.cluster
         shutil.move(cluster.folder / "payouts", cluster.out / "lost-payouts")
@@ -178,10 +196,9 @@ class Story:
 
 def perform(out):
     network.start_hop(ipv6=False)
-    out.mkdir()
-    cluster = Cluster(out, config=write_config(out / "cluster.toml"))
+    cluster = Cluster(out, origins=2, host=network.SERVER_IPV4)
     s = Story(cluster)
-    cluster.perform(s.set_up, s.links_fail, s.pay_and_restore, s.restore_control, s.restore_without_payouts)
+    cluster.perform(s.set_up, s.links_fail, s.pay_and_restore, s.restore_control, s.retire_keys, s.restore_without_payouts)
 
 
 def right_bytes(r):
@@ -222,15 +239,13 @@ def copies_are_credited(r):
 
 def payouts(r):
     """Each period, the viewers' bytes that it paid, and the least and most that clients got from peers in its time."""
-    stories = {("first", "second"): ("links fail", "unsettled"), ("after-replay",): (), ("third",): ("control restored",), ("fourth",): ("unreconciled",)}
-    for periods, phases in stories.items():
+    for periods, phases in PAID_FOR.items():
         least, most = delivered([q for name in phases for q in during(r, name)])
         yield "+".join(periods), sum(total(first(r["period"], name=name), VIEWERS) for name in periods), least, most
 
 
 def paid_once(r):
-    if not sum(held["receipts"] for held in r["held"]):
-        yield "no box had receipts to replay"
+    yield from (f"{held['label']}: no box held a receipt" for held in r["held"] if not held["receipts"])
     for name, paid, least, most in payouts(r):
         if not least * (1 - CREDIT_SLACK) <= paid <= most * (1 + CREDIT_SLACK):
             yield f"{name} paid {paid} bytes for viewers, who got {least} to {most}"

@@ -5,12 +5,13 @@ from time import sleep
 
 from cluster import LAUNCHER, Cluster
 from drill_rules import first, group
-from gateway_rules import ANSWER_S, EGRESS, UPLOADED, balances, during, finished, other_bytes, phase, served, show, source, undocumented
+from gateway_rules import ANSWER_S, EGRESS, UPLOADED, balances, during, finished, killed, other_bytes, served, show, source, undocumented
 from viewers import RUNGS, SEGMENTS, Viewers, paths, stored, write_package
 
 EDITIONS = {"film": 1, "rare": 2}
 PERIODS = ("first", "second")
 LOST, ROTTEN = "high/5.ts", "high/40.ts"
+ROTTEN_ON_ONE = ("high/20.ts", "high/21.ts")
 QUICK_S = 2  # What docs/origins.md allows even a source that hangs.
 FEW_TRIES = 50
 
@@ -18,10 +19,9 @@ FEW_TRIES = 50
 class Story:
     def __init__(self, cluster):
         self.cluster, self.record, self.phase = cluster, cluster.record, cluster.phase
-        self.servers = list(cluster.nodes)
         self.boxes = [cluster.box(f"box-{n}", "--upload-mbps", 40, "--cache-gb", 1) for n in range(4)]
         self.homes = [cluster.box(f"home-{n}", "--slots", 0) for n in range(2)]
-        self.viewers = Viewers(self.record, self.homes)
+        self.viewers, self.off = Viewers(self.record, self.homes), []
 
     def publish(self, title, *options):
         playlist = write_package(self.cluster.out / title, EDITIONS[title])
@@ -54,10 +54,10 @@ class Story:
             sleep(4)
         self.take_stock("before")
         held = {box: box.metrics()["box_receipts_held"] for box in self.boxes}
-        off = sorted(self.boxes, key=held.get)[2:]
+        self.off = sorted(self.boxes, key=held.get)[2:]
         for box in self.boxes:
-            self.record.add("held", node=box.name, receipts=held[box], uploaded=box.metrics()[UPLOADED], off=box in off)
-        for box in off:
+            self.record.add("held", node=box.name, receipts=held[box], uploaded=box.metrics()[UPLOADED], off=box in self.off)
+        for box in self.off:
             box.kill()
         for node in cluster.ledger:
             node.start()
@@ -68,49 +68,53 @@ class Story:
         node.restart()
         self.cluster.wait_ready(node)
 
-    def upgrade_servers(self):
-        cluster = self.cluster
+    def upgrade_running(self):
+        """Homes talk only to schedulers and origins of their own version, so half of those go before them, and half after."""
+        cluster, origins, schedulers = self.cluster, self.cluster.origins, self.cluster.schedulers
+        on = [box for box in self.boxes if box not in self.off]
+        homes = [node for pair in zip(on, self.homes) for node in pair]
         self.viewers.start(2)
-        for node in cluster.ledger + cluster.origins + cluster.schedulers + cluster.control:
+        for node in [*cluster.ledger, origins[0], schedulers[0], *homes, origins[1], schedulers[1], *cluster.control]:
             with self.phase(f"upgrade {node.name}"):
-                drain = ["drain", "--region", "local", "--index", node.name[-1]] if node in cluster.schedulers else None
+                drain = ["drain", "--region", "local", "--index", node.name[-1]] if node is schedulers[1] else None
                 if drain:
-                    cluster.attempt(f"drain {node.name}", *drain)
+                    cluster.command(*drain)
                 self.replace(node)
                 if drain:
                     cluster.command(*drain, "--undo")
+                if node in on:
+                    sleep(15)  # Until it lends.
                 cluster.wait(f"status after {node.name}", lambda: cluster.attempt("status", "status"))
-        cluster.program = LAUNCHER
-        with self.phase("old homes, new servers"):
-            sleep(10)
         self.viewers.stop()
+        cluster.program = LAUNCHER
 
-    def upgrade_homes(self):
+    def switch_on(self):
         cluster = self.cluster
-        with self.phase("upgrade homes"):
-            for node in self.homes + self.boxes:
-                self.replace(node)
-            self.record.add("egress", label="homes upgraded", bytes=cluster.origin.metrics()[EGRESS])
+        with self.phase("switch on"):
+            for box in self.off:
+                self.replace(box)
             sleep(15)
             cluster.settle("upgraded", self.boxes)
         for period in PERIODS:
             cluster.export("after", period)
-        with self.phase("new, with origin"):
+
+    def play_from_caches(self):
+        cluster = self.cluster
+        with self.phase("new, with origins"):
             self.viewers.play(paths("high") + paths("low"), 10)
             sleep(20)
-        self.record.add("egress", label="played", bytes=cluster.origin.metrics()[EGRESS])
-        cluster.origin.kill()
+        self.record.add("egress", bytes=sum(origin.metrics()[EGRESS] for origin in cluster.origins))
+        for origin in cluster.origins:
+            origin.kill()
         self.viewers.homes = [cluster.box("home-new", "--slots", 0)]
-        self.viewers.homes[0].program = LAUNCHER
         self.viewers.homes[0].start()
         cluster.wait_ready(*self.viewers.homes)
-        with self.phase("new, without origin"):
-            self.viewers.play(paths("high")[:4], 10)
-            if self.viewers.homes[0].metrics()['viewer_bytes_total{source="peer"}']:
-                self.viewers.play(paths("high")[4:], 10)
+        with self.phase("new, without origins"):
+            self.viewers.play(paths("high"), 10)
         self.take_stock("after")
-        cluster.origin.start()
-        cluster.wait_ready(cluster.origin)
+        for origin in cluster.origins:
+            origin.start()
+        cluster.wait_ready(*cluster.origins)
         cluster.settle("end", self.boxes)
         cluster.command("ledger", "close", "third")
         cluster.export("closed")
@@ -119,31 +123,37 @@ class Story:
 
     def lose_segments(self):
         cluster, home = self.cluster, self.homes[0]
+
+        def turned_away():
+            return sum(origin.metrics()["origin_segments_missing_total"] for origin in cluster.origins)
+
         cluster.command("set", "--peer-upload", "off")  # Or boxes would copy the segments first.
         sleep(20)
         self.publish("rare")
-        files = stored(cluster.origin.data, EDITIONS["rare"])
-        files[LOST].unlink()
-        data = files[ROTTEN].read_bytes()
-        files[ROTTEN].write_bytes(data[:-9] + bytes([data[-9] ^ 1]) + data[-8:])
+        for origin, rotten_here in zip(cluster.origins, ROTTEN_ON_ONE):
+            files = stored(origin.data, EDITIONS["rare"])
+            files[LOST].unlink()
+            for file in (files[ROTTEN], files[rotten_here]):
+                data = file.read_bytes()
+                file.write_bytes(data[:-9] + bytes([data[-9] ^ 1]) + data[-8:])
         cluster.command("set", "--peer-upload", "on")
         sleep(15)
         self.viewers.fetch(home, home.gateway, "high/63.ts", title="rare")
         for path in (LOST, ROTTEN, LOST):
-            before = cluster.origin.metrics()["origin_segments_missing_total"]
+            before = turned_away()
             with self.phase("missing"):
                 self.viewers.fetch(home, home.gateway, path, title="rare")
             sleep(ANSWER_S)
-            self.record.add("tries", path=path, count=cluster.origin.metrics()["origin_segments_missing_total"] - before)
+            self.record.add("tries", path=path, count=turned_away() - before)
         with self.phase("beside the missing"):
-            for path in ("high/3.ts", "high/4.ts", "high/6.ts", "high/7.ts", "high/41.ts", "low/5.ts"):
+            for path in ("high/3.ts", "high/4.ts", "high/6.ts", "high/7.ts", "high/41.ts", "low/5.ts", *ROTTEN_ON_ONE):
                 self.viewers.fetch(home, home.gateway, path, title="rare")
 
 
 def run(out, earlier):
-    cluster = Cluster(out, earlier)
+    cluster = Cluster(out, earlier, origins=2)
     s = Story(cluster)
-    cluster.perform(s.fill, s.switch_off, s.upgrade_servers, s.upgrade_homes, s.lose_segments)
+    cluster.perform(s.fill, s.switch_off, s.upgrade_running, s.switch_on, s.play_from_caches, s.lose_segments)
 
 
 def right_bytes(r):
@@ -152,8 +162,15 @@ def right_bytes(r):
 
 
 def ends_in_time(r):
-    """Of upgraded homes. The earlier release has other limits."""
-    yield from undocumented(r, [q for q in r["request"] if q["began"] > phase(r, "upgrade homes")["at"]])
+    yield from undocumented(r, r["request"])
+
+
+def upgrading(r):
+    return [q for span in r["phase"] if span["name"].startswith("upgrade ") for q in during(r, span["name"]) if not killed(r, q)]
+
+
+def viewing_goes_on(r):
+    yield from (show(q) for q in upgrading(r) if not served([q]))
 
 
 def ids_are_kept(r):
@@ -176,7 +193,7 @@ def periods_are_kept(r):
 
 
 def receipts_are_kept(r):
-    """What a box held unsettled is credited once: nobody plays between the two exports, and new copies are counted apart."""
+    """What a box held unsettled is credited once: nobody plays from those that were off, and new copies are counted apart."""
     before, after = balances(first(r["export"], label=PERIODS[-1])), {row[0]: row for row in first(r["export"], label="upgraded")["rows"]}
     if sum(held["receipts"] > 0 for held in r["held"]) < 2:
         yield "fewer than two boxes held receipts"
@@ -189,18 +206,18 @@ def receipts_are_kept(r):
 
 
 def refetched(r):
-    return first(r["egress"], label="played")["bytes"] - first(r["egress"], label="homes upgraded")["bytes"]
+    return r["egress"][0]["bytes"]
 
 
 def caches_are_kept(r):
-    """The boxes held the whole title, so the origin need send none of it. Two homes play it; a twentieth may be for urgent starts."""
+    """The boxes held the whole title, so upgraded origins need send none of it. A twentieth may be for urgent starts."""
     for label, rows in group(r["stock"], "label").items():
         if lacking := {path for rung in RUNGS for path in paths(rung)}.difference(*(row["paths"] for row in rows)):
             yield f"{label} the upgrade, no box held {len(lacking)} of the segments"
     if refetched(r) > SEGMENTS * sum(RUNGS.values()) / 20:
         yield f"the origin sent {refetched(r):.0f} bytes, of a title of {SEGMENTS * sum(RUNGS.values())}"
-    yield from (show(q) for q in during(r, "new, with origin") if q["status"] != 200)
-    yield from (f"with no origin: {show(q)}" for q in during(r, "new, without origin") if source(q) != "peer")
+    yield from (show(q) for q in during(r, "new, with origins") if q["status"] != 200)
+    yield from (f"with no origin: {show(q)}" for q in during(r, "new, without origins") if source(q) != "peer")
 
 
 def missing(r):
@@ -216,10 +233,8 @@ def missing_is_refused(r):
 
 
 def summary(r):
-    steps = [span["name"] for span in r["phase"] if span["name"].startswith(("upgrade ", "old homes"))]
-    refused = {name: f"{len(qs) - len(served(qs))}/{len(qs)}" for name in steps if len(served(qs := during(r, name))) < len(qs)}
     return {
-        "refused_while_upgrading": refused,
+        "while_upgrading": dict(Counter(f"{q['status']} {source(q)}" for q in upgrading(r))),
         "held": [int(held["receipts"]) for held in r["held"]],
         "origin_bytes_after": refetched(r),
         "missing": [(round(q["at"] - q["began"], 2), q["text"].strip()) for q in missing(r)],
@@ -236,9 +251,10 @@ RULES = {
     finished: [lambda r: r["finished"].clear()],
     right_bytes: [lambda r: served(r["request"])[-1].update(sha256="")],
     ends_in_time: [lambda r: r["request"][-1].update(at=math.inf)],
+    viewing_goes_on: [lambda r: upgrading(r)[0].update(status=503)],
     ids_are_kept: [lambda r: r["box"][0].update(id="1")],
     periods_are_kept: [lambda r: r["period"][0]["rows"].pop(), lambda r: r["period"][-1]["rows"].pop()],
     receipts_are_kept: [lambda r: shift_receipts(r, -1000), lambda r: shift_receipts(r, 1)],
-    caches_are_kept: [lambda r: first(r["egress"], label="played").update(bytes=10**10)],
+    caches_are_kept: [lambda r: r["egress"][0].update(bytes=10**10)],
     missing_is_refused: [lambda r: missing(r)[0].update(at=math.inf), lambda r: r["tries"][0].update(count=1900)],
 }
