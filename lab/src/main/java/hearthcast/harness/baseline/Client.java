@@ -143,8 +143,14 @@ public final class Client {
         long top = around.top(first.segment);
         boolean narrow = !copies && peakBytesPerS < WIDE_LINE * around.bytesPerS(top);
         int most = narrow && hurried ? 1 : MOST_AT_ONCE;
+        boolean moving = false;
         for (int i = 0; i < downloads.size(); i++) {
             Download download = downloads.get(i);
+            if (copies && i < most && download.isStuck()) {
+                most++;
+                continue;
+            }
+            moving = moving || !download.isStuck();
             if (i == 0 || download.dueUs - nowUs < URGENT_US || (i < most && !isLineFull(top))) {
                 download.work(nowUs, true);
             } else if (narrow
@@ -157,7 +163,7 @@ public final class Client {
                 download.work(nowUs, false);
             }
         }
-        if (!downloads.stream().allMatch(Download::isStuck)) {
+        if (moving) {
             env.wakeAt(Math.max(sampledUs, nowUs - URGENT_TICK_US / 2) + (hurried ? URGENT_TICK_US : CALM_TICK_US));
         }
     }

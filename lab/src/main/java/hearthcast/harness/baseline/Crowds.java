@@ -24,6 +24,9 @@ final class Crowds {
     /** A run that some boxes hold is copied only for more viewers than this. */
     private static final int LEAST_SHORT_AUDIENCE = 8;
 
+    /** Of a run that no shelf has, every so many relays may use the origin, in case the first is lost. */
+    private static final int SEED_EVERY = 12;
+
     private static final int RECOUNT_US = 1_000_000;
     /** Copying on-demand video only moves the shortage when the fleet is busier than this. */
     private static final int BUSIEST_PERCENT = 50;
@@ -112,8 +115,8 @@ final class Crowds {
             } else if ((reason == Swarm.Reason.SHORT || !held)
                     && crowd.audience.size() > (held ? LEAST_SHORT_AUDIENCE : 1)
                     && loadPercent < BUSIEST_PERCENT
-                    && crowd.relays.size() < 2 * crowd.audience.size() + 2) {
-                order(swarm, crowd, !held && crowd.relays.isEmpty());
+                    && crowd.relays.size() < crowd.audience.size() / 2 + 2) {
+                order(swarm, crowd, !held && crowd.relays.size() % SEED_EVERY == 0);
             }
         }
         return crowd.relays;

@@ -178,7 +178,8 @@ public final class Player implements Node, Viewer {
                 ? top.holders() < FEW_HOLDERS && current != null
                 : top.holders() < FEW_HOLDERS && top.wasTurnedAway();
 
-        return !behind && !alone && !overdue && !isWary();
+        boolean recovered = current == null && top.holders() >= 2 * FEW_HOLDERS && !top.wasTurnedAway();
+        return !behind && !alone && !overdue && (recovered || !isWary());
     }
 
     private boolean isWary() {

@@ -74,19 +74,22 @@ final class Relay {
         if (live) {
             first = fresh && !seed ? Math.max(0, published - 1) : first;
             advance(published);
+        } else if (seed) {
+            wantRun(-1, -1);
         } else {
-            int end = Math.min(around.track(swarm).segments(), Shelf.runEnd(SegmentKey.sequence(swarm)));
-            for (int sequence = SegmentKey.sequence(swarm); sequence < end; sequence++) {
-                want(sequence);
-            }
+            client.join(swarm);
         }
         coming.forEach((segment, download) -> download.mayUseCentral |= seed
                 && (fresh || SegmentKey.sequence(segment) == published)
                 && (!live || download.wanted != -1 || Stripes.of(client.id) % 2 == 0));
     }
 
-    /** A neighbour's holdings show how far a live stream has got. */
-    void onHave(long segments) {
+    /** A neighbour's holdings show what can be copied, and how far a live stream has got. */
+    void onHave(long topSegments, long lowestSegments) {
+        if (!live) {
+            wantRun(topSegments, lowestSegments);
+        }
+        long segments = topSegments | lowestSegments;
         for (int sequence = newest + LIVE_KEPT; live && newest >= 0 && sequence > newest; sequence--) {
             if ((segments & 1L << sequence) != 0) {
                 advance(sequence);
@@ -100,7 +103,7 @@ final class Relay {
     }
 
     boolean isFetching() {
-        return live || !coming.isEmpty();
+        return live || !coming.isEmpty() || held.size() < 2 * (runEnd() - SegmentKey.sequence(swarm));
     }
 
     void drop() {
@@ -127,19 +130,29 @@ final class Relay {
             }
         }
         for (int sequence = Math.max(first, newest - LIVE_FETCHED + 1); sequence <= newest; sequence++) {
-            want(sequence);
+            want(SegmentKey.withSequence(around.lowest(swarm), sequence), -1);
+            want(SegmentKey.withSequence(swarm, sequence), -1);
         }
     }
 
-    private void want(int sequence) {
-        long top = SegmentKey.withSequence(swarm, sequence);
-        for (long segment : new long[] {around.lowest(top), top}) {
-            if (!holds(segment) && !coming.containsKey(segment)) {
-                Claim.Need need = live ? Claim.Need.RELAYED : Claim.Need.COPY;
-                Download download = client.start(segment, need, dueUs(segment), () -> store(segment));
-                download.mayUseCentral = false;
-                coming.put(segment, download);
-            }
+    private int runEnd() {
+        return Math.min(around.track(swarm).segments(), Shelf.runEnd(SegmentKey.sequence(swarm)));
+    }
+
+    private void wantRun(long topSegments, long lowestSegments) {
+        long lowest = around.lowest(swarm);
+        for (int sequence = SegmentKey.sequence(swarm), end = runEnd(); sequence < end; sequence++) {
+            want(SegmentKey.withSequence(lowest, sequence), lowestSegments);
+            want(SegmentKey.withSequence(swarm, sequence), topSegments);
+        }
+    }
+
+    private void want(long segment, long offered) {
+        if ((offered & Link.bit(segment)) != 0 && !holds(segment) && !coming.containsKey(segment)) {
+            Claim.Need need = live ? Claim.Need.RELAYED : Claim.Need.COPY;
+            Download download = client.start(segment, need, dueUs(segment), () -> store(segment));
+            download.mayUseCentral = false;
+            coming.put(segment, download);
         }
     }
 

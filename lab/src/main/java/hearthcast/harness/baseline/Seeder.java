@@ -88,7 +88,7 @@ public final class Seeder implements Node, Source {
             case HAVE -> {
                 Relay relay = relay(words[1]);
                 if (relay != null) {
-                    relay.onHave(words[2] | words[3]);
+                    relay.onHave(words[2], words[3]);
                 }
                 client.onMessage(message, from);
             }

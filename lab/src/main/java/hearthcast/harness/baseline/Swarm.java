@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** A client's peers for one run or live stream. It keeps them between segments, and asks for more when it is short. */
 final class Swarm {
     private static final long NEVER = Long.MIN_VALUE / 2;
-    private static final int ASK_TIMEOUT_US = 150_000;
+    private static final int ASK_TIMEOUT_US = 350_000;
     /** Peers that can connect have done so this long after a list. */
     private static final int CONNECTING_US = 100_000;
+
+    /** A short list may come from a busy tracker, so a few peers will do for this long. */
+    private static final int MAKE_DO_US = 3_000_000;
 
     private static final int LONGEST_BACKOFF_US = 8_000_000;
     private static final int KEEP_OPEN_US = 9_000_000;
@@ -77,6 +80,9 @@ final class Swarm {
         if (hasEnough() && nowUs < renewUs) {
             return keptOpenUs + KEEP_OPEN_US + 1;
         }
+        if (!live && connected() >= 2 && nowUs < askedUs + MAKE_DO_US) {
+            return askedUs + MAKE_DO_US;
+        }
         if (nowUs >= askAgainUs) {
             ask(Reason.PLAYING);
         }
@@ -110,7 +116,7 @@ final class Swarm {
         if (link == null) {
             link = new Link(id, live, far, advertisedBytesPerS, measuredBytesPerS);
             links.add(link);
-        } else if (link.connected || env.nowUs() - link.pingedUs < ASK_TIMEOUT_US) {
+        } else if (link.connected || env.nowUs() - link.pingedUs < CONNECTING_US) {
             return;
         }
         link.address = address;

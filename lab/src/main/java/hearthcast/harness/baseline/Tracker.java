@@ -19,7 +19,7 @@ public final class Tracker implements Node {
     private static final int TICK_US = 100_000;
     private static final int MAX_EXAMINED = 600;
     private static final int LONGEST_ECHO_US = 30_000;
-    private static final double LEAST_LIST_SHARE = 0.1;
+    private static final double LEAST_LIST_SHARE = 0.15;
 
     private final Surroundings around;
     private final Env env;
@@ -63,7 +63,7 @@ public final class Tracker implements Node {
 
     @Override
     public void onWake() {
-        listShare = Math.clamp(keepingUp ? listShare + 0.03 : listShare * 0.8, LEAST_LIST_SHARE, 1);
+        listShare = Math.clamp(keepingUp ? listShare + 0.03 : listShare * 0.7, LEAST_LIST_SHARE, 1);
         keepingUp = false;
         Message.send(env, address, Message.Type.ECHO, env.nowUs());
         env.wakeAt(env.nowUs() + TICK_US);
