@@ -7,6 +7,7 @@ import hearthcast.cluster.RegionSpec;
 import hearthcast.wire.Router;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -86,10 +87,16 @@ public record Fleet(List<ServerStatus> schedulers) {
             }
         }
         // An unanswered home tries one shard after another, and each counts it.
-        double strangers = sum("scheduler_homes_other_version");
-        if (strangers > 0) {
-            lines.add("Up to %,.0f homes speak another version of the protocol, and get no service."
-                    .formatted(strangers));
+        DoubleSummaryStatistics strangers = schedulers.stream()
+                .flatMap(status -> status.samples().stream())
+                .filter(sample -> sample.name().equals("scheduler_homes_other_version"))
+                .mapToDouble(ServerStatus.Sample::value)
+                .summaryStatistics();
+        if (strangers.getSum() > 0) {
+            lines.add("Homes on another version of the protocol, which get no service: %,.0f%s in the last 2 minutes."
+                    .formatted(
+                            strangers.getMax(),
+                            strangers.getSum() > strangers.getMax() ? " to %,.0f".formatted(strangers.getSum()) : ""));
         }
         return lines;
     }

@@ -34,6 +34,7 @@ class FleetTest {
         lend(Router.SYMMETRIC, 2);
         connect(Router.PORT_RESTRICTED, 999, 1);
         counters.set(ShardCounter.NOW_HOMES_OTHER_VERSION, 3);
+        metrics.gauge("scheduler_homes_other_version", "", () -> 2, "shard", "1");
 
         assertThat(fleet().problem()).isEmpty();
         assertThat(fleet().summary())
@@ -41,7 +42,7 @@ class FleetTest {
                         "8 boxes, 75% of them reachable by most homes; 99% of 1,000 connections succeeded in the last 3 minutes.",
                         "  port_restricted  6 boxes (75%); 99% of 1,000 connections succeeded",
                         "  symmetric        2 boxes (25%); no connections reported",
-                        "Up to 3 homes speak another version of the protocol, and get no service.");
+                        "Homes on another version of the protocol, which get no service: 3 to 5 in the last 2 minutes.");
     }
 
     @Test
