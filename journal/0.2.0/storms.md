@@ -1,7 +1,7 @@
 # Storms in version 0.2.0
 
 What viewers get in an ordinary evening and in each storm, in the [simulator](../../lab/docs/simulator.md). [Drills](../../lab/docs/drills.md) repeat several of
-these on real machines, and the [baselines](../../docs/baselines.md) show what other designs get.
+these on real machines, and the [baselines](../../lab/docs/baselines.md) show what other designs get.
 
 ## Method
 
