@@ -18,7 +18,7 @@ mark is one refusal in 100,000, and the origin can carry only 1% of the bytes.
 | Option | Result |
 |---|---|
 | No hedge: wait for the lease to end | The `no-hedging` policy; figures in `docs/storms.md` |
-| Start again from the origin after a timeout | The `fastest-first` rival; figures in `docs/baselines.md` |
+| Start again from the origin after a timeout | The `fastest-first` rival; figures in `lab/docs/baselines.md` |
 | Several sources from the start | In `trade-offs.md` |
 | Project progress, and ask for only the chunks that will be missing | **Chosen.** Calm: no refusal in 1.2M requests, 0.01% of bytes wasted, 1.007 asks a request |
 

@@ -19,7 +19,7 @@ Leases must never exceed a box's slots, across scheduler failover, at 2.75M gran
 |---|---|---|
 | Replicate each grant | A commit for each decision. The ledger needs large batches and tens of milliseconds for this rate; the budget for a decision is 30 ms in all. | Not built |
 | Elect a master for each shard and fence by epoch, as Chubby does | Control comes onto the failover path, and counters break when a disk comes back old | Not built |
-| No leases: the box turns the surplus away | This is the `tracker` rival. See `docs/baselines.md`: it refuses far more once slots are scarce. | Built as a rival |
+| No leases: the box turns the surplus away | This is the `tracker` rival. See `lab/docs/baselines.md`: it refuses far more once slots are scarce. | Built as a rival |
 | The box lends to one shard for a term, and the shard leases within it | A term of idleness after a failure, and renewals | **Chosen** |
 
 ## What we changed from the first design
