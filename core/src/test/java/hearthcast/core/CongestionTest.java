@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +109,36 @@ class CongestionTest {
         roundTripMs(8);
         stage.runMs(60_000);
         assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void answersThatWaitBehindTheHomesOwnDownloadLowerNothing() {
+        play();
+        Ending.request(viewer);
+        stage.runMs(LEASE_MS);
+        Scripted download = transfers.getLast();
+        roundTripMs(450);
+        stage.transport.script = Scripted::flow;
+        Ending second = Ending.request(viewer);
+        for (int step = 0; step < 10; step++) {
+            download.chunks += 2;
+            stage.runMs(100);
+        }
+        download.complete();
+        stage.runMs(3_000);
+        assertThat(second.ends).containsExactly("PLAYED");
+        assertThat(transfers).hasSizeGreaterThan(2).allMatch(transfer -> track(transfer) == TOP);
+    }
+
+    @Test
+    void sourcesThatFallSilentInCongestionAreNotBlamed() {
+        play();
+        roundTripMs(150);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(5_000);
+        assertThat(ending.ends).containsExactly("TOO_SLOW");
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isPositive();
+        assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isZero();
     }
 
     @Test

@@ -77,7 +77,7 @@ class GrantsTest {
     void aGrantIsVoidIfItIsPresentedAgainAfterItsRunHasEnded() {
         Puppet.Run run = holder.run(SEGMENT);
         assertThat(holder.lease(run, SEGMENT)).isNotNull();
-        stage.runMs(30_000);
+        stage.runMs(60_000);
         stage.sent(RequestDecoder.TEMPLATE_ID).forEach(stage::deliver);
         assertThat(holder.lease(run, SEGMENT)).isNull();
         assertThat(holder.leases).hasSize(1);

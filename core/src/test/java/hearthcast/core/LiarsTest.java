@@ -11,6 +11,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.JoinDecoder;
@@ -84,6 +85,23 @@ class LiarsTest {
         stage.runMs(60_000);
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
         assertThat(stage.leases.getLast().chunks()).isEqualTo(32);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "NULL_VAL", mode = EnumSource.Mode.EXCLUDE)
+    void givingGrantsUpWhileUsingThemDoesNotLiftTheLimit(Purpose purpose) {
+        lend(200);
+        for (int round = 0; round < 300; round++) {
+            int known = liar.runs.size();
+            liar.ask(SEGMENT, purpose, _ -> {});
+            stage.runMs(9);
+            for (Puppet.Run run : liar.runs.subList(known, liar.runs.size())) {
+                liar.request(run, SEGMENT, 0, Chunks.COUNT);
+                liar.review(run, Outcome.UNUSED, 0);
+            }
+        }
+        assertThat(liar.runs.size()).as("128 runs, of which 16 have spares").isLessThanOrEqualTo(128 + 16 * 3);
+        assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }
 
     @ParameterizedTest

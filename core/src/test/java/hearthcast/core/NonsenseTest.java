@@ -144,7 +144,11 @@ class NonsenseTest {
         stage.transport.script = Scripted::flow;
         Ending ending = Ending.request(viewer, SEGMENT + 32);
         stage.runMs(4_000);
-        assertThat(ending.played).isEqualTo(SEGMENT + 32);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        stage.runMs(30_000);
+        Ending later = Ending.request(viewer, SEGMENT + 33);
+        stage.runMs(4_000);
+        assertThat(later.played).isEqualTo(SEGMENT + 33);
     }
 
     /** What servers tell homes is sealed too, and a stranger can only repeat it, cut it short or spoil it. */

@@ -32,6 +32,9 @@ class RoutersTest {
     private static final List<Router> KINDS =
             List.of(Router.OPEN, Router.RESTRICTED, Router.PORT_RESTRICTED, Router.SYMMETRIC);
 
+    /** Viewers spread their first greetings over two beats. */
+    private static final int LEARNING_MS = 2 * Tuning.DEFAULT.beatUs() / 1_000 + 1_000;
+
     private final Stage stage = new Stage(SHARD_A);
     private final Shard shard = stage.shard(SHARD_A);
 
@@ -52,7 +55,7 @@ class RoutersTest {
         stage.routers.add(pair.getLast(), 50);
         Home box = stage.box(1, 1);
         Home viewer = stage.viewer(50);
-        stage.runMs(13_000);
+        stage.runMs(LEARNING_MS);
         assertThat(List.of(box.router(), viewer.router())).isEqualTo(pair);
         assertThat(shard.explainBox(Stage.id(1)).router()).isEqualTo(pair.getFirst());
 
@@ -69,7 +72,7 @@ class RoutersTest {
     void everyConnectionThatAHolderReportsIsCountedOnceByTheBoxsRouter() {
         stage.routers.add(Router.RESTRICTED, 1);
         stage.box(1, 1);
-        stage.runMs(13_000);
+        stage.runMs(LEARNING_MS);
         Puppet holder = new Puppet(stage, 50);
         for (Outcome outcome : List.of(Outcome.DELIVERED, Outcome.DELIVERED, Outcome.UNUSED, Outcome.UNREACHABLE)) {
             holder.ask(SEGMENT, Purpose.PLAY, _ -> {});
@@ -90,6 +93,20 @@ class RoutersTest {
     }
 
     @Test
+    void aNewViewerBehindASymmetricRouterFindsOutInTimeForItsFirstSegment() {
+        for (int serial = 1; serial <= 40; serial++) {
+            stage.routers.add(serial <= 36 ? Router.PORT_RESTRICTED : Router.RESTRICTED, serial);
+        }
+        stage.routers.add(Router.SYMMETRIC, 50);
+        stage.lend(40, 1);
+        Home viewer = stage.viewer(50);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(viewer.router()).isEqualTo(Router.SYMMETRIC);
+    }
+
+    @Test
     void relaysAreOnlyEnlistedForViewersWhoCanReachThem() {
         Origin origin = stage.origin(50_000_000);
         for (int serial = 1; serial <= 40; serial++) {
@@ -98,6 +115,7 @@ class RoutersTest {
         stage.routers.add(Router.SYMMETRIC, 50);
         Home viewer = stage.viewer(50);
         stage.lend(40, 2);
+        stage.runMs(LEARNING_MS);
         origin.onPublished(Stage.LIVE + 10);
         stage.runMs(100);
         Ending ending = Ending.request(viewer, Stage.LIVE + 10);
@@ -115,6 +133,7 @@ class RoutersTest {
         Home neighbour = stage.viewer(50);
         Home stranger = stage.viewer(51);
         stage.lend(1, 1);
+        stage.runMs(LEARNING_MS);
 
         Ending outside = Ending.request(stranger);
         stage.runMs(4_000);

@@ -74,6 +74,8 @@ public final class Membership {
     private int rank;
     private int unanswered;
     private long dueUs;
+    private long triedUs;
+    private long retryUs = RETRY_US;
     private long heardUs;
     private long homeCheckUs = NEVER;
     private long leaveUs = NEVER;
@@ -159,6 +161,7 @@ public final class Membership {
     public void onWelcome(WelcomeDecoder message) {
         long now = link.nowUs();
         boolean isHome = message.server() == link.shard(link.me().id(), 0);
+        onRoundTrip(now - message.clockUs());
         if (message.cookie() == 0 || message.clockUs() > now || now - message.clockUs() > COOKIE_VALID_US) {
             return;
         } else if (state == State.MEMBER && isHome && shard != message.server()) {
@@ -191,6 +194,9 @@ public final class Membership {
             return false;
         } else if (ack.standing() == Standing.DRAINING) {
             leaveUs = Math.min(leaveUs, now + link.env().random().nextLong(MOVE_SPREAD_US));
+        }
+        if (unanswered == 1) {
+            onRoundTrip(now - triedUs);
         }
         beatUs = Math.clamp(ack.beatUs(), RETRY_US, mostBeatUs);
         if (state == State.JOINING || unanswered > 0) {
@@ -284,13 +290,17 @@ public final class Membership {
         }
     }
 
+    /** Behind a long queue, boxes that gave up on every shard in turn would keep the queue full by themselves. */
+    private void onRoundTrip(long tookUs) {
+        retryUs = Math.clamp(2 * tookUs, RETRY_US, COOKIE_VALID_US / 2);
+    }
+
     private void retry(long nowUs, int doublings) {
+        triedUs = nowUs;
         unanswered++;
         dueUs = nowUs
                 + Backoff.jittered(
-                        RETRY_US,
-                        Math.min(doublings, MOST_DOUBLINGS),
-                        link.env().random());
+                        retryUs, Math.min(doublings, MOST_DOUBLINGS), link.env().random());
     }
 
     private void send(boolean wantsAck, boolean leaving) {

@@ -287,6 +287,9 @@ final class Placer {
                 ? (double) segments * rung.segmentBytes() / supply.plan.box(0).bytesPerS
                 : segments * Plan.periodS(rung);
         long runUs = (long) (runS * 1e6);
+        if (runs > BOOKED_RUNS) {
+            supply.plan.dropSpares();
+        }
         answers.grant(ask, supply.plan, title, track, segments, runs > BOOKED_RUNS ? 0 : runUs);
         swarms.commit(supply.plan, SegmentKey.onTrack(ask.segment, track), title.live(), ask.nowUs + runUs, ask.nowUs);
         counters.add(ShardCounter.LEASES_RELAY, supply.plan.stripe(0) == 0 ? 0 : supply.plan.size());

@@ -87,6 +87,13 @@ final class Plan {
         covered |= chunks;
     }
 
+    /** Keeps one box even if none is booked. Stripes are not spares, since each has other chunks. */
+    void dropSpares() {
+        while (size > 1 && booked[size - 1] == 0 && stripes[size - 1] == 0) {
+            size--;
+        }
+    }
+
     /**
      * Books as few of the listed boxes as have time for the run, adds spares while the first segment is in doubt, and
      * returns whether that is enough.

@@ -116,7 +116,9 @@ final class Supply {
     private boolean mayStartRelays(Question ask, long segment, boolean originHasRoom) {
         long run = SegmentKey.withSequence(segment, Shelf.runEnd(ask.sequence()));
         return misses.count(run, nowUs) >= CROWD
-                && (held ? !striped && shortlist.size() > 0 && shortlist.get(0).load() < 1 : originHasRoom);
+                && (held
+                        ? !striped && shortlist.size() > 0 && shortlist.get(0).load() < OVERBOOKED_LOAD
+                        : originHasRoom);
     }
 
     private boolean fromShelf(Question ask, Title title, int number, double mostLoad) {

@@ -70,6 +70,7 @@ final class Asker {
     private long nextNumber;
     private long congestedUntilUs;
     private long foundBehindUs = Long.MIN_VALUE / 2;
+    private long queueUs;
     private int overdueInARow;
 
     Asker(HomeLink link, Reach reach, Downlink downlink) {
@@ -131,17 +132,27 @@ final class Asker {
 
     /** @param patient whether a second ask is worth less than the load that it would add */
     long overdueUs(Step step, boolean patient) {
-        return (step.abroad ? abroad : atHome).overdueUs() + (isCongested() || patient ? CONGESTED_WAIT_US : 0);
+        long queuesUs = downlink.restraint().isOn()
+                ? Math.max(queueUs(), downlink.restraint().silenceUs() / 2)
+                : 0;
+        return (step.abroad ? abroad : atHome).overdueUs()
+                + queuesUs
+                + (isCongested() || patient ? CONGESTED_WAIT_US : 0);
     }
 
     /** Whether shards are behind with their datagrams, so that any more than are needed would only put them further behind. */
     boolean isCongested() {
-        return link.nowUs() < congestedUntilUs;
+        return link.nowUs() < congestedUntilUs || downlink.restraint().isOn();
+    }
+
+    /** How much longer than usual the latest answer took, if it was queued and that was lately. */
+    long queueUs() {
+        return link.nowUs() < foundBehindUs + CONGESTED_US ? queueUs : 0;
     }
 
     void onOverdue(Step step) {
         link.counters().increment(HomeCounter.ASKS_OVERDUE);
-        congestedUntilUs = ++overdueInARow > 2 ? link.nowUs() + CONGESTED_US : congestedUntilUs;
+        congestedUntilUs = ++overdueInARow > 3 ? link.nowUs() + CONGESTED_US : congestedUntilUs;
         remember(suspectUntilUs, step.shard, link.nowUs() + SUSPECT_US);
     }
 
@@ -259,6 +270,7 @@ final class Asker {
                 now - ask.sentUs > 2 * Math.min(roundTrip.overdueUs(), roundTrip.leastUs()) + CONGESTED_WAIT_US / 8;
         congestedUntilUs = queued || answer.flags().congested() ? now + CONGESTED_US : congestedUntilUs;
         foundBehindUs = queued ? now : foundBehindUs;
+        queueUs = queued ? Math.min(OPEN_US, now - ask.sentUs - roundTrip.leastUs()) : 0;
         overdueInARow = 0;
         roundTrip.sample(now - ask.sentUs);
         List<Long> shards = link.ownRegion().shards();

@@ -16,10 +16,19 @@ final class Downlink {
     private static final double FULL = 0.85;
 
     private final RoundTrip toPeers = new RoundTrip(30_000);
+    private final Restraint restraint;
     private double patience = 1;
     private double peakBytesPerS;
     private int limitedReadings;
     private long lastSources;
+
+    Downlink(Restraint restraint) {
+        this.restraint = restraint;
+    }
+
+    Restraint restraint() {
+        return restraint;
+    }
 
     RoundTrip toPeers() {
         return toPeers;
@@ -69,7 +78,16 @@ final class Downlink {
      * to be a general slowness, which dropping each in turn would only feed.
      */
     long silenceUs() {
-        return (long) (Math.max(1, patience / 1.5) * (double) Math.max(LEAST_SILENCE_US, 3 * toPeers.overdueUs()));
+        long usualUs = Math.max(LEAST_SILENCE_US, 3 * toPeers.overdueUs());
+        return Math.max(restraint.silenceUs(), (long) (Math.max(1, patience / 1.5) * (double) usualUs));
+    }
+
+    /** Takes a round trip to a box. One that outlasts the silence allowed shows that boxes are being given up too soon. */
+    void onRoundTrip(long tookUs) {
+        toPeers.sample(tookUs);
+        if (tookUs > silenceUs()) {
+            patience = MOST_PATIENCE;
+        }
     }
 
     void onSilence() {

@@ -53,6 +53,7 @@ final class Fetch {
     private int receivedBytes;
     private int centralBytes;
     private int originRefusals;
+    private int stalls;
     private boolean granted;
     private boolean saturated;
 
@@ -121,6 +122,11 @@ final class Fetch {
 
     int originRefusals() {
         return originRefusals;
+    }
+
+    /** How many boxes were there, and yet fell silent. */
+    int stalls() {
+        return stalls;
     }
 
     int unverified() {
@@ -201,7 +207,7 @@ final class Fetch {
 
     /** The chunks that the transfer is not projected to deliver in good time. */
     int late(RangeTransfer transfer, long nowUs) {
-        if (!home.hedges() || saturated || timing.endUs() - nowUs < HOPELESS_US) {
+        if (!home.hedges() || saturated || home.downlink().restraint().isOn() || timing.endUs() - nowUs < HOPELESS_US) {
             return 0;
         }
         if (whole != -1 && transfer.bytesPerS() < 0) {
@@ -286,6 +292,7 @@ final class Fetch {
         boolean ownLine = speed > 0
                 && home.downlink().onSpeed(speed * 0.9, 0, 0) | home.downlink().isFull(speed);
         closedBytes += transfer.arrivedBytes();
+        stalls += transfer.hasStalled(outcome, home.nowUs()) ? 1 : 0;
         int bytes = transfer.close();
         receivedBytes += bytes;
         Peer peer = transfer.peer;

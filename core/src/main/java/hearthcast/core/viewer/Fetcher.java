@@ -34,7 +34,7 @@ public final class Fetcher implements Viewer {
     private int aheadUs;
 
     public Fetcher(HomeLink link, Reach reach, Transport transport) {
-        Downlink downlink = new Downlink();
+        Downlink downlink = new Downlink(new Restraint(link.env().random()));
         this.link = link;
         this.home =
                 new Surroundings(link, transport, new Asker(link, reach, downlink), new Alarm(link.env()), downlink);

@@ -65,6 +65,7 @@ final class Peer {
     private int unanswered;
     private long sentUs;
     private long sendUs;
+    private long echoedUs;
     private float measuredBytesPerS;
 
     Peer(
@@ -85,6 +86,7 @@ final class Peer {
         this.endUs = link.nowUs() + grant.lifeUs();
         this.idleUs = Sizes.runIdleUs(segmentMs) - Sizes.REQUEST_VALID_US;
         this.sentUs = link.nowUs() - 1;
+        this.echoedUs = sentUs;
         this.sendUs = link.nowUs();
         if (!introduction.open()) {
             transmit(true);
@@ -155,7 +157,9 @@ final class Peer {
         failed |= outcome != Outcome.UNUSED && outcome != Outcome.SLOW && outcome != Outcome.DELIVERED;
         boolean hasNews = outcome != Outcome.UNUSED || introduction.booked() != 0;
         if (hasNews && (!reviewed || outcome == Outcome.CORRUPT)) {
-            home.asker().review(introduction, outcome, measuredBytesPerS);
+            boolean excused = (outcome == Outcome.SILENT || outcome == Outcome.SLOW || outcome == Outcome.UNREACHABLE)
+                    && (home.downlink().restraint().isOn() || home.asker().queueUs() > 0);
+            home.asker().review(introduction, excused ? Outcome.UNUSED : outcome, measuredBytesPerS);
         }
         reviewed = true;
         booked = 0;
@@ -185,7 +189,9 @@ final class Peer {
             transmit(false);
             unanswered++;
             boolean hurried = home.hedges() && transfer != null && transfer.fetch.isUrgent();
-            long waitUs = home.downlink().silenceUs() / TRIES + home.alarm().lateUs(nowUs);
+            long queueUs = Math.min(home.asker().queueUs(), home.downlink().silenceUs());
+            long waitUs =
+                    home.downlink().silenceUs() / TRIES + queueUs + home.alarm().lateUs(nowUs);
             sendUs = nowUs + (hurried ? waitUs : waitUs * unanswered);
         }
         return sendUs;
@@ -207,14 +213,17 @@ final class Peer {
             sendUs = isEcho || (from == introduction.address() && unanswered > 0 && !failed) ? sendUs : now;
             unanswered = 0;
         }
-        if (isEcho && status.stampUs() == sentUs) {
-            home.downlink().toPeers().sample(Math.max(0, now - sentUs - Math.max(0, status.heldUs())));
+        if (isEcho && status.stampUs() > echoedUs) {
+            echoedUs = status.stampUs();
+            home.downlink().onRoundTrip(Math.max(0, now - echoedUs - Math.max(0, status.heldUs())));
         }
         failed &= !timedOut;
         timedOut = false;
         if (status.number() == request) {
             onProgress(status, now);
-        } else if (status.progressRaw() == Progress.LEASED.value() && transfer == null) {
+        } else if (status.progressRaw() == Progress.LEASED.value()
+                && transfer == null
+                && now - sentUs >= home.downlink().silenceUs() / 2) {
             transmit(false);
         }
         return true;

@@ -3,6 +3,7 @@ package hearthcast.core.viewer;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.wire.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** One source's part of a fetch, from the request for a lease to the last chunk, and how much of it will arrive in time. */
@@ -12,6 +13,8 @@ final class RangeTransfer {
 
     /** Less than this share of a chunk is no progress, or a source could hold a fetch up with a byte now and then. */
     private static final double LEAST_PROGRESS = 1.0 / 32;
+
+    private static final long STALL_US = 300_000;
 
     final Fetch fetch;
 
@@ -135,6 +138,13 @@ final class RangeTransfer {
 
     boolean hasStarted() {
         return seenBytes > 0;
+    }
+
+    /** Whether a box that had answered was not being heard when the transfer came to this end. */
+    boolean hasStalled(Outcome outcome, long nowUs) {
+        return peer != null
+                && peer.isConnected()
+                && (outcome == Outcome.SILENT || (outcome == Outcome.UNUSED && silentUs(nowUs) >= STALL_US));
     }
 
     long silentUs(long nowUs) {

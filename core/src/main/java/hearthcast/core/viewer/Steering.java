@@ -72,7 +72,7 @@ final class Steering {
 
     /** The best track, from this one down, that the home's own line can carry in this time. */
     int fitting(Title title, int from, long timeUs) {
-        int track = from;
+        int track = downlink.restraint().limit(title, from);
         for (int rungs = title.rungsBelow(track);
                 rungs > 0 && !downlink.carries(title.tracks().get(track).segmentBytes(), timeUs);
                 rungs--) {

@@ -110,6 +110,7 @@ final class Stream {
 
     void request(int sequence, int track, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
         long now = home.nowUs();
+        home.downlink().restraint().onRequest(now);
         steering.onRequest(sequence, track, mayDowngrade);
         sequential = sequence == position + 1 || mayDowngrade || steering.hasAdvised();
         position = sequence;
@@ -268,14 +269,21 @@ final class Stream {
         boolean lacking = fetch.originRefusals() >= MOST_ORIGIN_REFUSALS
                 && fetch.transfers().isEmpty();
         if (requester != null && fetch.isComplete()) {
-            drop(fetch);
+            end(fetch, true, nowUs);
             endings.add(() -> requester.onPlayed(fetch.segment(), fetch.content(), fetch.centralBytes()));
         } else if (requester != null && (nowUs >= fetch.timing.endUs() || lacking)) {
             Refusal reason = lacking ? Refusal.UNAVAILABLE : reason(fetch);
-            drop(fetch);
+            end(fetch, !lacking && reason != Refusal.NOT_PUBLISHED, nowUs);
             search.abandon();
             endings.add(
                     () -> requester.onRefused(reason, home.link().env().random().nextInt(500, 2_000)));
+        }
+    }
+
+    private void end(Fetch fetch, boolean wasToBeHad, long nowUs) {
+        drop(fetch);
+        if (purpose == Purpose.PLAY && wasToBeHad) {
+            home.downlink().restraint().onEnd(fetch, home.asker().queueUs(), nowUs);
         }
     }
 
@@ -435,6 +443,11 @@ final class Stream {
         int track = answer.track();
         overLimit = answer.overLimit();
         if (title.track(track) == null || title.track(answer.advised()) == null) {
+            return;
+        }
+        if (home.downlink().restraint().isOn()
+                && 3 * home.asker().queueUs() > answer.query().slackUs()) {
+            // A lease and its bytes would each take as long again, and only lengthen the queue.
             return;
         }
         boolean served = answer.covered() || answer.central() != null;

@@ -1,0 +1,165 @@
+package hearthcast.core;
+
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Assembly;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transfer;
+import hearthcast.core.transfer.Transport;
+
+/**
+ * One queue that a stage's transfers share, and perhaps its datagrams, like a congested link or a saturated host. Work that
+ * nobody waits for any more costs as much as any other, and a full queue drops what arrives.
+ */
+final class Bottleneck implements Transport {
+    private static final long ONE_WAY_US = 4_000;
+    private static final int PIECE_BYTES = 62_500;
+    private static final long PIECE_US = 50_000;
+    private static final int WINDOW_PIECES = 16;
+
+    /** In packets. A piece is one with its acknowledgement. */
+    private static final int PIECE_COST = 2;
+
+    private static final long RETRY_US = 200_000;
+
+    double packetsPerS = Double.MAX_VALUE;
+    long offeredPackets;
+
+    private final Stage stage;
+    private final long longestQueueUs;
+    private double freeAtUs;
+
+    Bottleneck(Stage stage, long longestQueueUs) {
+        this.stage = stage;
+        this.longestQueueUs = longestQueueUs;
+    }
+
+    void carry(Runnable datagram) {
+        send(1, datagram);
+    }
+
+    @Override
+    public Assembly assemble(long segment) {
+        return new Assembly() {
+            @Override
+            public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
+                return new Connection(stage.source(ticket), ticket, first, end, listener);
+            }
+
+            @Override
+            public Segment part(int first, int end) {
+                return segment();
+            }
+
+            @Override
+            public Segment segment() {
+                return new Segment(new byte[0], new byte[0]);
+            }
+        };
+    }
+
+    private boolean send(int packets, Runnable arrival) {
+        offeredPackets += packets;
+        double queueUs = Math.max(0, freeAtUs - stage.nowUs);
+        if (queueUs > longestQueueUs) {
+            return false;
+        }
+        freeAtUs = stage.nowUs + queueUs + packets * 1e6 / packetsPerS;
+        stage.after((long) freeAtUs - stage.nowUs + ONE_WAY_US, arrival);
+        return true;
+    }
+
+    /** An opening packet, a window, and retransmission with backoff. Unlike the real path, it never slows down. */
+    private final class Connection implements Transfer {
+        private final Ticket ticket;
+        private final int first;
+        private final Listener listener;
+        private final int chunkBytes;
+        private final int pieces;
+        private int end;
+        private int sentPieces;
+        private long arrivedPieces;
+        private Source.Upload upload;
+        private boolean closed;
+        private boolean stopped;
+
+        Connection(Source source, Ticket ticket, int first, int end, Listener listener) {
+            this.ticket = ticket;
+            this.first = first;
+            this.end = end;
+            this.listener = listener;
+            chunkBytes = stage.catalog.track(ticket.segment()).segmentBytes() / Chunks.COUNT;
+            pieces = Math.ceilDiv((end - first) * chunkBytes, PIECE_BYTES);
+            reliably(1, RETRY_US, () -> open(source));
+        }
+
+        @Override
+        public int verifiedChunks() {
+            return Math.min(end - first, receivedBytes() / chunkBytes);
+        }
+
+        @Override
+        public int verifiedBytes() {
+            return verifiedChunks() * chunkBytes;
+        }
+
+        @Override
+        public int receivedBytes() {
+            return Long.numberOfTrailingZeros(~arrivedPieces) * PIECE_BYTES;
+        }
+
+        @Override
+        public void shorten(int newEnd) {
+            end = newEnd;
+        }
+
+        @Override
+        public void close(int provenBytes, long proof) {
+            closed = true;
+            reliably(1, RETRY_US, () -> {
+                stopped = true;
+                if (upload != null) {
+                    // There is no ledger to take a receipt.
+                    upload.end(0, 0);
+                }
+            });
+        }
+
+        private void reliably(int packets, long retryUs, Runnable arrival) {
+            if (!stopped && !send(packets, arrival)) {
+                stage.after(retryUs, () -> reliably(packets, 2 * retryUs, arrival));
+            }
+        }
+
+        private void open(Source source) {
+            upload = stopped ? null : source.open(ticket, first, first + ticket.chunks(), () -> stopped = true);
+            if (upload == null) {
+                reliably(1, RETRY_US, () -> finish(End.TURNED_AWAY));
+            } else {
+                sendPiece();
+            }
+        }
+
+        private void sendPiece() {
+            if (sentPieces - receivedBytes() / PIECE_BYTES < WINDOW_PIECES) {
+                int piece = sentPieces++;
+                reliably(PIECE_COST, RETRY_US, () -> {
+                    arrivedPieces |= 1L << piece;
+                    if (verifiedChunks() == end - first) {
+                        finish(End.COMPLETE);
+                    }
+                });
+            }
+            if (!stopped && sentPieces < pieces) {
+                stage.after(PIECE_US, this::sendPiece);
+            }
+        }
+
+        private void finish(End how) {
+            if (!closed) {
+                listener.onEnd(how);
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package hearthcast.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A town whose shared link shrinks for a minute, behind a short queue that drops and behind long ones that delay. */
+class OverloadTest {
+    private static final double UNLIMITED = 1e9;
+
+    @ParameterizedTest
+    @CsvSource({"50, 1.2", "50, 2", "50, 3", "250, 1.2", "250, 2", "250, 3", "2000, 1.2", "2000, 2", "2000, 3"})
+    void serviceFallsNoFurtherThanCapacityAndReturnsWithIt(int queueMs, double overload) {
+        Evening.Period squeezed = squeezeAndRelease(new Evening(queueMs * 1_000L, true), overload);
+        assertThat(squeezed.asksPerRequest()).isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 1.2", "50, 3", "250, 1.2", "250, 3", "2000, 1.2", "2000, 3"})
+    void theShardsHoldBackWhenOnlyTransfersAreHeldUp(int queueMs, double overload) {
+        squeezeAndRelease(new Evening(queueMs * 1_000L, false), overload);
+    }
+
+    private static Evening.Period squeezeAndRelease(Evening evening, double overload) {
+        evening.run(8, UNLIMITED);
+        Evening.Period usual = evening.run(8, UNLIMITED);
+        evening.run(4, UNLIMITED);
+        Evening.Period onset = evening.run(12, usual.packetsPerS / overload);
+        Evening.Period squeezed = evening.run(40, usual.packetsPerS / overload);
+        double roomy = 1.4 * usual.packetsPerS;
+        evening.run(4, roomy);
+        Evening.Period relieved = evening.run(24, roomy);
+        Evening.Period recovered = evening.run(8, roomy);
+        evening.run(4, roomy);
+
+        assertThat(usual.refused + usual.downgraded).isZero();
+        assertThat(squeezed.refusedShare()).isLessThan(1 - 1 / overload);
+        assertThat(squeezed.packetsPerS).isLessThan(usual.packetsPerS);
+        assertThat(relieved.refusedShare()).isLessThan(0.01);
+        assertThat(recovered.refused).isZero();
+        assertThat(recovered.downgradedShare()).isLessThan(0.02);
+        assertThat(onset.late + squeezed.late + relieved.late).isZero();
+        return squeezed;
+    }
+}
