@@ -17,6 +17,7 @@ public abstract class HomeWitness implements Witness {
     private final Recorder recorder;
     private final LeaseLog leases;
     private final long id;
+    private long advertisedUs = Long.MIN_VALUE;
 
     protected HomeWitness(World world, long id, Recorder recorder, LeaseLog leases) {
         this.world = world;
@@ -57,7 +58,9 @@ public abstract class HomeWitness implements Witness {
 
     @Override
     public void slotsAdvertised(int slots) {
-        recorder.slots(id, nowUs(), slots);
+        // Rows have no order but their times, and a box that resumes from a pause may change its offer twice at once.
+        advertisedUs = Math.max(advertisedUs + 1, nowUs());
+        recorder.slots(id, advertisedUs, slots);
     }
 
     @Override
