@@ -144,12 +144,13 @@ def complete(r):
 def figures(r):
     ends = {end["request"]: end for end in r["ends"]}
     scored = [(ask, ends.get(ask["request"])) for ask in r["asks"] if ask["at_us"] >= r["scenario"]["warmup_s"] * SECOND]
-    played = [(int(ask["kbps"]), int(end["kbps"])) for ask, end in scored if end and end["outcome"] == "played"]
+    played = [int(end["kbps"]) for _, end in scored if end and end["outcome"] == "played"]
+    top = max(r["scenario"]["catalog"]["ladder_kbps"])
     return {
         "requests": len(scored),
         "refused_per_100k": 1e5 * (len(scored) - len(played)) / len(scored),
-        "downgraded_per_100k": 1e5 * sum(got < asked for asked, got in played) / len(scored),
-        "mean_kbps": sum(got for _, got in played) / len(scored),
+        "downgraded_per_100k": 1e5 * sum(got < top for got in played) / len(scored),
+        "mean_kbps": sum(played) / len(scored),
         "central_peak_over_cap": busiest_second(r),
     }
 
@@ -183,6 +184,11 @@ def shift_credit(r, sign):
     balance.update(receipts=balance["receipts"] + sign, bytes=balance["bytes"] + sign * receipt["bytes"])
 
 
+def skip_ask(r):
+    asks = sorted(max(group(r["asks"], "viewer").values(), key=len), key=lambda ask: ask["at_us"])
+    r["asks"].remove(asks[len(asks) // 2])
+
+
 def straddle(r):
     """Under the cap in each whole second, over it in a window across the two."""
     size = r["scenario"]["central"]["cap_mbps"] * 125_000 // 2 + 1
@@ -200,6 +206,6 @@ RULES = {
     slots: [overbook],
     credit: [lambda r: shift_credit(r, 1), lambda r: shift_credit(r, -1)],
     cap: [straddle],
-    complete: [lambda r: r["asks"].pop(len(r["asks"]) // 2), lambda r: r["faults"].clear()],
+    complete: [skip_ask, lambda r: r["faults"].clear()],
     report: [lambda r: r["report"].update(mean_kbps=r["report"]["mean_kbps"] * 1.01)],
 }
