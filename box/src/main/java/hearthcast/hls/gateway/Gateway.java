@@ -30,8 +30,8 @@ public final class Gateway implements AutoCloseable {
     /** Says where a segment came from: peer, central, mixed or cache. */
     public static final String SOURCE_HEADER = "Hearthcast-Source";
 
-    /** Players need about five paced segments to step down, and these have to be in hand when supply falls. */
-    private static final Duration READ_AHEAD = Duration.ofSeconds(24);
+    /** A shortage takes two segments to show, and players up to five more to step down. Those have to be in hand. */
+    private static final Duration READ_AHEAD = Duration.ofSeconds(32);
 
     private static final int MAX_CONNECTIONS = 256;
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** How one edition's segments are asked for, and how fast they go to the player. Thread-safe; calls block. */
 final class Playback {
@@ -25,12 +26,19 @@ final class Playback {
     /** One segment may use one part in this many of what a buffer has beyond that. */
     private static final int SPARE_PARTS = 8;
 
+    /** For a player still on the top rung. Advice flickers, and one fast segment undoes what three slow ones taught it. */
+    private static final Duration WARNING_LASTS = Duration.ofSeconds(8);
+
     private final int id;
     private final SegmentFetcher fetcher;
     private final Segments segments;
 
     /** Where the player is on each ladder, by its top track. */
     private final Map<Integer, Position> positions = new ConcurrentHashMap<>();
+
+    private volatile @Nullable Warning warning;
+
+    private record Warning(int top, int advised, long atNs) {}
 
     /** @param playsUntilNs when the player would run dry, had it never paused */
     private record Position(int sequence, long playsUntilNs) {}
@@ -85,8 +93,15 @@ final class Playback {
             return Pace.NONE;
         }
         int advised = Segments.await(fetcher.outlook(SegmentKey.of(id, top, piece.sequence() + 1)));
+        Warning last = warning;
         if (advised != top) {
             segments.onShortage();
+            warning = new Warning(top, advised, System.nanoTime());
+        } else if (track == top
+                && last != null
+                && last.top == top
+                && System.nanoTime() - last.atNs < WARNING_LASTS.toNanos()) {
+            advised = last.advised;
         }
         Position position = positions.get(top);
         long beyondShortUs = !isBrowser || position == null
