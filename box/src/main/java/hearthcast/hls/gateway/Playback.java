@@ -23,8 +23,8 @@ final class Playback {
 
     private static final Duration SHORT_BUFFER = Duration.ofSeconds(20);
 
-    /** One segment may use one part in this many of what a buffer has beyond that. */
-    private static final int SPARE_PARTS = 8;
+    /** One segment may use one part in this many of what a buffer has beyond two segments. */
+    private static final int SPARE_PARTS = 4;
 
     /** For a player still on the top rung. Advice flickers, and one fast segment undoes what three slow ones taught it. */
     private static final Duration WARNING_LASTS = Duration.ofSeconds(8);
@@ -40,8 +40,8 @@ final class Playback {
 
     private record Warning(int top, int advised, long atNs) {}
 
-    /** @param playsUntilNs when the player would run dry, had it never paused */
-    private record Position(int sequence, long playsUntilNs) {}
+    /** @param bufferNs what the player had to play at {@code askedNs}, with this segment, had it never paused */
+    private record Position(int sequence, long askedNs, long bufferNs) {}
 
     /** @param isAwaited whether a person is waiting for it, at the start or after a seek */
     record Verified(Fetched fetched, boolean isAwaited) {}
@@ -104,12 +104,14 @@ final class Playback {
             advised = last.advised;
         }
         Position position = positions.get(top);
-        long beyondShortUs = !isBrowser || position == null
+        long bufferUs = position == null ? 0 : TimeUnit.NANOSECONDS.toMicros(position.bufferNs);
+        boolean isBufferShort = bufferUs < TimeUnit.MICROSECONDS.convert(SHORT_BUFFER);
+        // Top segments are in hand and cost no supply, so a short buffer is kept for the rungs on the way down.
+        long spareUs = !isBrowser || (isBufferShort && track == top)
                 ? 0
-                : TimeUnit.NANOSECONDS.toMicros(position.playsUntilNs - System.nanoTime() - SHORT_BUFFER.toNanos());
-        long wholeUs = HandOver.delayUs(
-                title, track, advised, piece.length(), Integer.MAX_VALUE, Math.max(0, beyondShortUs / SPARE_PARTS));
-        if (beyondShortUs < 0) {
+                : Math.max(0, bufferUs - 2_000L * title.tracks().get(track).segmentMs()) / SPARE_PARTS;
+        long wholeUs = HandOver.delayUs(title, track, advised, piece.length(), Integer.MAX_VALUE, spareUs);
+        if (isBrowser && isBufferShort) {
             wholeUs = Math.max(wholeUs, HandOver.briskUs(title.tracks().get(top).kbps(), piece.length()));
         }
         return new Pace(
@@ -122,11 +124,12 @@ final class Playback {
         Position before = positions.get(ladder);
         long segmentNs = TimeUnit.MILLISECONDS.toNanos(segmentMs);
         if (before == null || Math.abs((long) sequence - before.sequence) > MOST_STEP) {
-            positions.put(ladder, new Position(sequence, nowNs + segmentNs));
+            positions.put(ladder, new Position(sequence, nowNs, segmentNs));
             return true;
         }
-        long bufferNs = Math.max(0, before.playsUntilNs - nowNs) + (sequence - before.sequence) * segmentNs;
-        positions.put(ladder, new Position(sequence, nowNs + bufferNs));
+        long bufferNs =
+                Math.max(0, before.bufferNs - (nowNs - before.askedNs)) + (sequence - before.sequence) * segmentNs;
+        positions.put(ladder, new Position(sequence, nowNs, bufferNs));
         return false;
     }
 }

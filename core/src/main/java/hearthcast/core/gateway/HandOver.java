@@ -17,6 +17,9 @@ public final class HandOver {
     /** For a player that is not above the advised rung, the pace is this many times the rate of the next one up. */
     private static final double SHORT_OF_CLIMBING = 1.15;
 
+    /** And for one that is above it, so far as the playing time allows. */
+    private static final double TO_LEAVE = 0.75;
+
     private static final int BRISK_TIMES_TOP = 10;
 
     private HandOver() {}
@@ -42,7 +45,7 @@ public final class HandOver {
             return 0;
         }
         double kbps = title.tracks().get(above).kbps()
-                * (title.rungsBelow(track) > title.rungsBelow(advised) ? 1 : SHORT_OF_CLIMBING);
+                * (title.rungsBelow(track) > title.rungsBelow(advised) ? TO_LEAVE : SHORT_OF_CLIMBING);
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
         return (int) Math.max(
