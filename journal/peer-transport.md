@@ -1,6 +1,6 @@
 # The peer transport
 
-All figures are from a shared 32-core Xeon virtual machine, at load averages of 15 to 45.
+All figures are from a shared 32-core Xeon virtual machine, at load averages of 15 to 100.
 
 ## UDP of our own, or QUIC
 
@@ -41,11 +41,23 @@ line, left a median queue of 40 to 150 ms over the first 20 s.
 One stream at 100 ms and 1% loss first got 69% of the line, against a mark of 75%. The controller was not at fault: each 2 MB
 cost two round trips of silence, and most of a third when a packet was lost near its end. Sending the data with the lease gave 75.8%.
 For that, a holder names its next salt ahead. Parity over the last packets then cut a 500 KB lease from 370 to 333 ms in virtual time, and
-gave LOSSY.
+gave 78.2% on real boxes.
 
 ## A box's CPU and memory
 
-FOOTPRINT
+The marks are a tenth of a core and 128 MB, while filling 20 Mbps and playing. The first run took 0.134 cores.
+
+| Tried | Result |
+|---|---|
+| Reading uploads into arrays that are used again | Kept. Fresh ones lived too long to die young, and cost a full collection of 20 ms each second. |
+| Bursts of 6 ms, which may leave early on an acknowledgement | Kept. About a sixth fewer wake-ups. |
+| No profiles in compiled code | Kept. 5 MB less, side by side. |
+| A larger young generation; lower compile thresholds; one malloc arena with no code flushing | Nothing |
+| An archive of the box's own classes | 95 MB outside the heap instead of 97. Not kept. |
+
+Playing live, a box now takes 0.10 to 0.11 cores and 123 MB. On demand it took 0.10 to 0.13 cores and 148 MB, which misses:
+it holds up to 12 MB ahead of its player, was copying shelves too, and the JVM is about 95 MB before any heap. The transport alone
+is half of the CPU. About 0.015 is polling the directory twice a second, which only a tiny fleet is told to do.
 
 ## Answering from the right address
 

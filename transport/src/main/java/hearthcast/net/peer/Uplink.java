@@ -43,6 +43,9 @@ final class Uplink {
     /** A longer queue than this is someone else's. */
     private static final int LONGEST_OWN_QUEUE_US = 3 * TARGET_US;
 
+    /** Or a holder that kept changing its port could keep the box paused. */
+    private static final int DRAIN_AT_MOST_EVERY_US = 200_000;
+
     private record Peer(long holder, long address) {}
 
     private final Env env;
@@ -54,6 +57,7 @@ final class Uplink {
 
     private final LinkedHashMap<Peer, Route> routes = new LinkedHashMap<>(2, 0.75f, true);
     private long paidBytes;
+    private long mayDrainUs;
     private boolean idle = true;
 
     Uplink(Env env, Budget budget) {
@@ -146,7 +150,8 @@ final class Uplink {
                 mostMeasuredUs = Math.max(mostMeasuredUs, route.measuredQueueUs());
             }
         }
-        if (!uploads.isEmpty()) {
+        if (!uploads.isEmpty() && now >= mayDrainUs) {
+            mayDrainUs = now + DRAIN_AT_MOST_EVERY_US;
             throttle.holdUntil(now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + 3 * BURST_US / 2);
         }
         long standingUs = Math.min(leastUs, mostMeasuredUs);

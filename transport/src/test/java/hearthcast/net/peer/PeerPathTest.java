@@ -137,6 +137,20 @@ class PeerPathTest {
     }
 
     @Test
+    void aHolderThatKeepsChangingItsPortHoldsNobodyUp() {
+        street.provesAddress = false;
+        Fetch honest = viewer.fetch(2_000_000);
+        for (int hop = 0; hop < 400; hop++) {
+            street.admits = hop < 10;
+            street.run(5_000);
+            if (hop >= 10) {
+                street.viewer(2_000).fetch(BYTES);
+            }
+        }
+        assertThat(honest.tookUs).isBetween(1L, 1_200_000L);
+    }
+
+    @Test
     void aReturningHoldersDataTravelsWithItsLease() {
         Fetch first = playOnce();
         street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
