@@ -16,8 +16,8 @@ final class Swarm {
     /** Peers that can connect have done so this long after a list. */
     private static final int CONNECTING_US = 100_000;
 
-    /** A short list may come from a busy tracker, so a few peers will do for this long. */
-    private static final int MAKE_DO_US = 3_000_000;
+    /** A short list may come from a busy tracker, so it will do for this long for each peer after the first. */
+    private static final int MAKE_DO_US = 8_000_000;
 
     private static final int LONGEST_BACKOFF_US = 8_000_000;
     private static final int KEEP_OPEN_US = 9_000_000;
@@ -80,8 +80,9 @@ final class Swarm {
         if (hasEnough() && nowUs < renewUs) {
             return keptOpenUs + KEEP_OPEN_US + 1;
         }
-        if (!live && connected() >= 2 && nowUs < askedUs + MAKE_DO_US) {
-            return askedUs + MAKE_DO_US;
+        long makeDoUs = live || doubtedUs > askedUs ? 0 : MAKE_DO_US * (connected() - 1L);
+        if (nowUs < askedUs + makeDoUs) {
+            return Math.min(askedUs + makeDoUs, keptOpenUs + KEEP_OPEN_US + 1);
         }
         if (nowUs >= askAgainUs) {
             ask(Reason.PLAYING);
@@ -235,7 +236,14 @@ final class Swarm {
         }
         undecidedSinceUs = undecidedSinceUs == NEVER ? nowUs : undecidedSinceUs;
         askedUs = nowUs;
-        askAgainUs = nowUs + around.jittered(Math.min(LONGEST_BACKOFF_US, (long) ASK_TIMEOUT_US << Math.min(asks, 8)));
+        long backoffUs = Math.min(LONGEST_BACKOFF_US, (long) ASK_TIMEOUT_US << Math.min(asks, 8));
+        // A viewer that few boxes can reach needs many lists, unless it is the boxes that have gone.
+        boolean hardToReach = connected() < 2
+                && asks > 3
+                && !client.copies
+                && !unanswered
+                && nowUs - doubtedUs > 4L * LONGEST_BACKOFF_US;
+        askAgainUs = nowUs + around.jittered(hardToReach ? backoffUs / 3 : backoffUs);
         asks++;
         client.witness.askSent(client.copies);
         Message.send(
