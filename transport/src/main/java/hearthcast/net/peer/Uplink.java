@@ -50,6 +50,7 @@ final class Uplink {
 
     private final Env env;
     private final Budget budget;
+    private final int usualBurstUs;
     private final Throttle throttle = new Throttle(TARGET_US, FIRST_BYTES_PER_S);
 
     /** Whoever has waited longest is first. */
@@ -60,9 +61,10 @@ final class Uplink {
     private long mayDrainUs;
     private boolean idle = true;
 
-    Uplink(Env env, Budget budget) {
+    Uplink(Env env, Supply supply) {
         this.env = env;
-        this.budget = budget;
+        budget = supply.budget();
+        usualBurstUs = (int) Math.min((long) BURST_US * supply.shrink(), LONGEST_PACKET_US);
     }
 
     @Nullable
@@ -184,8 +186,8 @@ final class Uplink {
     }
 
     /** Heavy loss may come from a buffer that is shorter than a burst. */
-    private static int burstUs(Route route) {
-        return route.lossPressure() > 0 ? BURST_US / 4 : BURST_US;
+    private int burstUs(Route route) {
+        return route.lossPressure() > 0 ? BURST_US / 4 : usualBurstUs;
     }
 
     private boolean hasRoom(Upload upload, double load) {

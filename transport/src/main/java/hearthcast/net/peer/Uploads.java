@@ -44,7 +44,7 @@ final class Uploads {
         this.env = env;
         this.supply = supply;
         this.thread = thread;
-        this.uplink = new Uplink(env, supply.budget());
+        this.uplink = new Uplink(env, supply);
     }
 
     void onPacket(Packet packet, long from) {
