@@ -156,6 +156,28 @@ class HomeTest {
     }
 
     @Test
+    void aLongRequestThatCanOnlyWaitSleeps() {
+        Ending ending = new Ending();
+        stage.viewer(50).request(Stage.SEGMENT, 60_000_000, false, true, ending);
+        stage.runMs(60_000);
+        assertThat(ending.ends).containsExactly("NO_SCHEDULER");
+        assertThat(stage.wakes).isLessThan(500);
+    }
+
+    @Test
+    void aFirstAnswerThatComesLateDoesNotHurryTheRequestsToItsBox() {
+        stage.shard(SHARD_A);
+        stage.lend(1, 1);
+        stage.path = arrival -> stage.after(200_000, arrival);
+        stage.transport.script = Scripted::flow;
+        Home viewer = stage.viewer(50);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_UNREACHABLE)).isZero();
+    }
+
+    @Test
     void aSourceThatUsesUpItsLeaseIsPaidAndNotBlamed() {
         stage.shard(SHARD_A);
         stage.lend(1, 1);

@@ -86,6 +86,7 @@ final class Stage implements Directory {
     Predicate<Datagram> lost = _ -> false;
     long nowUs = 1_000_000;
     long asks;
+    long wakes;
 
     /** Off only where a box lies about its leases. */
     boolean checksSlots = true;
@@ -343,7 +344,7 @@ final class Stage implements Directory {
         private Node node;
         private long wakeUs = Long.MAX_VALUE;
         private long wokenUs;
-        private int wakes;
+        private int wakesAtOnce;
 
         Host(long address) {
             this.address = address;
@@ -404,8 +405,9 @@ final class Stage implements Directory {
 
         private void wake(long atUs) {
             if (wakeUs == atUs && hosts.get(address) == this) {
-                wakes = wokenUs == nowUs ? wakes + 1 : 0;
-                if (wakes > MOST_WAKES_AT_ONE_INSTANT) {
+                wakes++;
+                wakesAtOnce = wokenUs == nowUs ? wakesAtOnce + 1 : 0;
+                if (wakesAtOnce > MOST_WAKES_AT_ONE_INSTANT) {
                     throw new AssertionError(Address.format(address) + " spins: it keeps asking to be woken now");
                 }
                 wokenUs = nowUs;

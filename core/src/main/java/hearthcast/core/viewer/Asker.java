@@ -266,11 +266,11 @@ final class Asker {
     private void learn(Open ask, AnswerDecoder answer) {
         long now = link.nowUs();
         RoundTrip roundTrip = ask.step.abroad ? abroad : atHome;
-        boolean queued =
-                now - ask.sentUs > 2 * Math.min(roundTrip.overdueUs(), roundTrip.leastUs()) + CONGESTED_WAIT_US / 8;
+        long usualUs = Math.min(roundTrip.overdueUs(), roundTrip.leastUs());
+        boolean queued = now - ask.sentUs > 2 * usualUs + CONGESTED_WAIT_US / 8;
         congestedUntilUs = queued || answer.flags().congested() ? now + CONGESTED_US : congestedUntilUs;
         foundBehindUs = queued ? now : foundBehindUs;
-        queueUs = queued ? Math.min(OPEN_US, now - ask.sentUs - roundTrip.leastUs()) : 0;
+        queueUs = queued ? Math.min(OPEN_US, now - ask.sentUs - usualUs) : 0;
         overdueInARow = 0;
         roundTrip.sample(now - ask.sentUs);
         List<Long> shards = link.ownRegion().shards();

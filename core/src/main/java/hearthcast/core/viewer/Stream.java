@@ -219,7 +219,7 @@ final class Stream {
                         .min()
                         .orElse(next),
                 now);
-        wakeUs = positionUs + (released ? KEEP_US : idleUs());
+        wakeUs = openRequests() > 0 ? Long.MAX_VALUE : positionUs + (released ? KEEP_US : idleUs());
         boolean needy = false;
         for (Fetch fetch : fetches) {
             if (!fetch.isComplete()) {
