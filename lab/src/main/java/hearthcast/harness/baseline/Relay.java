@@ -120,7 +120,7 @@ final class Relay {
         newest = Math.max(newest, published);
         for (long segment : List.copyOf(coming.keySet())) {
             if (SegmentKey.sequence(segment) <= newest - LIVE_FETCHED) {
-                client.stop(coming.remove(segment));
+                client.stop(Objects.requireNonNull(coming.remove(segment)));
             }
         }
         for (long segment : new ArrayList<>(held)) {

@@ -11,8 +11,9 @@ package hearthcast.harness.baseline;
  * @param sources the most peers that send one segment at once
  * @param neighbours whether a client that is short of peers asks other regions' trackers
  * @param centralLeadUs a late download turns to central when it has this much more time than its line needs
- * @param dropUs a player that central turned away drops to the lowest rung with this much time left
- * @param longestStay after failures in a row, a player stays on the lowest rung for up to so many segments
+ * @param dropUs a player that central turned away drops to the lowest rung with this much time left, or somewhat less
+ *     if it has peers and has not failed lately
+ * @param longestStay after failures in a row, a player stays on the lowest rung for about so many segments
  * @param originQueueUs the origin turns a player away rather than queue it for longer; twice this on the lowest rung
  * @param relaySupply the uplink that a live stream's relays have for viewers, over what those need
  * @param seedShare the share of a live stream's relays that fetch from the origin
