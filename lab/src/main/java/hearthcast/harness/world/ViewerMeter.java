@@ -20,7 +20,6 @@ final class ViewerMeter {
     private static final long NONE = -1;
     private static final long LINGER_US = 60_000_000;
 
-    private final World world;
     private final Recorder recorder;
     private final ViewerDriver.Stage stage;
     private final int region;
@@ -39,7 +38,6 @@ final class ViewerMeter {
     private boolean finished;
 
     ViewerMeter(World world, int region, Recorder recorder, ViewerDriver.Stage stage) {
-        this.world = world;
         this.recorder = recorder;
         this.stage = stage;
         this.region = region;

@@ -115,7 +115,7 @@ final class Download extends Flow<Download> implements Transfer {
             onMissed();
         } else {
             Upload other = upload;
-            long legs = toHome ? 1 : 3;
+            long legs = toHome ? 1L : 3L;
             lane.post(source.lane, legs * oneWayUs, () -> other.onRequest(from));
         }
     }
@@ -153,7 +153,7 @@ final class Download extends Flow<Download> implements Transfer {
             closed = true;
             assembly.countReceived(receivedBytes, source);
             Upload other = upload;
-            long delayUs = oneWayUs + (transfers.network.drawLoss(lane) ? FIRST_REPEAT_US : 0);
+            long delayUs = (long) oneWayUs + (transfers.network.drawLoss(lane) ? FIRST_REPEAT_US : 0);
             long from = source.kind.isHome() ? holder().send(address) : holder().address();
             if (!severed) {
                 lane.post(source.lane, delayUs, () -> other.onClosed(from, provenBytes, proof));

@@ -1,0 +1,27 @@
+# Searching for bad worlds
+
+Version 0.2.0 was clean on the scenarios that it was tuned to, and failed next door. `worlds` draws scenarios instead.
+
+## The bound
+
+An all-knowing policy in the simulator would be the tightest bound, but it would be a second scheduler, with its own faults. The bound is
+arithmetic on the world's hidden facts: Hall's condition over six groups of routers, and counts of requests that nothing could serve. It leaves
+out slots and delays, so some of what is counted above it may be unavoidable too.
+
+Drawn independently, ladders, caches and caps would rarely fit each other. The audience is drawn relative to the fleet's uplink, caches relative
+to the catalogue, and the cap relative to demand. That left out 10 of the first 80 small worlds.
+
+## What the first search found
+
+It ran on the first untuned cores with runs, which by then refused nothing on the small calm scenario. The first attempt did not finish: in one
+world, six live channels with a few viewers each made relays multiply without end. A run now stops when its events pass 250 a second for each home.
+
+| Seeds 101 to 180, up to 300 boxes | Worlds |
+|---|---|
+| Lowest rung fits twice over | 70 |
+| Ran away | 3 |
+| Refused at most 20 per 100,000 above the bound | 20 |
+| At most 1,000 above | 36 |
+| Top rung fits twice over; of those, downgraded at most 500 | 28; 17 |
+
+The four worst had cold caches, and still refused over three quarters of their requests after two minutes.
