@@ -41,7 +41,7 @@ line, left a median queue of 40 to 150 ms over the first 20 s.
 One stream at 100 ms and 1% loss first got 69% of the line, against a mark of 75%. The controller was not at fault: each 2 MB
 cost two round trips of silence, and most of a third when a packet was lost near its end. Sending the data with the lease gave 75.8%.
 For that, a holder names its next salt ahead. Parity over the last packets then cut a 500 KB lease from 370 to 333 ms in virtual time, and
-gave 78.2% on real boxes.
+gave 78% and 79% in two runs of real boxes.
 
 ## A box's CPU and memory
 
@@ -55,7 +55,8 @@ The marks are a tenth of a core and 128 MB, while filling 20 Mbps and playing. T
 | A larger young generation; lower compile thresholds; one malloc arena with no code flushing | Nothing |
 | An archive of the box's own classes | 95 MB outside the heap instead of 97. Not kept. |
 
-Playing live, a box now takes 0.10 to 0.11 cores and 123 MB. On demand it took 0.10 to 0.13 cores and 148 MB, which misses:
+Playing live, a box now takes 0.10 to 0.12 cores and 124 MB, so the CPU mark is missed; no run had a quiet machine. On demand it
+took 0.14 cores and 154 MB, which misses both:
 it holds up to 12 MB ahead of its player, was copying shelves too, and the JVM is about 95 MB before any heap. The transport alone
 is half of the CPU. About 0.015 is polling the directory twice a second, which only a tiny fleet is told to do.
 
