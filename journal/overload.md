@@ -94,7 +94,29 @@ average and 4.9 at its peak, and a scheduler's 2.5 at its peak (medians), which 
 That leaves open whether the older build would have done better on the machines that saturated. Telling needs both builds on the same machines, and there was
 machine time for only one run. The receipts of the two misses also showed that their partition had come over 30 s late, after the last request.
 
-## Still weak
+## Again, with runs
+
+The sections above describe the cores of 0.2.0. Those that grant runs began without either part, and the same model refused 22 to 100% at 1.2
+times capacity and 91 to 100% beyond. Now only viewers hold back (`Restraint`), since a shard no longer hears how most transfers end. The model
+has lost its TCP handshake, as the path has. Refused, in percent, from 12 s after the squeeze begins:
+
+| Demand over capacity | 1.2 | 2 | 3 |
+|---|--:|--:|--:|
+| A queue of 50 ms | 10 | 21 | 43 |
+| 250 ms | 6 | 9 | 9 |
+| 2 s | 10 | 27 | 51 |
+| 250 ms, for transfers only | 9 | | 21 |
+
+| Tried | Result |
+|---|---|
+| Lower rungs and patience alone | Behind the 2 s queue, still 100% refused. Boxes gave up on each shard in turn, and their greetings and joins were a third of the load. They now wait twice the round trip that they last measured. |
+| Counting slow boxes as a sign | A quarter-size `uplink-slump` refused 657 per 100,000 in place of 308, since slow boxes need hedging. Counting only boxes that fall silent gives 289. |
+| Hedging while holding back | 2.3 to 2.9 asks a request at three times capacity, and up to 67% refused. |
+| Acting on the first request whose boxes stall | The first 12 s at 1.2 times refused 21 to 30% in place of 55 to 72%, but one unlucky request lowered a viewer on a clear path. Without a queue in its asks, a viewer waits for a second. |
+
+No request is given up on purpose any more, so a link too small for the lowest rung is shared by chance.
+
+## Still weak in 0.2.0
 
 - On 99 machines that a region's collapse saturated, `three-storms-large` refused 300 per 100,000, where the simulator refuses 0.6 and larger machines 1.5.
 - A viewer needs one troubled request before it holds back, so the first seconds of an overload are worse than they could be.

@@ -147,7 +147,7 @@ class MembershipTest {
             stage.runMs(1_000);
             assertThat(lendingTo(0) + lendingTo(1)).isEqualTo(MANY);
         }
-        long datagrams = stage.sent(BeatDecoder.TEMPLATE_ID).size()
+        int datagrams = stage.sent(BeatDecoder.TEMPLATE_ID).size()
                 + stage.sent(AckDecoder.TEMPLATE_ID).size();
         assertThat((double) datagrams / MANY / 110).as("a second for each box").isLessThan(1.27 / 7);
     }
