@@ -89,3 +89,23 @@ ahead, and advice that lagged by 2 to 4 s. They are two to five runs each, so th
   mean rates, which is also what players use when a playlist declares them.
 - Sending the headers early would end the silence too, but a fetch that then failed would be a broken 200. A redirect to the same
   URL keeps every answer whole. Pacing slower than the playing time, and sending most bytes first, were reasoned about and not built.
+
+## On the real viewer
+
+The stand-in's advice was steady and its link fair. The real ones are neither. Each row is Shaka Player through one shortage on
+real processes, on a machine whose load ran from 15 to 90, while the core was still being tuned.
+
+| Step | Stalled | Top chosen again |
+|---|---|---|
+| Pace by the lower of the advice and what supply sustains | 1 of 4 | 18 to 25 s |
+| By the second alone; long buffers are spent | 0 of 5 | 11 to 21 s |
+| The same on a core whose calm asks had become rarer | 3 of 10 | within 14 s |
+| The viewer warns when reading ahead has had no source for 5 s | 2 of 10 | within 21 s |
+| A warning lasts 8 s on the top rung; 32 s of reading ahead | 2 of 10 | within 20 s |
+
+- Advice for a segment follows what is held. After a shortage it named the low segments in hand, and the gateway paced players
+  that had just climbed. The gateway no longer asks for it, so reading ahead follows the rung that the player is really on.
+- The cap is idle at the start of a shortage, so the first answers advise the top. One fast segment then undid three slow ones.
+- The stalls that remained were all on the middle rung. Ten players wanted 2 Mbps of 1.8 for three or four segments, and one or two
+  got nothing for 9 to 16 s, since the cap keeps no queue. So a browser's buffer is now spent there. The first try changed nothing
+  (2 of 10 again): the buffer was reckoned anew at each slice, and had run down by the last.
