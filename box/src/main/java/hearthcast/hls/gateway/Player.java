@@ -2,6 +2,7 @@ package hearthcast.hls.gateway;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
+import java.util.List;
 
 /** The kinds of player that a shortage affects differently. */
 enum Player {
@@ -15,7 +16,10 @@ enum Player {
     static Player of(HttpHeaders headers) {
         String agent = headers.get("User-Agent", "");
         if (agent.startsWith("Mozilla/")) {
-            return headers.get("Accept-Encoding", "").startsWith("identity;") ? MEDIA_ELEMENT : SCRIPT;
+            // Browsers name the destination only to loopback and HTTPS. Elsewhere, an open range tells them apart.
+            boolean isElement = List.of("video", "audio").contains(headers.get("Sec-Fetch-Dest", ""))
+                    || headers.get("Range", "").endsWith("-");
+            return isElement ? MEDIA_ELEMENT : SCRIPT;
         }
         return agent.startsWith("Lavf/") ? FFMPEG : OTHER;
     }

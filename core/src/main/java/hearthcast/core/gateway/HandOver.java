@@ -48,11 +48,8 @@ public final class HandOver {
                 * (title.rungsBelow(track) > title.rungsBelow(advised) ? TO_LEAVE : SHORT_OF_CLIMBING);
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
-        return (int) Math.max(
-                0,
-                Math.min(
-                        pacedUs,
-                        Math.min(MOST_OF_PLAYING_TIME * playingUs + Math.min(spareUs, playingUs), deadlineUs)));
+        double mostUs = MOST_OF_PLAYING_TIME * playingUs + Math.min((double) spareUs, playingUs);
+        return (int) Math.max(0, Math.min(pacedUs, Math.min(mostUs, deadlineUs)));
     }
 
     /**
