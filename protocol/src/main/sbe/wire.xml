@@ -95,6 +95,7 @@
       <choice name="crowd" description="The channel's anchor shard is full.">6</choice>
       <choice name="buffered" description="The viewer reads ahead, so it can wait its turn at a box.">7</choice>
       <choice name="congested" description="Answers have been late or lost, so shards may be behind with their datagrams.">8</choice>
+      <choice name="nowhereElse" description="No other region is left to try, so a box with no time is better than none.">9</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
       <choice name="covered" description="The grants cover all that was needed.">0</choice>

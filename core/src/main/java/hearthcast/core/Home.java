@@ -44,9 +44,9 @@ public final class Home implements Node, Viewer, Source {
             Witness witness,
             @Nullable Box box) {
         this.link = new HomeLink(env, me, directory, tuning, witness, new Counters<>(HomeCounter.class));
-        // Homes often start together. A box has a lease's length to wait in any case, and most viewers never need to
-        // know.
-        this.reach = new Reach(link, env.random().nextLong(2L * (box == null ? tuning.beatUs() : tuning.maxLeaseUs())));
+        // Homes often start together, as after a power cut. A box has a lease's length to wait in any case.
+        this.reach = new Reach(
+                link, env.random().nextLong(box == null ? tuning.maxLeaseUs() / 8 + 1 : 2L * tuning.maxLeaseUs()));
         this.fetcher = new Fetcher(link, reach, transport);
         this.box = box == null
                 ? null

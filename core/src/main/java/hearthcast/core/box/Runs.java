@@ -16,6 +16,7 @@ import hearthcast.wire.NoticeDecoder;
 import hearthcast.wire.Progress;
 import hearthcast.wire.RequestDecoder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -136,12 +137,16 @@ final class Runs implements Membership.Workload {
             GrantedRun run = open.get(at);
             long overUs = Math.min(run.endUs() + link.tuning().maxLeaseUs(), run.heardUs + idleUs(run));
             if (now >= overUs && now > run.grant.startByUs()) {
-                open.remove(at);
-                outbox.ended(run.grant.term(), run.grant.number());
+                end(run);
             } else {
-                link.env().wakeAt(run.onWake(now));
+                link.env().wakeAt(Math.min(run.onWake(now), Math.max(overUs, run.grant.startByUs() + 1)));
             }
         }
+    }
+
+    private void end(GrantedRun run) {
+        open.remove(run);
+        outbox.ended(run.grant.term(), run.grant.number());
     }
 
     private long idleUs(GrantedRun run) {
@@ -152,6 +157,15 @@ final class Runs implements Membership.Workload {
     /** A run is forgotten only after its time to start, so none is admitted twice. */
     private boolean admit(GrantedRun run) {
         Grant grant = run.grant;
+        if (open.size() >= MOST_RUNS) {
+            open.stream()
+                    .filter(old -> link.nowUs()
+                            > Math.max(
+                                    old.grant.startByUs(),
+                                    old.heardUs + link.tuning().maxLeaseUs()))
+                    .min(Comparator.comparingLong(old -> old.heardUs))
+                    .ifPresent(this::end);
+        }
         boolean admitted = grant.term() == term.getAsLong()
                 && link.nowUs() <= grant.startByUs()
                 && open.size() < MOST_RUNS

@@ -31,7 +31,6 @@ public final class Reach {
     private long seen;
     private long seenBy;
     private boolean openAside;
-    private boolean hasGreeted;
 
     public Reach(HomeLink link, long delayUs) {
         this(link, delayUs, Router.PORT_RESTRICTED);
@@ -73,14 +72,6 @@ public final class Reach {
         link.sendPadded(server, hello.aside((short) (aside ? 1 : 0)), Sizes.HELLO_BYTES);
     }
 
-    /** The answer is needed soon, so the first greeting waits no longer. */
-    public void hurry() {
-        if (!hasGreeted) {
-            dueUs = link.nowUs();
-            onWake();
-        }
-    }
-
     public void onWake() {
         long now = link.nowUs();
         if (now >= dueUs) {
@@ -88,7 +79,6 @@ public final class Reach {
             long second = link.shard(link.me().id(), attempts + 1);
             List<Long> origins = link.directory().topology().origins();
             greetedUs = now;
-            hasGreeted = true;
             seen = 0;
             openAside = false;
             hello(first, true);

@@ -25,7 +25,7 @@ final class Central {
     /** The same for a home that says it is a relay, whose leases are for small stripes: more than it could pass on. */
     private static final double MOST_BYTES_PER_RELAY = 16e6;
 
-    /** The part of the share that seeding gets while caches are cold. */
+    /** The part of the share that relays may take, and that seeding gets while caches are cold. */
     private static final double SEEDING_SHARE = 0.9;
 
     /** Otherwise copies leave the share alone for this long after it could not serve a viewer. */
@@ -59,11 +59,14 @@ final class Central {
     private final RandomGenerator random;
     private final int leaseUs;
     private final RungBucket bucket = new RungBucket();
+    private final RungBucket relaying = new RungBucket();
     private final RungBucket seeding = new RungBucket();
     private final RateCounter leasesByHome = new RateCounter(HOME_WINDOW_US);
     private final WantEncoder want = new WantEncoder();
     private List<Share> shares = List.of();
     private long deniedUs = Long.MIN_VALUE / 2;
+    private double relayedBytes;
+    private double relayedBytesPerS;
     private double coldBytes;
     private double coldBytesPerS;
     private double wantedBytes;
@@ -134,9 +137,14 @@ final class Central {
 
     @Nullable
     Lease forRelay(Question ask, long segment, int chunks, double bytes) {
-        boolean allowed = bucket.allowsDebt(RELAY_DEBT_S, ask.nowUs)
-                && !(bucket.isContended() && leasesByHome.count(~ask.home, ask.nowUs) * bytes > MOST_BYTES_PER_RELAY);
-        return allowed ? take(ask, segment, chunks, bytes) : null;
+        boolean allowed = relaying.allowsDebt(RELAY_DEBT_S, ask.nowUs)
+                && !(relaying.isContended() && leasesByHome.count(~ask.home, ask.nowUs) * bytes > MOST_BYTES_PER_RELAY);
+        if (!allowed) {
+            return null;
+        }
+        relaying.take(bytes);
+        relayedBytes += bytes;
+        return take(ask, segment, chunks, 0);
     }
 
     /** A first copy for a shelf gets what viewers leave, or a reserved part of the share while caches are cold. */
@@ -180,6 +188,8 @@ final class Central {
         wantedBytes = 0;
         coldBytesPerS += (coldBytes * 1e6 / (double) elapsedUs - coldBytesPerS) * 0.02;
         coldBytes = 0;
+        relayedBytesPerS += (relayedBytes * 1e6 / (double) elapsedUs - relayedBytesPerS) * 0.015;
+        relayedBytes = 0;
         List<Share> known = shares;
         shares = origins.stream()
                 .map(origin -> known.stream()
@@ -194,7 +204,7 @@ final class Central {
                             .origin((short) at)
                             .shard(own)
                             .stampUs(nowUs)
-                            .bytesPerS((long) wantedBytesPerS / origins.size()));
+                            .bytesPerS((long) (wantedBytesPerS + relayedBytesPerS) / origins.size()));
         }
         total(nowUs);
     }
@@ -224,6 +234,9 @@ final class Central {
             bytesPerS += share.bytesPerS;
         }
         down = bytesPerS == 0 ? 0 : down;
-        bucket.setRate((double) bytesPerS, nowUs);
+        // Roots all fetch as a segment is published. That burst must not empty the bucket that rescues draw on.
+        relaying.setRate((double) bytesPerS * SEEDING_SHARE, nowUs);
+        bucket.setRate(
+                Math.max((double) bytesPerS * (1 - SEEDING_SHARE), (double) bytesPerS - relayedBytesPerS), nowUs);
     }
 }

@@ -116,12 +116,8 @@ final class Placer {
         crowd = false;
         lease = null;
         answers.clear();
-        ask.single = ask.isForViewer()
-                && !ask.buffered
-                && title != null
-                && !title.live()
-                && link == null
-                && census.load() > SINGLE_LOAD;
+        ask.single =
+                ask.isForViewer() && !ask.buffered && title != null && !title.live() && census.load() > SINGLE_LOAD;
         overLimit = asksByHome.count(ask.home, ask.nowUs) > MOST_ASKS_PER_S;
         if (title == null || asked == null || overLimit || (ask.unbookedOn(track) | ask.missing) == 0) {
             counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
@@ -180,6 +176,7 @@ final class Placer {
                 lease = fromOrigin(ask, title, top);
                 track = lease == null ? onBoxes : track;
             }
+            covered &= lease == null || !title.live() || ask.unbookedOn(track) != 0;
             if (covered || lease != null || !ask.lastResort || isLowest) {
                 break;
             }
@@ -188,7 +185,7 @@ final class Placer {
         starved &= ask.urgent || (ask.lastResort && title.rungsBelow(track) == 0);
         if (starved) {
             counters.increment(ShardCounter.ASKS_UNMET_LAST_RESORT);
-            covered = fromBoxes(ask, title, link, true);
+            covered = ask.nowhereElse && fromBoxes(ask, title, link, true);
         }
         if (link == null) {
             missShare += ((missed ? 1 : 0) - missShare) * 0.03;
@@ -200,7 +197,7 @@ final class Placer {
                 starved && supply.isHeld() && (covered || link == null), ask.distrust && covered && !title.live());
         if (covered && track != ask.track()) {
             advised = track;
-        } else if (starved || (!covered && (lease != null || isShortage()))) {
+        } else if (starved || (missed && !covered && (mayUseOrigin || isShortage()))) {
             advised = lease != null && (track != ask.track() || track == top) ? track : onCap;
         }
         boolean partly = !covered
@@ -221,7 +218,6 @@ final class Placer {
         if (covered) {
             grant(ask, title, link, true);
         } else if (mayUseOrigin && ask.purpose == Purpose.RELAY) {
-            central.want(bytes);
             lease = central.forRelay(ask, ask.segment, ask.missing, bytes);
         } else if (mayUseOrigin && ask.purpose == Purpose.SEED) {
             central.want(bytes);
@@ -241,7 +237,8 @@ final class Placer {
         boolean mayWait = !ask.urgent && !ask.flexible;
         double cost = mayWait
                 ? AHEAD_COST
-                : cost(ask, title, top, bytes) * (ask.lastResort || ask.flexible ? 1 : PINNED_COST);
+                : cost(ask, title, top, bytes)
+                        * ((ask.lastResort || ask.flexible) && !(title.live() && chunks != -1) ? 1 : PINNED_COST);
         return central.forViewer(ask, SegmentKey.onTrack(ask.segment, track), chunks, bytes, cost);
     }
 

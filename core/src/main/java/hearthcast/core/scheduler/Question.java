@@ -36,6 +36,7 @@ final class Question {
     boolean crowd;
     boolean buffered;
     boolean congested;
+    boolean nowhereElse;
 
     /** Set by the shard: whether it books only this one segment, at the boxes' full speed. */
     boolean single;
@@ -69,6 +70,7 @@ final class Question {
         crowd = flags.crowd();
         buffered = flags.buffered();
         congested = flags.congested();
+        nowhereElse = flags.nowhereElse();
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {

@@ -312,7 +312,7 @@ public final class Shard implements Node {
         }
         int segments = placer.place(question, title, inboundLink);
         index.holders(Shelf.of(question.segment)).segments +=
-                question.isForViewer() && question.unbooked == -1 ? segments : 0;
+                title != null && !title.live() && question.isForViewer() && question.unbooked == -1 ? segments : 0;
     }
 
     private void replicate(long elapsedUs) {

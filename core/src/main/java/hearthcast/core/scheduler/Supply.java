@@ -26,7 +26,7 @@ final class Supply {
     /** A neighbour's viewers leave some room for the region's own. */
     private static final double GUEST_MARGIN = 0.08;
 
-    private static final double OVERBOOKED_LOAD = 3;
+    private static final double OVERBOOKED_LOAD = 2;
 
     /** A background copy takes a box that has next to nothing else to do. */
     private static final double IDLE_LOAD = 0.05;

@@ -20,9 +20,13 @@ final class Swarm {
     private static final int PARENT_SAMPLES = 64;
 
     /** Viewers leave the rest of a relay's time to the relays that it feeds. */
-    private static final double VIEWER_LOAD = 0.48;
+    private static final double VIEWER_LOAD = 0.7;
 
-    private static final double MOST_LOAD = 0.9;
+    /** A relay that is younger than this may not have the segments that viewers are at. */
+    private static final long WARMING_US = 4_000_000;
+
+    private static final double MOST_LOAD = 0.92;
+    private static final double OVERBOOKED_LOAD = 1.2;
     private static final int MOST_DEPTH = 12;
 
     private static final class Relay {
@@ -37,7 +41,10 @@ final class Swarm {
         int children;
         long neededUntilUs;
 
-        Relay(Member box) {
+        final long enlistedUs;
+
+        Relay(Member box, long nowUs) {
+            this.enlistedUs = nowUs;
             this.box = box;
             this.term = box.term;
         }
@@ -79,14 +86,14 @@ final class Swarm {
         double bestRank = Double.MAX_VALUE;
         int samples = draw(SAMPLES, SAMPLES / 3);
         for (int sample = 0; sample < samples; sample++) {
-            int at = drawn[sample];
-            if (!overbook && at >= bestRank) {
-                continue;
-            }
-            Member box = relays.get(at).box;
-            double load = box.load() + Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
-            double rank = overbook ? load : at;
-            if (rank < bestRank && (overbook || load <= VIEWER_LOAD) && suits(box, ask, eligible)) {
+            Relay relay = relays.get(drawn[sample]);
+            Member box = relay.box;
+            double share = Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
+            double load = box.load() + share * (1 + (relay.root ? Math.max(0, FAN_OUT - relay.children) : 0));
+            // A viewer that is waiting needs a relay that is warm and quick rather than one that fills a gap.
+            boolean warm = ask.nowUs - relay.enlistedUs > WARMING_US;
+            double rank = overbook || ask.urgent ? load + 2 * share + (warm ? 0 : 0.3) : drawn[sample];
+            if (rank < bestRank && load <= (overbook ? OVERBOOKED_LOAD : VIEWER_LOAD) && suits(box, ask, eligible)) {
                 best = box;
                 bestRank = rank;
             }
@@ -98,7 +105,7 @@ final class Swarm {
     void use(Member box, long untilUs, long nowUs) {
         Relay relay = byBox.get(box.id);
         if (relay == null) {
-            relay = new Relay(box);
+            relay = new Relay(box, nowUs);
             relays.add(relay);
             byBox.put(box.id, relay);
             box.relays++;
@@ -180,7 +187,7 @@ final class Swarm {
             if (picky && (relay.children >= FAN_OUT || box.load() + share > MOST_LOAD || ask.avoids(box.id))) {
                 continue;
             }
-            double queue = (relay.children + 1) * share + (picky ? 0 : box.load());
+            double queue = (relay.children + 1) * share + box.load() / 2;
             double rank = queue + delay(relay, bestRank - queue, ask.nowUs);
             if (rank < bestRank
                     && box.id != ask.home

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Swarms {
     private static final int MOST_SWARMS = 16_384;
-    private static final int RECRUIT_SAMPLES = 16;
+    private static final int RECRUIT_SAMPLES = 24;
     private static final long TEND_EVERY_US = 1_000_000;
 
     /** A segment is striped until its parts have at most this many bits, or there is a part for each grant. */
@@ -70,6 +70,8 @@ final class Swarms {
         for (Swarm swarm : stripes) {
             if (((unbooked | ask.missingOn(number)) & swarm.stripe) != 0) {
                 Member relay = swarm.forViewer(ask, track, false, eligible);
+                // A new relay would get the segment too late for a viewer whom others have failed.
+                relay = relay == null && ask.distrust ? swarm.forViewer(ask, track, true, eligible) : relay;
                 relay = relay == null ? recruit(swarm, plan, ask, track, eligible) : relay;
                 relay = relay == null && overbook ? swarm.forViewer(ask, track, true, eligible) : relay;
                 if (relay == null) {
@@ -157,10 +159,9 @@ final class Swarms {
             double score = box.bytesPerS
                     * free
                     * free
-                    * free
                     * Math.pow(box.trust * box.stays, 8)
                     * (box.candidates.router == Router.SYMMETRIC ? 0.05 : 1)
-                    / (1 + 8 * box.relays + (plan.has(box) ? 8 : 0));
+                    / (1 + 2 * box.relays + (plan.has(box) ? 8 : 0));
             if (score > bestScore
                     && free * box.bytesPerS > 2.4 * Plan.cost(box, track, swarm.stripe, Float.MAX_VALUE)
                     && Bookings.hasRoom(box)

@@ -49,7 +49,14 @@ final class Asker {
     private static final long CONGESTED_WAIT_US = 200_000;
 
     /** Whom to ask, and how much to settle for. */
-    record Step(long shard, boolean abroad, boolean first, boolean central, boolean lastResort, boolean crowd) {}
+    record Step(
+            long shard,
+            boolean abroad,
+            boolean first,
+            boolean central,
+            boolean lastResort,
+            boolean crowd,
+            boolean nowhereElse) {}
 
     /** The newest segment of a live rendition, and when it was published. */
     record Edge(int sequence, long publishedUs) {}
@@ -107,6 +114,7 @@ final class Asker {
                 .urgent(query.urgent())
                 .distrust(query.distrust())
                 .crowd(step.crowd)
+                .nowhereElse(step.nowhereElse)
                 .congested(link.nowUs() < foundBehindUs + CONGESTED_US / 2)
                 .buffered(query.buffered());
         reach.write(ask.candidates());
@@ -123,11 +131,6 @@ final class Asker {
         link.counters().increment(step.abroad ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
         link.witness().askSent(!query.isForPlayer());
         return number;
-    }
-
-    /** A box has not answered at once, and the home's router may be why. */
-    void onSlowToConnect() {
-        reach.hurry();
     }
 
     /** @param patient whether a second ask is worth less than the load that it would add */

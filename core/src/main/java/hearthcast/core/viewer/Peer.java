@@ -183,9 +183,6 @@ final class Peer {
             }
             fail(connected ? Outcome.SILENT : Outcome.UNREACHABLE);
         } else if (nowUs >= sendUs) {
-            if (!connected && unanswered > 0) {
-                home.asker().onSlowToConnect();
-            }
             transmit(false);
             unanswered++;
             boolean hurried = home.hedges() && transfer != null && transfer.fetch.isUrgent();

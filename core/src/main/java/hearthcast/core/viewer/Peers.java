@@ -174,7 +174,10 @@ final class Peers {
         for (Peer peer : free) {
             int range = Chunks.head(missing & peer.grant.chunks(), Chunks.COUNT);
             int count = Math.min(Integer.bitCount(range), capacity(peer, fetch, nowUs));
-            if (hurry && !peer.grant.isRelayed()) {
+            if (peer.grant.isRelayed() && count < Integer.bitCount(range) && fetch.wasGranted()) {
+                // It may not have the stripe yet, so it is no help with a part of it.
+                continue;
+            } else if (hurry && !peer.grant.isRelayed()) {
                 count = (int) Math.min(count, Math.ceil(Integer.bitCount(range) * peer.bytesPerS / speeds));
                 speeds -= peer.bytesPerS;
             }

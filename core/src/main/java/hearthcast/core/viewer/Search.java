@@ -109,7 +109,7 @@ final class Search {
             asks = 0;
             stage = start();
         }
-        if ((pressed || query.distrust()) && stage.compareTo(Stage.CENTRAL) < 0) {
+        if ((pressed || query.distrust()) && stage.compareTo(Stage.CENTRAL) < 0 && (pressed || stage != Stage.ABROAD)) {
             stage = Stage.CENTRAL;
         }
         stage = homeIsSilent && query.purpose() != Purpose.RELAY ? Stage.ABROAD_LOWER : stage;
@@ -118,7 +118,7 @@ final class Search {
         overdueUs = now
                 + home.asker().overdueUs(awaited, !query.urgent() && (shortage || asks > 0))
                 + 2 * home.alarm().lateUs(now);
-        undecidedSinceUs = undecidedSinceUs < 0 && query.isForPlayer() ? now : undecidedSinceUs;
+        undecidedSinceUs = undecidedSinceUs < 0 && first && query.isForPlayer() ? now : undecidedSinceUs;
         unanswered++;
         int doublings = Math.min(++asks - PROMPT_ASKS, MOST_DOUBLINGS);
         urgentAfterUs = doublings < 0
@@ -128,7 +128,7 @@ final class Search {
         leisurely = isLeisurely;
         if (home.asker().isCongested()) {
             long pauseUs = Backoff.jittered(
-                    CONGESTED_PAUSE_US, Math.min(asks - 1, 2), link.env().random());
+                    CONGESTED_PAUSE_US, Math.min(asks - 1, 1), link.env().random());
             urgentAfterUs = Math.max(urgentAfterUs, now + pauseUs);
         }
     }
@@ -154,12 +154,16 @@ final class Search {
         if (awaited != null && (served || answer.number() == awaitedNumber)) {
             answeredBy = awaited.shard();
             shortage = awaited.abroad() ? shortage : answer.shortage();
+            boolean wasAbroad = awaited.abroad();
             awaited = null;
             if (answer.crowd() && !crowd) {
                 crowd = true;
                 asks--;
             } else if (served) {
-                lean = !answer.covered() || (lean && stage == Stage.ABROAD_LOWER);
+                // A stream that a neighbour serves looks now and then whether its own region has recovered.
+                lean = (!answer.covered()
+                                && !(answer.query().distrust() && answer.query().unbooked() == 0))
+                        || (wasAbroad && shortage && sequence % PROMPT_ASKS != 0);
                 stage = start();
                 calmAfterUs = lean || answer.shortage() || asks > 1 || leisurely ? calmPause(now) : 0;
             } else {
@@ -179,7 +183,7 @@ final class Search {
             case SECOND -> Stage.ABROAD;
             case ABROAD -> Stage.CENTRAL;
             case CENTRAL ->
-                (query.mayLower() || (lean && !shortage && mayGoAbroad())) && hasNeighbour()
+                (query.mayLower() || query.urgent() || (lean && !shortage && mayGoAbroad())) && hasNeighbour()
                         ? Stage.ABROAD_LOWER
                         : null;
             case ABROAD_LOWER -> null;
@@ -218,13 +222,14 @@ final class Search {
             Region region = neighbour();
             long shard = region.shards()
                     .get(region.choice(key, live ? 0 : link.env().random().nextInt(2)));
-            return new Asker.Step(shard, true, first, false, stage == Stage.ABROAD_LOWER, crowd);
+            return new Asker.Step(shard, true, first, false, stage == Stage.ABROAD_LOWER, crowd, asks >= PROMPT_ASKS);
         }
         long own = isRelay ? relayShard.getAsLong() : 0;
         boolean another = stage == Stage.SECOND || (stage == Stage.CENTRAL && asks > 2 && !live);
         long shard = own != 0 && !home.asker().isSuspect(own) ? own : atHome(key, swap, another ? answeredBy : 0);
         boolean central = isRelay || (stage == Stage.CENTRAL && query.purpose() != Purpose.STOCK);
-        return new Asker.Step(shard, false, first, central, stage == Stage.CENTRAL, crowd);
+        return new Asker.Step(
+                shard, false, first, central, stage == Stage.CENTRAL, crowd, !hasNeighbour() || asks >= PROMPT_ASKS);
     }
 
     /** The first shard in the key's order that is not under suspicion. If all are, each in turn. */

@@ -451,7 +451,7 @@ final class Stream {
             return;
         }
         boolean served = answer.covered() || answer.central() != null;
-        if (purpose == Purpose.PLAY && (served || answer.shortage())) {
+        if (purpose == Purpose.PLAY && (served || answer.advised() != title.top(track))) {
             steering.limitTo(answer.advised());
             recollection.onAdvice(title, answer.advised(), now);
         }
