@@ -12,6 +12,9 @@ import org.agrona.collections.LongArrayList;
 /** Copies the cells that the shard orders, lowest tier first, segment by segment. A cell counts once it is all there. */
 final class Filler implements Requester {
     private static final int MOST_FAILURES = 2;
+    /** A cell that is partly in is worth waiting longer for. */
+    private static final int MOST_WAITS = 5;
+
     private static final int COPY_TIME_US = 15_000_000;
     private static final long PAUSE_US = 100_000;
 
@@ -64,7 +67,7 @@ final class Filler implements Requester {
     @Override
     public void onRefused(Refusal reason, int retryAfterMs) {
         link.counters().increment(HomeCounter.COPIES_FAILED);
-        spoilt |= ++failures >= MOST_FAILURES;
+        spoilt |= ++failures >= (stored > 0 && reason == Refusal.NO_CAPACITY ? MOST_WAITS : MOST_FAILURES);
         fetchNext();
     }
 

@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Shelf;
 import java.util.Arrays;
 
 /** The holders of one shelf. An entry is a mask of cells, a box's index and the generation that it was made in. */
@@ -8,7 +9,7 @@ final class Holders {
     int size;
 
     /** How many segments viewers have been granted since the replicator last looked. */
-    int segments;
+    final int[] segments = new int[Shelf.TITLES];
 
     static int cells(long entry) {
         return (int) (entry >>> 32);

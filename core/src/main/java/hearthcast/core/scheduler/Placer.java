@@ -228,7 +228,7 @@ final class Placer {
     private boolean fromBoxes(Question ask, Title title, Abroad.@Nullable Link link, boolean overbook) {
         boolean originHasRoom = !central.isCold() && central.isQuiet(ask.nowUs);
         return supply.find(ask, title, track, link != null, overbook, originHasRoom)
-                && (link == null || link.allows(rate(ask, title), title.rungsBelow(track) == 0 && ask.isForViewer()));
+                && (link == null || link.allows(rate(ask, title), title.rungsBelow(track) == 0 || ask.isForShelf()));
     }
 
     private Central.@Nullable Lease fromOrigin(Question ask, Title title, int top) {

@@ -26,14 +26,18 @@ final class Replicator {
     private static final long IDLE_AFTER_US = 1_000_000;
     private static final int RECRUIT_SAMPLES = 8;
     private static final int LEAST_COPIES = 3;
+    private static final int MOST_FLOOR = 6;
+    private static final int FREE_RUNS = 3;
 
     /** Few shelves are seeded at once, so that each finishes and can be passed on. */
     private static final int LEAST_SEEDERS = 8;
 
     private static final int BOXES_PER_SEEDER = 500;
 
-    /** How long a shard waits for the one that should seed a shelf, and ten times that while the cap is precious. */
+    /** How long a shard waits for the one that should seed a shelf, and how many times that while the cap is precious. */
     private static final long SEEDER_PATIENCE_US = 30_000_000;
+
+    private static final int COLD_PATIENCE = 10;
 
     private static final int FEW_BOXES = 20;
 
@@ -63,16 +67,19 @@ final class Replicator {
     /** Above this share of the shard's uplink, only starved shelves are copied. */
     private static final double BUSY_LOAD = 0.45;
 
+    private record Fill(Member box, int cells) {}
+
     /** What the replicator remembers about one shelf. */
     private static final class Progress {
-        final List<Member> fillers = new ArrayList<>(0);
+        final List<Fill> fills = new ArrayList<>(0);
 
         @Nullable
         Member seeder;
 
         long missingSinceUs = -1;
         int missingTier = Shelf.TIERS;
-        double runs;
+        int seedingTier = Shelf.TIERS;
+        final double[] runs = new double[Shelf.TITLES];
         long countedUs;
         boolean queued;
     }
@@ -91,7 +98,7 @@ final class Replicator {
     private final IntArrayQueue urgent = new IntArrayQueue();
     private final List<Member> seeders = new ArrayList<>();
 
-    /** For each tier, how many shelves have it as their lowest that nobody holds. */
+    /** For each tier, how many shelves that are seeded here have it as their lowest that nobody holds. */
     private final int[] missingByTier = new int[Shelf.TIERS + 1];
 
     private ShelfPlan plan;
@@ -127,7 +134,7 @@ final class Replicator {
             int before = progress.length == 0 ? -1 : Arrays.binarySearch(plan.shelves, next.shelves[at]);
             carried[at] = before < 0 ? new Progress() : progress[before];
             carried[at].queued |= before < 0 || (next.cells[at] & ~plan.cells[before]) != 0;
-            missingByTier[carried[at].missingTier]++;
+            missingByTier[carried[at].seedingTier]++;
             if (carried[at].queued) {
                 urgent.offerInt(at);
             }
@@ -175,15 +182,18 @@ final class Replicator {
 
     private void visit(int at) {
         Progress shelf = progress[at];
-        shelf.fillers.removeIf(box -> hasFinished(box) || box.fillingShelf != plan.shelves[at]);
+        shelf.fills.removeIf(fill -> hasFinished(fill.box) || fill.box.fillingShelf != plan.shelves[at]);
         Member seeder = shelf.seeder;
         shelf.seeder = seeder == null || hasFinished(seeder) || seeder.fillingShelf != plan.shelves[at] ? null : seeder;
         survey.look(plan.shelves[at], nowUs);
         Holders holders = index.holders(plan.shelves[at]);
-        shelf.runs = shelf.runs * Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US)
-                + (holders.size == 0 ? 0 : (double) holders.segments / Shelf.RUN);
+        double kept = Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US);
+        for (int title = 0; title < Shelf.TITLES; title++) {
+            shelf.runs[title] =
+                    shelf.runs[title] * kept + (holders.size == 0 ? 0 : (double) holders.segments[title] / Shelf.RUN);
+            holders.segments[title] = 0;
+        }
         shelf.countedUs = nowUs;
-        holders.segments = 0;
         boolean pressing = seed(at, shelf) | replicate(at, shelf);
         if (pressing && !shelf.queued) {
             shelf.queued = true;
@@ -198,25 +208,32 @@ final class Replicator {
         while (tier < Shelf.TIERS && (missing & Shelf.tierCells(tier)) == 0) {
             tier++;
         }
-        missingByTier[shelf.missingTier]--;
-        missingByTier[tier]++;
+
         shelf.missingSinceUs = missing == 0 ? -1 : tier != shelf.missingTier ? nowUs : shelf.missingSinceUs;
         shelf.missingTier = tier;
+
+        long patienceUs = census.boxes() < FEW_BOXES ? 0 : SEEDER_PATIENCE_US * (cold ? COLD_PATIENCE : 1);
+        boolean fromOrigin = seedsHere.test(plan.shelves[at]) || nowUs - shelf.missingSinceUs >= patienceUs;
+        missingByTier[shelf.seedingTier]--;
+        shelf.seedingTier = fromOrigin ? tier : Shelf.TIERS;
+        missingByTier[shelf.seedingTier]++;
         if (missing == 0 || fills < 1 || shelf.seeder != null) {
             return missing != 0;
         }
-        long patienceUs = census.boxes() < FEW_BOXES ? 0 : SEEDER_PATIENCE_US * (cold ? 10 : 1);
-        boolean fromOrigin = seedsHere.test(plan.shelves[at]) || nowUs - shelf.missingSinceUs >= patienceUs;
         int wanted = Survey.ofTitles(missing) & plan.cells[at];
         for (int other = 0; other < Shelf.TIERS && cold; other++) {
             // While the cap is precious, every shelf gets its lowest rungs before any gets the next.
             wanted &= other > tier ? ~Shelf.tierCells(other) : -1;
-            wanted = other < tier && missingByTier[other] > 0 && nowUs - shelf.missingSinceUs < SEEDER_PATIENCE_US
+            wanted = other < tier && fromOrigin && missingByTier[other] > 0 && nowUs - shelf.missingSinceUs < patienceUs
                     ? 0
                     : wanted;
         }
+        int title = Integer.numberOfTrailingZeros(missing & Shelf.tierCells(tier)) / Shelf.TIERS;
+        wanted &= cold ? Shelf.titleCells(title) : -1;
         if (wanted != 0 && (!fromOrigin || seeders.size() < LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER)) {
-            shelf.seeder = order(at, wanted, due(at) >= 1 || shelf.runs > 1, fromOrigin);
+            Fill fill = order(survey.idle(title), at, title, wanted, true, fromOrigin);
+            fill = fill == null ? recruit(at, title, wanted, due(at) >= 1 || shelf.runs[title] > 1, fromOrigin) : fill;
+            shelf.seeder = fill == null ? null : fill.box;
             if (shelf.seeder != null && fromOrigin) {
                 seeders.add(shelf.seeder);
             }
@@ -227,77 +244,100 @@ final class Replicator {
     /** Returns whether the shelf is starved of copies. */
     private boolean replicate(int at, Progress shelf) {
         double due = due(at);
-        double forDemand = survey.load > Math.max(BUSY_LOAD, 1.3 * census.load())
-                ? COPIES_PER_RUN * (shelf.runs - LEAST_COPIES)
-                : 0;
+
         double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
-        double enough =
-                Math.max(Math.max(least, forDemand), Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs));
-        double starved = Math.max(
-                forDemand, due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, 2 * LEAST_COPIES)));
+        double floor = due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, MOST_FLOOR));
         int wanted = 0;
-        int fewest = Integer.MAX_VALUE;
         for (int title = 0; title < Shelf.TITLES; title++) {
-            int cells = survey.present & plan.cells[at] & Shelf.titleCells(title);
-            wanted |= survey.copies(title) + shelf.fillers.size() < Math.min(enough, census.boxes()) ? cells : 0;
-            fewest = cells == 0 ? fewest : Math.min(fewest, survey.copies(title));
+            wanted |= survey.holders(title) + filling(shelf, title)
+                            < Math.min(
+                                    Math.max(least, Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs[title])),
+                                    census.boxes())
+                    ? Shelf.titleCells(title)
+                    : 0;
         }
-        boolean isStarved = fewest < Math.min(starved, census.boxes());
-        // Each copy needs a source, so their number can only about double at a time.
-        if (fills >= 1
-                && shelf.fillers.size() <= fewest
-                && (isStarved
-                        || fewest < least
-                        || survey.behind != null
-                        || (census.load() < BUSY_LOAD && topUps >= 1))) {
-            Member filler = survey.behind != null && order(survey.behind, at, survey.behindCells, true, false)
-                    ? survey.behind
-                    : wanted == 0 ? null : order(at, wanted, fewest + shelf.fillers.size() < starved, false);
-            if (filler != null) {
-                shelf.fillers.add(filler);
-                topUps -= isStarved || fewest < least ? 0 : 1;
+        int present = survey.present & plan.cells[at];
+        boolean pressing = false;
+        for (int step = 0, first = random.nextInt(Shelf.TITLES); step < Shelf.TITLES; step++) {
+            int title = (first + step) % Shelf.TITLES;
+            int cells = present & Shelf.titleCells(title);
+            int filling = filling(shelf, title);
+            double starved = Math.max(
+                    floor,
+                    survey.load(title) > Math.max(BUSY_LOAD, 1.3 * census.load())
+                            ? COPIES_PER_RUN * (shelf.runs[title] - FREE_RUNS)
+                            : 0);
+            boolean isStarved = survey.copies(title) < Math.min(starved, census.boxes());
+            boolean isFew = isStarved || survey.copies(title) < least;
+            pressing |= cells != 0 && isFew;
+            // Each copy needs a source, so their number can only about double at a time.
+            if (cells == 0 || fills < 1 || filling > survey.copies(title)) {
+                continue;
+            }
+            Member behind = survey.behind(title);
+            Fill fill = null;
+            if (isStarved && survey.holders(title) + filling < starved && (behind == null || filling > 0)) {
+                // A small portion is soon a source itself.
+                fill = recruit(at, title, cells, true, false);
+            } else if (behind != null) {
+                fill = order(behind, at, title, cells, true, false);
+            } else if ((wanted & cells) != 0 && (isFew || (census.load() < BUSY_LOAD && topUps >= 1))) {
+                fill = recruit(at, title, wanted & present, false, false);
+                topUps -= fill == null || isFew ? 0 : 1;
+            }
+            if (fill != null) {
+                shelf.fills.add(fill);
             }
         }
-        return isStarved || fewest < least;
+        return pressing;
+    }
+
+    private static int filling(Progress shelf, int title) {
+        int count = 0;
+        for (Fill fill : shelf.fills) {
+            count += (fill.cells & Shelf.titleCells(title)) == 0 ? 0 : 1;
+        }
+        return count;
     }
 
     private double due(int at) {
         return census.cacheBytes() * Shelf.CACHE_SHARE * plan.weights[at];
     }
 
-    /** Finds a box for these cells: a holder of the shelf, one with room, or if it may displace, any. */
-    private @Nullable Member order(int at, int wanted, boolean displace, boolean seed) {
-        if (survey.idle != null && order(survey.idle, at, wanted, displace, seed)) {
-            return survey.idle;
-        }
+    /** Finds a box with room for these cells, or if it may displace, any. Copies that are pressing go to the quicker ones. */
+    private @Nullable Fill recruit(int at, int title, int wanted, boolean displace, boolean seed) {
         for (int sample = 0; sample < (displace ? 2 : 1) * RECRUIT_SAMPLES; sample++) {
             Member box = roster.anyOne(random);
+            Member other = displace ? roster.anyOne(random) : null;
+            box = box != null && other != null && other.bytesPerS * other.stays > box.bytesPerS * box.stays
+                    ? other
+                    : box;
             // A guest from a failed shard will leave again. A first copy must be where most others can reach it.
             boolean suits = box != null
-                    && survey.isIdle(box, nowUs)
                     && (census.boxes() < FEW_BOXES
                             || (plan.region.choice(box.id, 0) == plan.shard
                                     && ((wanted & ~survey.present) == 0 || box.candidates.router != Router.SYMMETRIC)));
-            if (box != null && suits && order(box, at, wanted, sample >= RECRUIT_SAMPLES, seed)) {
-                return box;
+            Fill fill = suits ? order(box, at, title, wanted, sample >= RECRUIT_SAMPLES, seed) : null;
+            if (fill != null) {
+                return fill;
             }
         }
         return null;
     }
 
-    private boolean order(Member box, int at, int wanted, boolean displace, boolean seed) {
-        int lacking = wanted & ~index.cells(plan.shelves[at], box);
-        int portion = plan.portion(at, lacking, box.cacheBytes, seed ? 0 : random.nextInt(Shelf.TITLES));
-        if (portion == 0
-                || !survey.isIdle(box, nowUs)
-                || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
-            return false;
+    private @Nullable Fill order(@Nullable Member box, int at, int title, int wanted, boolean displace, boolean seed) {
+        if (box == null || !survey.isIdle(box, nowUs)) {
+            return null;
+        }
+        int portion = plan.portion(at, wanted & ~index.cells(plan.shelves[at], box), box.cacheBytes, title);
+        if (portion == 0 || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
+            return null;
         }
         fills--;
         orderedUs = nowUs;
         ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
         orders.fill(box, plan.shelves[at], portion, displace, seed);
-        return true;
+        return new Fill(box, portion);
     }
 
     private boolean hasFinished(Member filler) {

@@ -311,7 +311,7 @@ public final class Shard implements Node {
             playedTitles.set(title.id());
         }
         int segments = placer.place(question, title, inboundLink);
-        index.holders(Shelf.of(question.segment)).segments +=
+        index.holders(Shelf.of(question.segment)).segments[SegmentKey.title(question.segment) % Shelf.TITLES] +=
                 title != null && !title.live() && question.isForViewer() && question.unbooked == -1 ? segments : 0;
     }
 

@@ -31,6 +31,8 @@ final class Supply {
     /** A background copy takes a box that has next to nothing else to do. */
     private static final double IDLE_LOAD = 0.05;
 
+    private static final double SCARCE_LOAD = 2.5;
+
     /** Relays are enlisted for on-demand video only while the shard has this much to spare. */
     private static final double RELAYING_LOAD = 0.6;
 
@@ -127,13 +129,14 @@ final class Supply {
         return plan.split(shortlist, ask, number, track, mostLoad, eligible);
     }
 
-    /** While a shelf has few holders, its copies go before its viewers, or it would never have more. */
+    /** While a shelf's holders are few or all busy, its copies go before its viewers, or it would never have more. */
     private boolean forCopy(Question ask, Title title, int number) {
         sample(ask, title, number, URGENT_SAMPLES);
         plan.clear();
         for (int rank = 0; rank < shortlist.size() && plan.size() == 0; rank++) {
             Member box = shortlist.get(rank);
-            if (box.load() <= (shortlist.size() <= Sizes.MAX_GRANTS ? 1 : IDLE_LOAD) && isEligible(box)) {
+            if (box.load() <= (shortlist.size() <= Sizes.MAX_GRANTS || ask.nowhereElse ? SCARCE_LOAD : IDLE_LOAD)
+                    && isEligible(box)) {
                 plan.add(box, -1, 0);
             }
         }

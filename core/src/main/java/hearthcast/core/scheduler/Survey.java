@@ -6,26 +6,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What one look at a shelf's holders shows. It is reused for each shelf in turn. */
 final class Survey {
+    private static final int READ = 6;
+
     private final Roster roster;
     private final ShelfIndex index;
     private final int[] copies = new int[Shelf.TITLES];
+    private final int[] read = new int[Shelf.TITLES];
+    private final double[] loads = new double[Shelf.TITLES];
+    private final int[] holding = new int[Shelf.TITLES];
+    private final @Nullable Member[] idle = new Member[Shelf.TITLES];
+    private final @Nullable Member[] behind = new Member[Shelf.TITLES];
 
     /** The cells that a usable box has, and those that any box that was here lately has. */
     int present;
 
     int remembered;
-
-    /** The mean share of the usable holders' time that is booked. */
-    double load;
-
-    /** An idle holder, and one that lacks upper tiers of its titles, if there are any. */
-    @Nullable
-    Member idle;
-
-    @Nullable
-    Member behind;
-
-    int behindCells;
 
     Survey(Roster roster, ShelfIndex index) {
         this.roster = roster;
@@ -43,6 +38,28 @@ final class Survey {
         return copies[title];
     }
 
+    /** The mean share of its holders' time that is booked. */
+    double load(int title) {
+        return loads[title];
+    }
+
+    /** How many have any of it. */
+    int holders(int title) {
+        return holding[title];
+    }
+
+    /** An idle box that has all that is present of the title. */
+    @Nullable
+    Member idle(int title) {
+        return idle[title];
+    }
+
+    /** An idle box that lacks upper tiers of it. */
+    @Nullable
+    Member behind(int title) {
+        return behind[title];
+    }
+
     boolean isIdle(Member box, long nowUs) {
         return roster.isUsable(box, nowUs) && box.fillingUntilUs <= nowUs;
     }
@@ -58,26 +75,27 @@ final class Survey {
             present |= roster.mark(Holders.box(entry)) > Roster.NO_SCORE ? Holders.cells(entry) : 0;
         }
         Arrays.fill(copies, 0);
-        idle = null;
-        behind = null;
-        load = 0;
-        int loads = 0;
+        Arrays.fill(holding, 0);
+        Arrays.fill(idle, null);
+        Arrays.fill(behind, null);
+        Arrays.fill(read, 0);
+        Arrays.fill(loads, 0);
         for (int at = 0; at < holders.size; at++) {
             long entry = holders.entries[at];
             if (roster.mark(Holders.box(entry)) > Roster.NO_SCORE) {
                 int cells = Holders.cells(entry);
                 int complete = ofTitles(cells) & ~ofTitles(present & ~cells);
-                for (int rest = complete & Shelf.tierCells(0); rest != 0; rest &= rest - 1) {
-                    copies[Integer.numberOfTrailingZeros(rest) / Shelf.TIERS]++;
-                }
-                // A box's own record is a cache miss, so only a few are read.
-                Member box = loads < 8 || (behind == null && complete != ofTitles(cells)) ? index.holder(entry) : null;
-                if (box != null) {
-                    load += (box.load() - load) / ++loads;
-                    idle = isIdle(box, nowUs) && (idle == null || complete == ofTitles(present)) ? box : idle;
-                    if (isIdle(box, nowUs) && complete != ofTitles(cells)) {
-                        behind = box;
-                        behindCells = ofTitles(cells) & present;
+
+                for (int rest = ofTitles(cells) & Shelf.tierCells(0); rest != 0; rest &= rest - 1) {
+                    int title = Integer.numberOfTrailingZeros(rest) / Shelf.TIERS;
+                    boolean isComplete = (complete & Shelf.titleCells(title)) != 0;
+                    holding[title]++;
+                    copies[title] += isComplete ? 1 : 0;
+                    // A box's own record is a cache miss, so only a few are read.
+                    Member box = read[title] < READ || !isComplete ? index.holder(entry) : null;
+                    loads[title] += box == null ? 0 : (box.load() - loads[title]) / ++read[title];
+                    if (box != null && isIdle(box, nowUs)) {
+                        (isComplete ? idle : behind)[title] = box;
                     }
                 }
             }

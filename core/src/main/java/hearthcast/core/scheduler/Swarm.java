@@ -13,21 +13,29 @@ import org.jspecify.annotations.Nullable;
  * a shelf. A stripe is small, so each level of the tree costs a fraction of a segment's time, and slow boxes can take part.
  */
 final class Swarm {
-    private static final int FAN_OUT = 4;
+    private static final int FAN_OUT = 5;
     private static final int RELAYS_PER_ROOT = 20;
     private static final int SPARING_RELAYS_PER_ROOT = 40;
     private static final int SAMPLES = 24;
     private static final int PARENT_SAMPLES = 64;
 
     /** Viewers leave the rest of a relay's time to the relays that it feeds. */
-    private static final double VIEWER_LOAD = 0.7;
+    private static final double VIEWER_LOAD = 0.6;
 
     /** A relay that is younger than this may not have the segments that viewers are at. */
     private static final long WARMING_US = 4_000_000;
 
-    private static final double MOST_LOAD = 0.92;
-    private static final double OVERBOOKED_LOAD = 1.2;
+    private static final double MOST_LOAD = 0.8;
+    private static final double OVERBOOKED_LOAD = 0.8;
+    private static final int INNER = 100;
+    private static final double LEVEL = 0.25;
     private static final int MOST_DEPTH = 12;
+    /** A relay that a child has given up on counts as so many segments late, with all that hang from it, for so long. */
+    private static final double LATE = 4;
+
+    private static final long LATE_US = 5_000_000;
+    /** Late relays may be replaced by so many roots beyond twice those that are due. */
+    private static final int SPARE_ROOTS = 1;
 
     private static final class Relay {
         final Member box;
@@ -40,6 +48,7 @@ final class Swarm {
         boolean dismissed;
         int children;
         long neededUntilUs;
+        long lateUntilUs;
 
         final long enlistedUs;
 
@@ -89,10 +98,12 @@ final class Swarm {
             Relay relay = relays.get(drawn[sample]);
             Member box = relay.box;
             double share = Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
-            double load = box.load() + share * (1 + (relay.root ? Math.max(0, FAN_OUT - relay.children) : 0));
+            double load = box.load()
+                    + share * (1 + (relay.root || relay.children >= INNER ? Math.max(0, FAN_OUT - relay.children) : 0));
             // A viewer that is waiting needs a relay that is warm and quick rather than one that fills a gap.
             boolean warm = ask.nowUs - relay.enlistedUs > WARMING_US;
             double rank = overbook || ask.urgent ? load + 2 * share + (warm ? 0 : 0.3) : drawn[sample];
+            rank += ask.distrust && rank < bestRank ? Math.min(LATE, delay(relay, LATE, ask.nowUs)) : 0;
             if (rank < bestRank && load <= (overbook ? OVERBOOKED_LOAD : VIEWER_LOAD) && suits(box, ask, eligible)) {
                 best = box;
                 bestRank = rank;
@@ -119,12 +130,24 @@ final class Swarm {
     Member parentFor(Question ask, Track track, boolean mayBeRoot, boolean sparing, Predicate<Member> eligible) {
         Relay child = byBox.get(ask.home);
         if (child != null) {
+            if (child.parent != null && ask.avoids(child.parent.box.id)) {
+                child.parent.lateUntilUs = ask.nowUs + LATE_US;
+            }
             detach(child);
         }
         int dueRoots = 1 + relays.size() / (sparing ? SPARING_RELAYS_PER_ROOT : RELAYS_PER_ROOT);
         Relay parent = mayBeRoot && child != null && roots < dueRoots ? null : bestParent(ask, track, eligible, true);
+        if (parent != null
+                && mayBeRoot
+                && child != null
+                && roots < 2 * dueRoots + SPARE_ROOTS
+                && delay(parent, LATE, ask.nowUs) >= LATE) {
+            parent = null;
+        }
         // More roots would not help if the origin is what made the others late.
-        parent = parent == null && roots > 2 * dueRoots ? bestParent(ask, track, eligible, false) : parent;
+        parent = parent == null && roots >= 2 * dueRoots + SPARE_ROOTS
+                ? bestParent(ask, track, eligible, false)
+                : parent;
         if (child != null) {
             child.parent = parent;
             child.root = parent == null;
@@ -207,11 +230,12 @@ final class Swarm {
         for (int depth = 0;
                 at != null && depth < MOST_DEPTH && delay < most && !at.dismissed && roster.isUsable(at.box, nowUs);
                 depth++) {
+            delay += nowUs < at.lateUntilUs ? LATE : 0;
             if (at.root) {
                 return delay;
             }
             at = at.parent;
-            delay += 0.25;
+            delay += LEVEL;
         }
         return Double.POSITIVE_INFINITY;
     }

@@ -25,6 +25,8 @@ final class Fetch {
     /** With less time left than this, another source could not help. */
     private static final long HOPELESS_US = 150_000;
 
+    private static final int MOST_ORIGIN_REFUSALS = 3;
+
     final int sequence;
     final Timing timing;
 
@@ -40,6 +42,11 @@ final class Fetch {
 
     /** How often shards have been asked about it. */
     int asks;
+
+    final long begunUs;
+
+    /** Whether, while being read ahead, it had no source after more than its own playing time. */
+    boolean starved;
 
     private final Surroundings home;
     private final Title title;
@@ -64,6 +71,7 @@ final class Fetch {
 
     Fetch(Surroundings home, Title title, int sequence, int track, int whole, Runnable onChange) {
         this.home = home;
+        this.begunUs = home.nowUs();
         this.title = title;
         this.sequence = sequence;
         this.track = track;
@@ -120,8 +128,9 @@ final class Fetch {
         return failed;
     }
 
-    int originRefusals() {
-        return originRefusals;
+    /** Whether origins keep turning it away, so that asking again is of no use. */
+    boolean isLacking() {
+        return originRefusals >= MOST_ORIGIN_REFUSALS && open.isEmpty();
     }
 
     /** How many boxes were there, and yet fell silent. */

@@ -179,7 +179,7 @@ final class Search {
             abroadAfterUs = nowUs + Backoff.jittered(periodUs, 1, link.env().random());
         }
         Stage next = switch (stage) {
-            case FIRST -> answer.shortage() ? Stage.ABROAD : Stage.SECOND;
+            case FIRST -> answer.shortage() && query.isForPlayer() ? Stage.ABROAD : Stage.SECOND;
             case SECOND -> Stage.ABROAD;
             case ABROAD -> Stage.CENTRAL;
             case CENTRAL ->

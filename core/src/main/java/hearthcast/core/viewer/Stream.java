@@ -30,8 +30,10 @@ final class Stream {
     private static final long KEEP_US = 30_000_000;
 
     /** How long a relay's source may take, from when the segment is published. */
-    private static final long RELAY_PATIENCE_US = 4_000_000;
+    private static final long RELAY_PATIENCE_US = 1_800_000;
 
+    /** A copy for a shelf takes its turn among viewers, or a swamped holder would never get help. */
+    private static final long COPY_DUE_US = 2_500_000;
     /** With less than this share of the time left, a fetch takes whatever can be had. */
     private static final double PRESSED = 0.4;
 
@@ -40,8 +42,6 @@ final class Stream {
 
     /** A request that is still late after so many asks only adds to the trouble on its own rung. */
     private static final int MOST_ASKS = 6;
-
-    private static final int MOST_ORIGIN_REFUSALS = 3;
 
     private final Surroundings home;
     private final Purpose purpose;
@@ -117,14 +117,21 @@ final class Stream {
         positionUs = now;
         released = false;
         Fetch fetch = ahead(sequence);
-        if (fetch == null || !(mayDowngrade ? title.isWithin(fetch.track(), track) : fetch.track() == track)) {
+        if (fetch == null
+                || fetch.isLacking()
+                || !(mayDowngrade ? title.isWithin(fetch.track(), track) : fetch.track() == track)) {
             int fitting = mayDowngrade ? steering.fitting(title, track, timeUs * 92L / 100) : track;
             fetch = begin(sequence, mayDowngrade ? bookedTrack(sequence, fitting) : track, fitting);
         }
         fetch.requester = requester;
         fetch.pinned = !mayDowngrade;
         fetch.timing.limit(timeUs, now);
-        fetch.timing.dueAt(purpose == Purpose.RELAY ? now + timeUs / 2 : fetch.timing.dueUs());
+        fetch.timing.dueAt(
+                switch (purpose) {
+                    case RELAY -> now + timeUs / 2;
+                    case STOCK, SEED -> now + COPY_DUE_US;
+                    default -> fetch.timing.dueUs();
+                });
         hurried = startup ? fetch : hurried;
         for (Fetch other : List.copyOf(fetches)) {
             boolean inWindow = other.sequence > sequence && other.sequence <= sequence + segmentsAhead();
@@ -154,12 +161,14 @@ final class Stream {
         wish();
     }
 
+    /** Asks that can wait are too rare to find a shortage while there is still time to warn a real player of it. */
     int outlook(int top) {
-        return steering.sustainable(title, top);
+        boolean starved = fetches.reversed().stream().limit(2).anyMatch(fetch -> fetch.starved);
+        return starved ? title.lowest(top) : steering.sustainable(title, top);
     }
 
     int advise(int sequence, int top) {
-        int track = outlook(top);
+        int track = steering.sustainable(title, top);
         Fetch fetch = ahead(sequence);
         if (fetch != null && !steering.isStubborn() && title.isWithin(fetch.track(), top)) {
             if (!fetch.pinned && fetch.missing(home.nowUs()) != 0 && title.isWithin(track, fetch.track())) {
@@ -222,7 +231,7 @@ final class Stream {
         wakeUs = openRequests() > 0 ? Long.MAX_VALUE : positionUs + (released ? KEEP_US : idleUs());
         boolean needy = false;
         for (Fetch fetch : fetches) {
-            if (!fetch.isComplete()) {
+            if (!fetch.isComplete() && !fetch.isLacking()) {
                 int missing = supply(fetch, now);
                 if (missing != 0 && !needy) {
                     needy = true;
@@ -265,9 +274,10 @@ final class Stream {
         fetch.observe(nowUs);
         if (fetch.isComplete()) {
             fetch.closeAll();
+        } else if (requester == null && !title.live() && fetch.transfers().isEmpty()) {
+            fetch.starved |= nowUs - fetch.begunUs > periodUs() * 5 / 4;
         }
-        boolean lacking = fetch.originRefusals() >= MOST_ORIGIN_REFUSALS
-                && fetch.transfers().isEmpty();
+        boolean lacking = fetch.isLacking();
         if (requester != null && fetch.isComplete()) {
             end(fetch, true, nowUs);
             endings.add(() -> requester.onPlayed(fetch.segment(), fetch.content(), fetch.centralBytes()));
@@ -300,7 +310,7 @@ final class Stream {
                     Math.max(publishedUs(fetch.sequence), dueUs - RELAY_PATIENCE_US / 2),
                     true);
         } else if (purpose != Purpose.PLAY) {
-            fetch.timing.pace(fetch.timing.endUs(), 0, 0, false);
+            fetch.timing.pace(fetch.timing.dueUs(), 0, 0, false);
         } else {
             fetch.timing.allowForLateness(home.alarm().lateUs(nowUs));
         }
