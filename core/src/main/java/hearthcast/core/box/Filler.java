@@ -2,6 +2,7 @@ package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.viewer.Fetcher;
 import hearthcast.core.viewer.Refusal;
@@ -16,6 +17,9 @@ final class Filler implements Requester {
     private static final int MOST_WAITS = 5;
 
     private static final int COPY_TIME_US = 15_000_000;
+    /** A large segment gets the time that it would take at this speed. */
+    private static final long SLOW_BYTES_PER_S = 150_000;
+
     private static final long PAUSE_US = 100_000;
 
     private final HomeLink link;
@@ -97,7 +101,9 @@ final class Filler implements Requester {
             }
             stop();
         } else if (stored < segments.size()) {
-            fetcher.stock(segments.getLong(stored), seed, COPY_TIME_US, this);
+            Track track = link.directory().catalog().track(segments.getLong(stored));
+            long timeUs = track == null ? 0 : track.segmentBytes() * 1_000_000L / SLOW_BYTES_PER_S;
+            fetcher.stock(segments.getLong(stored), seed, Math.clamp(timeUs, COPY_TIME_US, 4 * COPY_TIME_US), this);
         } else {
             shelves.add(shelf, cell);
             nextCell();

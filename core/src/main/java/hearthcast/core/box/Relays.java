@@ -32,6 +32,7 @@ final class Relays {
     /** A relay's own supply goes this far ahead of the request that waits for it. */
     private static final long LEAD_US = 3_000_000;
 
+    private static final long STEP = 500;
     private static final long HASTEN_GAP_US = 150_000;
 
     private record Stripe(long segment, int chunks) {}
@@ -74,7 +75,7 @@ final class Relays {
         }
         int end = Math.min(Shelf.runEnd(sequence), track.segments());
         int last = title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1);
-        fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * 500L, true);
+        fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * STEP, true);
     }
 
     void onWake() {

@@ -33,6 +33,16 @@ final class Bookings {
         return box.nextGrant++;
     }
 
+    /** Whether any of these grants is still booked. Each has the bit of its number, modulo 64. */
+    static boolean hasAny(Member box, long grants) {
+        for (int at = INTS * (box.bookingCount - 1); at >= 0; at -= INTS) {
+            if (box.bookings[at] >= 0 && (grants >>> box.bookings[at] & 1) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     static void release(Member box, int grant) {
         for (int at = INTS * (box.bookingCount - 1); at >= 0; at -= INTS) {
             if (box.bookings[at] == grant) {

@@ -288,7 +288,7 @@ final class Placer {
             supply.plan.dropSpares();
         }
         answers.grant(ask, supply.plan, title, track, segments, runs > BOOKED_RUNS ? 0 : runUs);
-        swarms.commit(supply.plan, SegmentKey.onTrack(ask.segment, track), title.live(), ask.nowUs + runUs, ask.nowUs);
+        swarms.commit(supply.plan, SegmentKey.onTrack(ask.segment, track), title.live(), ask.nowUs);
         counters.add(ShardCounter.LEASES_RELAY, supply.plan.stripe(0) == 0 ? 0 : supply.plan.size());
         if (link != null) {
             link.book(rate(ask, title), ask.nowUs + runUs);

@@ -26,16 +26,11 @@ final class Swarm {
     private static final long WARMING_US = 4_000_000;
 
     private static final double MOST_LOAD = 0.8;
-    private static final double OVERBOOKED_LOAD = 0.8;
-    private static final int INNER = 100;
-    private static final double LEVEL = 0.25;
-    private static final int MOST_DEPTH = 12;
-    /** A relay that a child has given up on counts as so many segments late, with all that hang from it, for so long. */
-    private static final double LATE = 4;
+    private static final double OVERBOOKED_LOAD = 0.75;
 
-    private static final long LATE_US = 5_000_000;
-    /** Late relays may be replaced by so many roots beyond twice those that are due. */
-    private static final int SPARE_ROOTS = 1;
+    private static final long IDLE_US = 6_000_000;
+
+    private static final int MOST_DEPTH = 12;
 
     private static final class Relay {
         final Member box;
@@ -48,7 +43,9 @@ final class Swarm {
         boolean dismissed;
         int children;
         long neededUntilUs;
-        long lateUntilUs;
+
+        /** Its grants, for {@link Bookings#hasAny}. */
+        long grants;
 
         final long enlistedUs;
 
@@ -98,12 +95,11 @@ final class Swarm {
             Relay relay = relays.get(drawn[sample]);
             Member box = relay.box;
             double share = Plan.cost(box, track, stripe, Float.MAX_VALUE) / box.bytesPerS;
-            double load = box.load()
-                    + share * (1 + (relay.root || relay.children >= INNER ? Math.max(0, FAN_OUT - relay.children) : 0));
+            double load = box.load() + share * (1 + (relay.root ? Math.max(0, FAN_OUT - relay.children) : 0));
             // A viewer that is waiting needs a relay that is warm and quick rather than one that fills a gap.
             boolean warm = ask.nowUs - relay.enlistedUs > WARMING_US;
             double rank = overbook || ask.urgent ? load + 2 * share + (warm ? 0 : 0.3) : drawn[sample];
-            rank += ask.distrust && rank < bestRank ? Math.min(LATE, delay(relay, LATE, ask.nowUs)) : 0;
+
             if (rank < bestRank && load <= (overbook ? OVERBOOKED_LOAD : VIEWER_LOAD) && suits(box, ask, eligible)) {
                 best = box;
                 bestRank = rank;
@@ -112,8 +108,8 @@ final class Swarm {
         return best;
     }
 
-    /** Makes the box a relay if it is none, and keeps it until then. */
-    void use(Member box, long untilUs, long nowUs) {
+    /** Makes the box a relay if it is none. It stays one while its latest grant, or an earlier one, is booked. */
+    void use(Member box, long nowUs) {
         Relay relay = byBox.get(box.id);
         if (relay == null) {
             relay = new Relay(box, nowUs);
@@ -122,7 +118,8 @@ final class Swarm {
             box.relays++;
             roster.rescore(box, nowUs);
         }
-        relay.neededUntilUs = Math.max(relay.neededUntilUs, untilUs);
+        relay.grants |= 1L << (box.nextGrant - 1);
+        relay.neededUntilUs = nowUs + IDLE_US;
     }
 
     /** The relay that should feed the one that asks, or null if it should be a root. */
@@ -130,24 +127,14 @@ final class Swarm {
     Member parentFor(Question ask, Track track, boolean mayBeRoot, boolean sparing, Predicate<Member> eligible) {
         Relay child = byBox.get(ask.home);
         if (child != null) {
-            if (child.parent != null && ask.avoids(child.parent.box.id)) {
-                child.parent.lateUntilUs = ask.nowUs + LATE_US;
-            }
+
             detach(child);
         }
         int dueRoots = 1 + relays.size() / (sparing ? SPARING_RELAYS_PER_ROOT : RELAYS_PER_ROOT);
         Relay parent = mayBeRoot && child != null && roots < dueRoots ? null : bestParent(ask, track, eligible, true);
-        if (parent != null
-                && mayBeRoot
-                && child != null
-                && roots < 2 * dueRoots + SPARE_ROOTS
-                && delay(parent, LATE, ask.nowUs) >= LATE) {
-            parent = null;
-        }
+
         // More roots would not help if the origin is what made the others late.
-        parent = parent == null && roots >= 2 * dueRoots + SPARE_ROOTS
-                ? bestParent(ask, track, eligible, false)
-                : parent;
+        parent = parent == null && roots > 2 * dueRoots ? bestParent(ask, track, eligible, false) : parent;
         if (child != null) {
             child.parent = parent;
             child.root = parent == null;
@@ -159,10 +146,13 @@ final class Swarm {
         return parent == null ? null : parent.box;
     }
 
-    /** Lets go of relays that have left, or that nobody has been sent to for a run's length. */
+    /** Lets go of relays that have left, or that nobody is booked on. They stop fetching, and would be no help. */
     void onTick(long nowUs) {
         relays.removeIf(relay -> {
             Member box = relay.box;
+            if (nowUs >= relay.neededUntilUs && Bookings.hasAny(box, relay.grants)) {
+                relay.neededUntilUs = nowUs + IDLE_US;
+            }
             relay.dismissed = nowUs >= relay.neededUntilUs || box.term != relay.term || !roster.isPresent(box, nowUs);
             if (relay.dismissed) {
                 detach(relay);
@@ -230,12 +220,12 @@ final class Swarm {
         for (int depth = 0;
                 at != null && depth < MOST_DEPTH && delay < most && !at.dismissed && roster.isUsable(at.box, nowUs);
                 depth++) {
-            delay += nowUs < at.lateUntilUs ? LATE : 0;
+
             if (at.root) {
                 return delay;
             }
             at = at.parent;
-            delay += LEVEL;
+            delay += 0.25;
         }
         return Double.POSITIVE_INFINITY;
     }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Swarms {
     private static final int MOST_SWARMS = 16_384;
-    private static final int RECRUIT_SAMPLES = 24;
+    private static final int RECRUIT_SAMPLES = 80;
+
     private static final long TEND_EVERY_US = 1_000_000;
 
     /** A segment is striped until its parts have at most this many bits, or there is a part for each grant. */
@@ -91,7 +92,7 @@ final class Swarms {
             Member asker = swarm.stripe == ask.whole ? roster.byId(ask.home) : null;
             if (asker != null && !swarm.has(asker)) {
                 // It was a relay before this shard started.
-                swarm.use(asker, ask.nowUs + 30 * TEND_EVERY_US, ask.nowUs);
+                swarm.use(asker, ask.nowUs);
             }
             Member parent =
                     swarm.stripe == ask.whole ? swarm.parentFor(ask, track, ask.missing != 0, sparing, eligible) : null;
@@ -102,12 +103,12 @@ final class Swarms {
         return plan.size() > 0;
     }
 
-    /** The plan has been granted, for a run that lasts until then. */
-    void commit(Plan plan, long segment, boolean live, long untilUs, long nowUs) {
+    /** The plan has been granted. */
+    void commit(Plan plan, long segment, boolean live, long nowUs) {
         for (int at = 0; at < plan.size() && plan.stripe(at) != 0; at++) {
             for (Swarm swarm : byKey.getOrDefault(key(segment, live), List.of())) {
                 if (swarm.stripe == plan.stripe(at)) {
-                    swarm.use(plan.box(at), untilUs, nowUs);
+                    swarm.use(plan.box(at), nowUs);
                 }
             }
         }
@@ -150,7 +151,7 @@ final class Swarms {
     private @Nullable Member recruit(Swarm swarm, Plan plan, Question ask, Track track, Predicate<Member> eligible) {
         Member best = null;
         double bestScore = 0;
-        for (int sample = 0; sample < (best == null ? 3 : 1) * RECRUIT_SAMPLES; sample++) {
+        for (int sample = 0; sample < RECRUIT_SAMPLES; sample++) {
             Member box = roster.anyOne(random);
             if (box == null || !roster.isUsable(box, ask.nowUs) || swarm.has(box) || ask.avoids(box.id)) {
                 continue;

@@ -20,6 +20,9 @@ final class Fetch {
     /** The origin serves transfers in turn, so one may rightly hear nothing for a while. */
     private static final long CENTRAL_SILENCE_US = 1_000_000;
 
+    /** A relay finishes a stripe that is so near its end, however late. Starting again elsewhere delays its whole subtree. */
+    private static final long LOYAL_US = 1_500_000;
+
     private static final long LINE_READING_US = 140_000;
 
     /** With less time left than this, another source could not help. */
@@ -219,7 +222,9 @@ final class Fetch {
         if (!home.hedges() || saturated || home.downlink().restraint().isOn() || timing.endUs() - nowUs < HOPELESS_US) {
             return 0;
         }
-        if (whole != -1 && transfer.bytesPerS() < 0) {
+        if (whole != -1 && transfer.isLeased() && transfer.leftUs(nowUs) < LOYAL_US) {
+            return 0;
+        } else if (whole != -1 && transfer.bytesPerS() < 0) {
             // A relay stays with a parent that is merely late. If all looked elsewhere at once, none would be served.
             return transfer.isOverdue(nowUs) ? Chunks.mask(transfer.reached(), transfer.end()) : 0;
         }
@@ -299,7 +304,8 @@ final class Fetch {
         boolean blamed = outcome != Outcome.DELIVERED && outcome != Outcome.UNUSED;
         double speed = blamed ? 0 : transfer.meanBytesPerS(home.nowUs());
         boolean ownLine = speed > 0
-                && home.downlink().onSpeed(speed * 0.9, 0, 0) | home.downlink().isFull(speed);
+                && (home.downlink().onSpeed(speed * 0.9, 0, 0)
+                        || home.downlink().isFull(speed));
         closedBytes += transfer.arrivedBytes();
         stalls += transfer.hasStalled(outcome, home.nowUs()) ? 1 : 0;
         int bytes = transfer.close();

@@ -150,7 +150,8 @@ final class Peers {
                     || peer.relievedOf == fetch.segment()
                     || (peer.grant.isRelayed() && !peer.isInGoodStanding() && fetch.wasGranted())) {
                 continue;
-            } else if (isFree(peer, fetch)) {
+            }
+            if (isFree(peer, fetch)) {
                 free.add(peer);
             } else if (!fetch.timing.isWithin(IMPATIENT, nowUs)
                     && !fetch.equals(Objects.requireNonNull(peer.transfer).fetch)) {

@@ -78,9 +78,9 @@ final class Search {
         urgentAfterUs = 0;
     }
 
-    /** Whether the latest asks have had no answer at all. */
+    /** Whether the latest asks have had no answer at all. A single one may still be on its way. */
     boolean isUnanswered() {
-        return unanswered > 0;
+        return unanswered > 0 && unanswered >= Math.min(asks, 2);
     }
 
     /** When the stream may ask about this segment. */

@@ -18,6 +18,7 @@ final class Steering {
     private int advisedSequence = -1;
     private int advisedTrack;
     private int deviations;
+    private long allowedUs = Integer.MAX_VALUE;
 
     Steering(Downlink downlink, int track) {
         this.downlink = downlink;
@@ -54,6 +55,11 @@ final class Steering {
         ceiling = deviations == 0 ? top : ceiling;
     }
 
+    /** Nothing is read ahead, so each segment has to come within the time that its request allows. */
+    void allow(long timeUs) {
+        allowedUs = timeUs;
+    }
+
     /** A shard has said which track supply can sustain. */
     void limitTo(int track) {
         limit = track;
@@ -67,7 +73,8 @@ final class Steering {
     /** The best track, from this one down, that both supply and the line can sustain. */
     int sustainable(Title title, int top) {
         Track rung = Objects.requireNonNull(title.track(top));
-        return fitting(title, isLimited(title, top) ? limit : top, rung.segmentMs() * 920L);
+        return fitting(
+                title, isLimited(title, top) ? limit : top, Math.min(rung.segmentMs() * 1_000L, allowedUs) * 92 / 100);
     }
 
     /** The best track, from this one down, that the home's own line can carry in this time. */

@@ -32,8 +32,6 @@ final class Stream {
     /** How long a relay's source may take, from when the segment is published. */
     private static final long RELAY_PATIENCE_US = 1_800_000;
 
-    /** A copy for a shelf takes its turn among viewers, or a swamped holder would never get help. */
-    private static final long COPY_DUE_US = 2_500_000;
     /** With less than this share of the time left, a fetch takes whatever can be had. */
     private static final double PRESSED = 0.4;
 
@@ -112,6 +110,7 @@ final class Stream {
         long now = home.nowUs();
         home.downlink().restraint().onRequest(now);
         steering.onRequest(sequence, track, mayDowngrade);
+        steering.allow(segmentsAhead() == 0 ? timeUs : Integer.MAX_VALUE);
         sequential = sequence == position + 1 || mayDowngrade || steering.hasAdvised();
         position = sequence;
         positionUs = now;
@@ -129,7 +128,8 @@ final class Stream {
         fetch.timing.dueAt(
                 switch (purpose) {
                     case RELAY -> now + timeUs / 2;
-                    case STOCK, SEED -> now + COPY_DUE_US;
+                    // A copy takes its turn among viewers, or a swamped holder would never get help.
+                    case STOCK, SEED -> now + periodUs();
                     default -> fetch.timing.dueUs();
                 });
         hurried = startup ? fetch : hurried;
@@ -346,11 +346,14 @@ final class Stream {
     /** Returns the chunks that still have no source. */
     private int supply(Fetch fetch, long nowUs) {
         if (fetch.requester != null && !fetch.pinned && fetch.wasGranted() && fetch.willMiss(nowUs)) {
-            fetch.switchTo(rescueTrack(fetch, fetch.timing.endUs() - nowUs));
+            int track = rescueTrack(fetch, fetch.timing.endUs() - nowUs);
+            if (track != fetch.track()) {
+                fetch.switchTo(track);
+                search.nudge();
+            }
         }
         peers.booked(title, fetch.sequence, fetch.track(), whole);
-        int missing = peers.assign(title, fetch, fetch.equals(hurried), nowUs);
-        return missing;
+        return peers.assign(title, fetch, fetch.equals(hurried), nowUs);
     }
 
     /** For a request that is projected to be late: its own track while there is still time to look for another source. */
