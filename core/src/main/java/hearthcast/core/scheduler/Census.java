@@ -6,6 +6,10 @@ import hearthcast.wire.Router;
 /** What the shard's usable boxes add up to, counted afresh about every two seconds. */
 final class Census {
     private static final int TICKS = 80;
+
+    /** A very large shard counts more slowly, so that no tick holds up its asks. */
+    private static final int MOST_PER_TICK = 4_096;
+
     private static final long GROWING_US = 2_000_000;
 
     private static final class Sums {
@@ -59,7 +63,9 @@ final class Census {
 
     void onTick(long atUs) {
         nowUs = atUs;
-        for (int left = Math.max(256, roster.size() / TICKS); left > 0 && cursor < roster.size(); left--) {
+        for (int left = Math.clamp(roster.size() / TICKS, 256, MOST_PER_TICK);
+                left > 0 && cursor < roster.size();
+                left--) {
             Member box = roster.at(cursor++);
             counting.known += box == null || box.left ? 0 : 1;
             if (box != null && roster.isUsable(box, nowUs)) {

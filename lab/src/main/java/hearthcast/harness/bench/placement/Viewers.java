@@ -130,8 +130,13 @@ final class Viewers {
         if (viewer.left == 0) {
             renew(viewer, dueUs);
         } else if (excess > 0 && wire.random().nextDouble() < excess * asksPerRequest()) {
+            // An ask besides the usual ones. If it is not answered, the run in hand goes on.
+            int left = viewer.left - 1;
+            boolean served = viewer.served;
             viewer.ending = Viewer.Ending.PLAYED;
             renew(viewer, dueUs);
+            viewer.left = left;
+            viewer.served = served;
         } else {
             viewer.left--;
             wire.tally.onCovered(wire.window, dueUs, viewer.served ? 1 : 0);
