@@ -5,6 +5,9 @@ public final class RoundTrip {
     /** Anything longer was a fault on the way. Believing it would leave no time to repeat a lost ask. */
     private static final long LONGEST_US = 700_000;
 
+    /** On a short path, a server's ordinary pauses would otherwise have every reply asked for again. */
+    private static final long LEAST_OVERDUE_US = 13_000;
+
     private long meanUs;
     private long spreadUs;
     private long leastUs = LONGEST_US;
@@ -40,6 +43,8 @@ public final class RoundTrip {
 
     /** When a reply is late enough to act on. Bounded by the mean, since the spread balloons in an outage. */
     public long overdueUs() {
-        return meanUs + 3_000 + Math.min(Math.clamp(4 * spreadUs, meanUs / 4, 2 * meanUs), LONGEST_US / 2);
+        return Math.max(
+                LEAST_OVERDUE_US,
+                meanUs + 3_000 + Math.min(Math.clamp(4 * spreadUs, meanUs / 4, 2 * meanUs), LONGEST_US / 2));
     }
 }

@@ -41,11 +41,11 @@ class BacklogTest {
 
         hold(1, 10);
         assertThat(shedsAsk(false)).isFalse();
-        hold(5, 10);
+        hold(8, 10);
         assertThat(shedsAsk(false)).isTrue();
         assertThat(shedsAsk(true)).isFalse();
-        hold(1, 120);
-        hold(5, 10);
+        hold(0, 1);
+        hold(8, 10);
         assertThat(shedsAsk(false)).isFalse();
     }
 

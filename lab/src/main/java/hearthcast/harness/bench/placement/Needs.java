@@ -24,6 +24,9 @@ final class Needs {
     /** After so many asks the product pauses for most of a segment, and here the next request starts afresh. */
     private static final int PROMPT_ASKS = 3;
 
+    /** How much longer the product waits for a repeated ask that is not urgent. */
+    private static final int PATIENCE_US = 200_000;
+
     private static final int TIMER_STEP_US = 256;
 
     /** A shard rounds the end of a booking down by less than this. */
@@ -181,7 +184,8 @@ final class Needs {
 
     private void ask(Viewer viewer, int except) {
         viewer.awaited = asks.ask(viewer, viewer.ownShard >= 0 ? viewer.ownShard : shardFor(viewer, except));
-        timers.add(wire.nowUs() + viewer.roundTrip.overdueUs(), viewer.awaited);
+        long patienceUs = viewer.asks > 1 && !viewer.urgent ? PATIENCE_US : 0;
+        timers.add(wire.nowUs() + viewer.roundTrip.overdueUs() + patienceUs, viewer.awaited);
     }
 
     /** The first shard in the need's order that is not under suspicion. If all are, each in turn. */

@@ -89,7 +89,8 @@ final class Summary {
         overload.put("before_p999_ms", tally.percentileMs(Time.BEFORE_OVERLOAD, 99.9));
         overload.put("offered_per_s", Math.round(perS * (double) tally.total(Time.OVERLOADED)));
         overload.put(
-                "in_time_per_s", Math.round(perS * (double) tally.within(Time.OVERLOADED, (long) BUDGET_MS * 1_000)));
+                "in_time_per_s",
+                Math.round(perS * (double) tally.within(Time.OVERLOADED, Math.round(BUDGET_MS * 1_000))));
         overload.put("p50_ms", tally.percentileMs(Time.OVERLOADED, 50));
         overload.put("recovered_p999_ms", tally.percentileMs(Time.RECOVERED, 99.9));
         return overload;
