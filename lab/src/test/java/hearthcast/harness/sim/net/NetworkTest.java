@@ -196,7 +196,7 @@ class NetworkTest {
         assertThat(box.letsIn(server, seen)).isFalse();
     }
 
-    /** The times are the real transport's, for 500 KB on a 20 Mbps line. */
+    /** The times are the real transport's without parity packets, for 500 KB on a 20 Mbps line. */
     @ParameterizedTest
     @CsvSource({"20, 0.001, 237", "20, 0.03, 257", "60, 0.01, 308", "100, 0.01, 368", "100, 0.03, 435"})
     void lossCostsWhatTheRealTransportPays(int roundTripMs, double loss, double measuredMs) {
