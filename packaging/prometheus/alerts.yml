@@ -61,11 +61,11 @@ groups:
             sum by (region) (hearthcast_scheduler_recent_connections) >= 20
               and sum by (region) (hearthcast_scheduler_recent_connections{outcome="connected"})
                 < 0.25 * sum by (region) (hearthcast_scheduler_recent_connections)
-            or sum by (region) (hearthcast_scheduler_recent_segments_granted) == 0
-              and (
-                sum by (region) (hearthcast_scheduler_recent_asks_first) >= 100
-                or sum by (region) (hearthcast_scheduler_boxes) > 0 and sum by (region) (hearthcast_scheduler_boxes_reachable) == 0
-              )
+            or sum by (region) (hearthcast_scheduler_recent_asks_first) >= 100
+              and sum by (region) (hearthcast_scheduler_recent_segments_granted)
+                < 0.05 * sum by (region) (hearthcast_scheduler_recent_asks_first)
+            or sum by (region) (hearthcast_scheduler_boxes) > 0
+              and sum by (region) (hearthcast_scheduler_boxes_reachable + hearthcast_scheduler_recent_segments_granted) == 0
           ) unless max by (region) (hearthcast_scheduler_uploads_off) > 0
         for: 2m
         labels: {severity: page}

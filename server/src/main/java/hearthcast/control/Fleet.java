@@ -26,11 +26,17 @@ public record Fleet(List<ServerStatus> schedulers) {
     private static final String CONNECTIONS = "scheduler_recent_connections";
     private static final double LEAST_SUCCESS = 0.25;
 
+    /** An ask that boxes meet is granted at least one. */
+    private static final double LEAST_SEGMENTS_PER_ASK = 0.05;
+
     /** Fewer are what a few boxes that were switched off cause. */
     private static final int ENOUGH_CONNECTIONS = 20;
 
     /** Fewer are what a new title causes while it is being copied. */
     private static final int ENOUGH_ASKS = 100;
+
+    /** Fewer are an operator trying out a cluster that has no boxes yet. */
+    private static final int ENOUGH_ASKS_WITHOUT_BOXES = 20;
 
     public static Fleet of(RegionSpec region, Survey<ServerStatus> survey) {
         return new Fleet(region.schedulers().stream()
@@ -48,17 +54,17 @@ public record Fleet(List<ServerStatus> schedulers) {
         if (tried >= ENOUGH_CONNECTIONS && sum(CONNECTIONS, CONNECTED) < LEAST_SUCCESS * tried) {
             return Optional.of("Most connections to boxes fail: the boxes have gone, or UDP between homes is blocked.");
         }
-        if (sum("scheduler_recent_segments_granted") > 0) {
-            return Optional.empty();
-        }
-        if (boxes() > 0 && sum("scheduler_boxes_reachable") == 0) {
+        double granted = sum("scheduler_recent_segments_granted");
+        double asks = sum("scheduler_recent_asks_first");
+        if (granted == 0 && boxes() > 0 && sum("scheduler_boxes_reachable") == 0) {
             return Optional.of("Boxes carry nothing: all are behind symmetric routers, without IPv6.");
         }
-        if (sum("scheduler_recent_asks_first") >= ENOUGH_ASKS) {
+        if (asks >= ENOUGH_ASKS_WITHOUT_BOXES && boxes() == 0) {
+            return Optional.of("Boxes carry nothing: viewers are asking, and none is lending.");
+        }
+        if (asks >= ENOUGH_ASKS && granted < LEAST_SEGMENTS_PER_ASK * asks) {
             return Optional.of(
-                    boxes() == 0
-                            ? "Boxes carry nothing: viewers are asking, and none is lending."
-                            : "Boxes carry nothing: none that viewers can reach holds what they ask for.");
+                    "Boxes carry next to nothing: few that viewers can reach have time for, or hold, what they ask for.");
         }
         return Optional.empty();
     }
@@ -66,7 +72,9 @@ public record Fleet(List<ServerStatus> schedulers) {
     /** The whole fleet, a line for each kind of router in it, and any homes that need an upgrade. */
     public List<String> summary() {
         List<String> lines = new ArrayList<>();
-        if (boxes() > 0 || sum(CONNECTIONS) > 0) {
+        if (boxes() == 0 && sum(CONNECTIONS) > 0) {
+            lines.add("No box is lending now.");
+        } else if (boxes() > 0) {
             lines.add("%,.0f boxes, %s of them reachable by most homes; %s in the last %d minutes."
                     .formatted(
                             boxes(),

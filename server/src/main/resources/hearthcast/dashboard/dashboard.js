@@ -16,7 +16,7 @@ let frames = [];
 
 const chart = (parent, title, unit, options) => new Chart($(parent), title, unit, { time: true, ...options });
 const charts = {
-  leases: chart("#server-charts", "Peers against central", "segments granted/s", { stacked: true }),
+  leases: chart("#server-charts", "Peers against central", "segments/s", { stacked: true }),
   shortage: chart("#server-charts", "Asks not met in full", "asks/s"),
   cap: chart("#server-charts", "Central egress", "Mbps"),
   ledger: chart("#server-charts", "Ledger lag", "ms", { least: 10 }),

@@ -27,8 +27,10 @@ export function connections(f, router) {
 /** As `hearthcast status` judges it. */
 function carriesNothing(f) {
   const { tried, success } = connections(f);
+  const [granted, asks] = [f.scheduler_recent_segments_granted, f.scheduler_recent_asks_first];
   return (tried >= 20 && success < 0.25)
-    || (f.scheduler_recent_segments_granted === 0 && (f.scheduler_boxes_reachable === 0 || f.scheduler_recent_asks_first >= 100));
+    || (granted === 0 && f.scheduler_boxes_reachable === 0)
+    || (asks >= 100 && granted < 0.05 * asks);
 }
 
 /** A tone and a few words. */

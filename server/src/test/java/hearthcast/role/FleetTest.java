@@ -72,13 +72,25 @@ class FleetTest {
     @Test
     void viewersWhoGetOnlyCentralAreAProblemUnlessUploadsAreOff() {
         counters.add(ShardCounter.ASKS_FIRST, 500);
+        connect(Router.OPEN, 10, 0);
         assertThat(fleet().problem()).get().asString().contains("none is lending");
 
         lend(Router.OPEN, 8);
-        assertThat(fleet().problem()).get().asString().contains("holds what they ask for");
+        assertThat(fleet().problem()).get().asString().contains("next to nothing");
 
         metrics.gauge("scheduler_uploads_off", "", () -> 1);
         assertThat(fleet().problem()).isEmpty();
+    }
+
+    @Test
+    void aFleetThatHasJustGoneIsAProblemAtOnce() {
+        counters.add(ShardCounter.ASKS_FIRST, 500);
+        connect(Router.OPEN, 500, 0);
+        lend(Router.OPEN, 8);
+        assertThat(fleet().problem()).isEmpty();
+
+        lend(Router.OPEN, -8);
+        assertThat(fleet().problem()).get().asString().contains("none is lending");
     }
 
     private void lend(Router router, int boxes) {
