@@ -109,3 +109,6 @@ real processes, on a machine whose load ran from 15 to 90, while the core was st
 - The stalls that remained were all on the middle rung. Ten players wanted 2 Mbps of 1.8 for three or four segments, and one or two
   got nothing for 9 to 16 s, since the cap keeps no queue. So a browser's buffer is now spent there. The first try changed nothing
   (2 of 10 again): the buffer was reckoned anew at each slice, and had run down by the last.
+- With that corrected, 3 of 10 still stalled, so it is not shown to help Shaka. A queue at the cap is the untried cure.
+- Chromium's own player stopped for good in 4 runs of 10. It was recognised by an `Accept-Encoding` that its HLS player does not
+  send, and the stand-in had never kept it waiting long enough to show that.
