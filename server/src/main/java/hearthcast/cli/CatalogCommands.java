@@ -81,9 +81,7 @@ final class CatalogCommands {
         }
     }
 
-    @Command(
-            name = "announce",
-            description = "Says how many viewers a title is about to have, so that copies go ahead.")
+    @Command(name = "announce", description = "Records the audience expected for a title. Schedulers do not act on it.")
     static final class Announce extends OperatorCommand {
         @Option(names = "--title", required = true, paramLabel = "NAME", description = "A published title.")
         String title;

@@ -205,8 +205,7 @@ final class PublishCommand extends OperatorCommand {
     private void follow(ControlClient control, Destination destination, String title)
             throws IOException, InterruptedException {
         if (preheat) {
-            err().println(
-                            "--preheat adds nothing to --live: segments spread as they are published. See `hearthcast announce`.");
+            err().println("--preheat adds nothing to --live: segments spread as they are published.");
         }
         long endAfterMs = endAfterS == null ? LiveStream.USUAL_END : TimeUnit.SECONDS.toMillis(endAfterS);
         LiveChannel channel =

@@ -40,7 +40,7 @@ public final class Explanation {
         } else if (fleet.problem().isPresent()) {
             lines.add(fleet.problem().get());
         } else if (title.live() && relays == 0) {
-            lines.add("No box relays it yet; relays grow with its audience, or ahead of it after `announce`.");
+            lines.add("No box relays it yet; relays grow with its audience.");
         } else if (!title.live() && copies == 0) {
             lines.add(
                     "Some of it is on no box of at least one shard, and comes from another shard or central until copied.");
