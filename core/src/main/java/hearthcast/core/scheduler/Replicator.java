@@ -247,7 +247,7 @@ final class Replicator {
         double due = due(at);
 
         double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
-        double floor = due < LEAST_COPIES ? 0 : Math.min(STARVED * due, MOST_FLOOR);
+        double floor = due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, MOST_FLOOR));
         int wanted = 0;
         for (int title = 0; title < Shelf.TITLES; title++) {
             wanted |= survey.holders(title) + filling(shelf, title)
