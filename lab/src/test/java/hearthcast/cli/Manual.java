@@ -19,10 +19,11 @@ final class Manual {
 
     static List<Path> pages() throws IOException {
         try (Stream<Path> top = Files.list(Path.of(""));
-                Stream<Path> docs = Stream.concat(Files.list(Path.of("docs")), Files.list(Path.of("lab/docs")))) {
+                Stream<Path> docs = Files.list(Path.of("docs"));
+                Stream<Path> lab = Files.list(Path.of("lab/docs"))) {
             return Stream.concat(
                             top.filter(page -> page.endsWith("README.md") || page.endsWith("CHANGELOG.md")),
-                            docs.sorted())
+                            Stream.concat(docs, lab).sorted())
                     .filter(page -> page.toString().endsWith(".md"))
                     .toList();
         }
