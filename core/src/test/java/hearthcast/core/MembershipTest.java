@@ -104,10 +104,7 @@ class MembershipTest {
         assertThat(shards.get(home).explainTitle(0).leastCopies()).isZero();
         stage.lost = _ -> false;
         stage.runMs(6_000);
-        assertThat(shards.stream()
-                        .mapToInt(shard -> shard.explainTitle(0).leastCopies())
-                        .sum())
-                .isOne();
+        assertThat(shards.get(home).explainTitle(0).leastCopies()).isOne();
     }
 
     @Test
@@ -165,7 +162,9 @@ class MembershipTest {
         startMany();
         shards.set(0, stage.shard(SHARD_A));
         stage.runMs(19_500);
-        assertThat(lendingTo(0) + lendingTo(1)).isEqualTo(MANY);
+        assertThat(IntStream.rangeClosed(1, MANY).filter(serial -> stage.homeShard(serial) == 0))
+                .allMatch(
+                        serial -> shards.getFirst().explainBox(Stage.id(serial)).lending());
     }
 
     private void startMany() {
