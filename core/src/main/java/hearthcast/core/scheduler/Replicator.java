@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Replicator {
     private static final int SHELVES_PER_TICK = 32;
 
+    /** A tick's walk ends after so many holders, since a popular title's shelves are all long and lie together. */
+    private static final int HOLDERS_PER_TICK = 16_384;
+
     /** The walk slows to this pace when it has found nothing to do for a while. */
     private static final int IDLE_SHELVES_PER_TICK = 2;
 
@@ -162,14 +165,17 @@ final class Replicator {
                 topUps + Math.max(LEAST_TOP_UPS_PER_S, roster.size() * TOP_UPS_PER_BOX_S) * (double) elapsedUs / 1e6);
         seeders.removeIf(this::hasFinished);
         int shelves = nowUs - orderedUs < IDLE_AFTER_US ? SHELVES_PER_TICK : IDLE_SHELVES_PER_TICK;
-        for (int left = Math.min(urgent.size(), shelves); left > 0; left--) {
+        int holders = HOLDERS_PER_TICK;
+        for (int left = Math.min(urgent.size(), shelves); left > 0 && holders > HOLDERS_PER_TICK / 3; left--) {
             int at = urgent.pollInt();
             progress[at].queued = false;
             visit(at);
+            holders -= index.holders(plan.shelves[at]).size;
         }
-        for (int left = Math.min(progress.length, shelves / 2); left > 0; left--) {
+        for (int left = Math.min(progress.length, shelves / 2); left > 0 && holders > 0; left--) {
             cursor = (cursor + 1) % progress.length;
             visit(cursor);
+            holders -= index.holders(plan.shelves[cursor]).size;
         }
     }
 

@@ -31,6 +31,7 @@ final class Swarm {
     private static final long IDLE_US = 6_000_000;
 
     private static final int MOST_DEPTH = 12;
+    private static final int TENDED_PER_TICK = 1_024;
 
     private static final class Relay {
         final Member box;
@@ -66,6 +67,7 @@ final class Swarm {
     private final Long2ObjectHashMap<Relay> byBox = new Long2ObjectHashMap<>();
     private final int[] drawn = new int[PARENT_SAMPLES];
     private int roots;
+    private int tended;
 
     /** Keeps the compiler from dropping the reads that only fetch memory. */
     @SuppressWarnings("UnusedVariable")
@@ -146,9 +148,16 @@ final class Swarm {
         return parent == null ? null : parent.box;
     }
 
-    /** Lets go of relays that have left, or that nobody is booked on. They stop fetching, and would be no help. */
-    void onTick(long nowUs) {
-        relays.removeIf(relay -> {
+    /**
+ * Lets go of relays that have left, or that nobody is booked on. They stop fetching, and would be no help. A large swarm
+ * takes several calls, and this returns whether more are due.
+ */
+    boolean tend(boolean start, long nowUs) {
+        if (tended == 0 && !start) {
+            return false;
+        }
+        for (int end = Math.min(relays.size(), tended + TENDED_PER_TICK); tended < end; tended++) {
+            Relay relay = relays.get(tended);
             Member box = relay.box;
             if (nowUs >= relay.neededUntilUs && Bookings.hasAny(box, relay.grants)) {
                 relay.neededUntilUs = nowUs + IDLE_US;
@@ -162,8 +171,12 @@ final class Swarm {
                     roster.rescore(box, nowUs);
                 }
             }
-            return relay.dismissed;
-        });
+        }
+        if (tended == relays.size()) {
+            relays.removeIf(relay -> relay.dismissed);
+            tended = 0;
+        }
+        return tended > 0;
     }
 
     /**

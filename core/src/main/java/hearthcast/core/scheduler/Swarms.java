@@ -34,6 +34,7 @@ final class Swarms {
     private final RandomGenerator random;
     private final Long2ObjectHashMap<List<Swarm>> byKey = new Long2ObjectHashMap<>();
     private long tendedUs;
+    private boolean tending;
     private int relays;
 
     Swarms(Roster roster, RandomGenerator random) {
@@ -115,11 +116,13 @@ final class Swarms {
     }
 
     void onTick(long nowUs) {
-        if (nowUs - tendedUs >= TEND_EVERY_US) {
-            tendedUs = nowUs;
+        boolean start = nowUs - tendedUs >= TEND_EVERY_US;
+        if (start || tending) {
+            tendedUs = start ? nowUs : tendedUs;
+            tending = false;
             relays = 0;
             byKey.values().removeIf(stripes -> {
-                stripes.forEach(swarm -> swarm.onTick(nowUs));
+                stripes.forEach(swarm -> tending |= swarm.tend(start, nowUs));
                 int size = stripes.stream().mapToInt(Swarm::size).sum();
                 relays += size;
                 return size == 0;
