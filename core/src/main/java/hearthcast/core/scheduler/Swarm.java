@@ -149,9 +149,9 @@ final class Swarm {
     }
 
     /**
- * Lets go of relays that have left, or that nobody is booked on. They stop fetching, and would be no help. A large swarm
- * takes several calls, and this returns whether more are due.
- */
+     * Lets go of relays that have left, or that nobody is booked on. They stop fetching, and would be no help. A large swarm
+     * takes several calls, and this returns whether more are due.
+     */
     boolean tend(boolean start, long nowUs) {
         if (tended == 0 && !start) {
             return false;

@@ -61,6 +61,9 @@ final class Boxes {
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int TIMER_STEP_US = 1_024;
+    /** A shard forgives a beat that is this late. */
+    private static final int GRACE_US = 3_000_000;
+
     private static final int HISTORIES = 64;
     private static final int MOST_UPTIME_S = 100_000;
 
@@ -175,7 +178,7 @@ final class Boxes {
             Box box = boxes.get(called++);
             if (hushing) {
                 beat(box.own, false);
-                box.wakeUs = nowUs + Tuning.DEFAULT.beatUs();
+                box.wakeUs = nowUs + Tuning.DEFAULT.beatUs() + GRACE_US;
                 wakes.add(box.wakeUs, box.own);
             } else {
                 box.membership.onWake();

@@ -10,7 +10,7 @@ public enum Mix {
     /** An ordinary evening on which every home has a public address. */
     FULL(0, 0.009, 0.011, 0.016, 0.05),
     /** The same behind routers, with viewers who read ahead and a live stream. */
-    HOMES(0.2, 0.018, 0.008, 0.025, 0.05);
+    HOMES(0.2, 0.018, 0.008, 0.048, 0.075);
 
     /** The share of the viewers who watch the live stream. */
     final double live;
