@@ -35,3 +35,10 @@ bytes a decision to 1.7, and from 716 to 825 bytes a box. The memory is real: it
 - **Hedge timers without a history.** A viewer's first answer, often from cold code, ruled its timer for the whole trial. Timers now
   start from the thread's usual round trip. No run showed a gain from this, and it is one of three changes after which
   [the figures on many machines](0.2.0/scale.md#results) were worse.
+
+## On runs
+
+Viewers start inside runs that were never granted, so asks come at their usual rate at once and a trial waits 64 s for real ones. Asking for all
+first runs together would have been sixteen times the load. What becomes of a run is drawn when it is granted, so the box can be told the earliest end of
+its booking in one message, and a late message can only hide an excess, never invent one. The overload first took runs away from viewers whose extra ask
+went unanswered, and so never ended; those runs now go on.

@@ -68,3 +68,22 @@ run each. Shenandoah keeps small pointers, which ZGC does not.
 We assumed that it kept huge pages too, since it took the flag. A profile then showed misses in memory that had just been prefetched, and
 `smaps` showed 16 MB of huge pages where G1 had 2.4 GB. With the whole heap committed at the start and never given back, user time for a bare
 decision on the Xeon fell from 3.3 to 2.2 µs, against 2.5 for an earlier build under G1, in one run each side by side. The full-scale runs predate that.
+
+## On runs
+
+With runs, most requests send nothing, and the first measurement gave 263,157 decisions of the `homes` mix per CPU-second at 100,000 a second.
+At 150,000 the shard collapsed during the warm-up. Live relays were the new cost: a stripe has tens of thousands.
+
+| Change | Why, and what it did |
+|---|---|
+| Sample a relay's parent | Each relay's ask looked at all the others. At 30,000 a second that gave 66,666 per CPU-second and p99.9 61 ms. |
+| Fetch a sample's relays together, and stop a walk to the root that cannot win | Finding boxes fell from 29% of CPU to 17%, between a collapsed run and one that was not. |
+| `LookAhead` again, for boxes, askers and shelves | Three runs side by side, all overloaded: the kernel's share of CPU was 0.59, 0.60 and 0.66 with it and 0.55, 0.65 and 0.62 without, which shows nothing. It stays on two profiles: finding a beat's box had been 4.3% of CPU, and was then too small to list, while the pass costs 3.2%. That is weak evidence. |
+| Bound a tick's holders, relays and census | Tending all relays in one tick was 1.3% of CPU once a second, so 13 ms. Runs that lost over 30,000 datagrams at 280,000 a second of `full` lost none at 240,000 with it; the rates differ, so this is no proof. |
+
+**Overload.** Without shedding, 4.5 times a load of 150,000 a second left nothing answered within 30 ms. We chose to drop stale asks in the shard
+over a small socket buffer, which would drop beats too. The first rule dropped asks older than 2 ms and ended after 100 ms with nothing to drop. It answered
+199,000 to 213,000 of 432,000 in time, but shards at two thirds of their capacity left thousands undecided. We think that a pause of a few milliseconds had every ask
+repeated, since a viewer on loopback waited only 4.5 ms, and that ordinary ticks then kept the rule on. Now a viewer waits at least 13 ms, the limit
+is 5 ms, and an empty socket ends it. Undecided requests fell from about 2,000 at 150,000 a second to under 100 at 170,000, and answers in time during the overload
+fell to 112,000 to 138,000, probably because a repeated ask that is not urgent now waits 200 ms for its own repeat. No run of `homes` at those rates has kept p99.9 within 30 ms.
