@@ -27,12 +27,11 @@ final class Relays {
     private static final int FETCH_US = 20_000_000;
 
     /** How far beyond the newest request a relay fetches. Live viewers are seldom further behind. */
-    private static final int LIVE_AHEAD = 4;
+    private static final int LIVE_AHEAD = 2;
 
     /** A relay's own supply goes this far ahead of the request that waits for it. */
-    private static final long LEAD_US = 3_000_000;
+    private static final long LEAD_US = 2_000_000;
 
-    private static final long STEP = 500;
     private static final long HASTEN_GAP_US = 150_000;
 
     private record Stripe(long segment, int chunks) {}
@@ -75,7 +74,7 @@ final class Relays {
         }
         int end = Math.min(Shelf.runEnd(sequence), track.segments());
         int last = title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1);
-        fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * STEP, true);
+        fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * 500L, true);
     }
 
     void onWake() {

@@ -33,6 +33,8 @@ final class Central {
 
     /** First copies for relays serve crowds, and may take the share this far into debt. */
     private static final double RELAY_DEBT_S = 3;
+    /** Upper rungs stop sooner, so that the rung that everyone falls back on is always there. */
+    private static final double UPPER_DEBT_S = 2;
 
     /** The shard's part of a lease on an origin. */
     record Lease(int origin, long term, int number, long segment, int chunks, long expiresUs, int durationUs) {}
@@ -136,8 +138,8 @@ final class Central {
     }
 
     @Nullable
-    Lease forRelay(Question ask, long segment, int chunks, double bytes) {
-        boolean allowed = relaying.allowsDebt(RELAY_DEBT_S, ask.nowUs)
+    Lease forRelay(Question ask, long segment, int chunks, double bytes, boolean isLowest) {
+        boolean allowed = relaying.allowsDebt(isLowest ? RELAY_DEBT_S : UPPER_DEBT_S, ask.nowUs)
                 && !(relaying.isContended() && leasesByHome.count(~ask.home, ask.nowUs) * bytes > MOST_BYTES_PER_RELAY);
         if (!allowed) {
             return null;

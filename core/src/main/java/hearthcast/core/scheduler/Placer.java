@@ -47,6 +47,10 @@ final class Placer {
      */
     private static final double SINGLE_LOAD = 0.45;
 
+    private static final double LIVE_LOAD = 0.7;
+    private static final double ASKS_PER_RELAY = 2;
+    private static final int DESPERATE_US = 1_000_000;
+
     private static final double SHORTAGE_MISS_SHARE = 0.55;
 
     private final Supply supply;
@@ -60,6 +64,9 @@ final class Placer {
     private final int runSegments;
     private final RateCounter asksByHome = new RateCounter(1_000_000);
     private final RateCounter runsByHome = new RateCounter(RUN_WINDOW_US);
+    /** Relays that are late only get later if all their viewers look for others. A lower rung lets them catch up. */
+    private final Pressure livePressure = new Pressure();
+
     private double missShare;
 
     // The decision in hand.
@@ -97,7 +104,8 @@ final class Placer {
         return missShare > SHORTAGE_MISS_SHARE;
     }
 
-    void onTick(long elapsedUs) {
+    void onTick(long elapsedUs, long nowUs) {
+        livePressure.onTick(LIVE_LOAD, (int) (swarms.relays() * ASKS_PER_RELAY), nowUs);
         missShare *= Math.max(0, 1 - (double) elapsedUs / 10e6);
     }
 
@@ -144,6 +152,10 @@ final class Placer {
         int top = title.top(track);
         advised = pressure.track(ask.home, title, top, ask.nowUs);
         advised = link == null ? advised : link.pressure.track(ask.home, title, advised, ask.nowUs);
+        if (title.live()) {
+            livePressure.onAsk(false, ask.distrust && ask.slackUs < DESPERATE_US);
+            advised = livePressure.track(ask.home, title, advised, ask.nowUs);
+        }
         boolean tooHigh = advised != track && title.isWithin(advised, track);
         if (mayUseOrigin) {
             central.want(bytes(title, track, ask.missing));
@@ -218,7 +230,7 @@ final class Placer {
         if (covered) {
             grant(ask, title, link, true);
         } else if (mayUseOrigin && ask.purpose == Purpose.RELAY) {
-            lease = central.forRelay(ask, ask.segment, ask.missing, bytes);
+            lease = central.forRelay(ask, ask.segment, ask.missing, bytes, title.rungsBelow(track) == 0);
         } else if (mayUseOrigin && ask.purpose == Purpose.SEED) {
             central.want(bytes);
             lease = central.forShelf(ask, ask.segment, asked.segmentBytes());

@@ -40,9 +40,15 @@ final class Pressure {
 
     /** @param load the share of the capacity that is booked */
     void onTick(double load, long nowUs) {
+        onTick(load, 0, nowUs);
+    }
+
+    /** @param silent how many asks those who are well served, and so do not ask, count for */
+    void onTick(double load, int silent, long nowUs) {
         if (nowUs >= windowEndUs) {
             windowEndUs = nowUs + WINDOW_US;
-            boolean isShort = load > 0.55 && ((starved > 1 && starved * 50 > asks) || (late > 2 && late * 12 > asks));
+            boolean isShort =
+                    load > 0.55 && ((starved > 1 && starved * 50 > asks) || (late > 2 && late * 12 > asks + silent));
             double idle = Math.max(0, 0.7 - load);
             share = Math.clamp(share * (isShort ? 0.93 : 1.006 + 0.2 * idle), LEAST_SHARE, 1);
             asks = 0;

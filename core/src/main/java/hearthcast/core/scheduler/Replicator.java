@@ -155,7 +155,7 @@ final class Replicator {
     void onTick(long elapsedUs, boolean settled, boolean isCold, long atUs) {
         nowUs = atUs;
         cold = isCold;
-        if (!settled || census.isOutage() || census.boxes() == 0) {
+        if (!settled || (census.isOutage() && !cold) || census.boxes() == 0) {
             return;
         }
         double perS = Math.max(LEAST_FILLS_PER_S, roster.size() * FILLS_PER_BOX_S);
@@ -228,12 +228,14 @@ final class Replicator {
             return missing != 0;
         }
         int wanted = Survey.ofTitles(missing) & plan.cells[at];
-        for (int other = 0; other < Shelf.TIERS && cold; other++) {
-            // While the cap is precious, every shelf gets its lowest rungs before any gets the next.
-            wanted &= other > tier ? ~Shelf.tierCells(other) : -1;
-            wanted = other < tier && fromOrigin && missingByTier[other] > 0 && nowUs - shelf.missingSinceUs < patienceUs
-                    ? 0
-                    : wanted;
+        for (int other = 0; other < Shelf.TIERS; other++) {
+            // A shelf gets its lowest rungs first. While the cap is precious, all do before any gets the next.
+            boolean waits = cold
+                    && fromOrigin
+                    && other < tier
+                    && missingByTier[other] > 0
+                    && nowUs - shelf.missingSinceUs < patienceUs;
+            wanted &= waits ? 0 : other > tier ? ~Shelf.tierCells(other) : -1;
         }
         int title = Integer.numberOfTrailingZeros(missing & Shelf.tierCells(tier)) / Shelf.TIERS;
         wanted &= cold ? Shelf.titleCells(title) : -1;

@@ -188,7 +188,7 @@ public final class Shard implements Node {
         central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
         abroad.onTick(topology.regions(), nowUs);
         swarms.onTick(nowUs);
-        placer.onTick(elapsedUs);
+        placer.onTick(elapsedUs, nowUs);
         replicate(elapsedUs);
         guard.onTick(nowUs);
         report();
@@ -321,8 +321,9 @@ public final class Shard implements Node {
             int regions = directory.topology().regions().size();
             replicator.follow(
                     new ShelfPlan(directory.catalog(), ownRegion(), place),
-                    shelf ->
-                            Scatter.arc(shelf, regions) == region && ownRegion().choice(shelf, 0) == place);
+                    shelf -> (Scatter.arc(shelf, regions) == region
+                                    || ownRegion().inboundBytesPerS() == 0)
+                            && ownRegion().choice(shelf, 0) == place);
         }
         // After a restart, boxes come back over one round of beats.
         boolean arriving = nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;

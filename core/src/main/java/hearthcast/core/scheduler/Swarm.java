@@ -16,17 +16,18 @@ final class Swarm {
     private static final int FAN_OUT = 5;
     private static final int RELAYS_PER_ROOT = 20;
     private static final int SPARING_RELAYS_PER_ROOT = 40;
+    private static final int SPARE_ROOTS = 1;
     private static final int SAMPLES = 24;
     private static final int PARENT_SAMPLES = 64;
 
     /** Viewers leave the rest of a relay's time to the relays that it feeds. */
-    private static final double VIEWER_LOAD = 0.6;
+    private static final double VIEWER_LOAD = 0.55;
 
     /** A relay that is younger than this may not have the segments that viewers are at. */
     private static final long WARMING_US = 4_000_000;
 
     private static final double MOST_LOAD = 0.8;
-    private static final double OVERBOOKED_LOAD = 0.75;
+    private static final double OVERBOOKED_LOAD = 0.65;
 
     private static final long IDLE_US = 6_000_000;
 
@@ -136,7 +137,9 @@ final class Swarm {
         Relay parent = mayBeRoot && child != null && roots < dueRoots ? null : bestParent(ask, track, eligible, true);
 
         // More roots would not help if the origin is what made the others late.
-        parent = parent == null && roots > 2 * dueRoots ? bestParent(ask, track, eligible, false) : parent;
+        parent = parent == null && roots >= (sparing ? dueRoots + SPARE_ROOTS : 2 * dueRoots + 1)
+                ? bestParent(ask, track, eligible, false)
+                : parent;
         if (child != null) {
             child.parent = parent;
             child.root = parent == null;

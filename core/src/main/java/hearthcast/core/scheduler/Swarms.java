@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Swarms {
     private static final int MOST_SWARMS = 16_384;
-    private static final int RECRUIT_SAMPLES = 80;
+    private static final int RECRUIT_SAMPLES = 200;
 
     private static final long TEND_EVERY_US = 1_000_000;
 
@@ -28,7 +28,7 @@ final class Swarms {
     private static final long STRIPE_BITS = 4_000_000;
 
     /** A channel's anchor sends further viewers to their own shards once a stripe has so many relays. */
-    private static final int ANCHOR_RELAYS = 30;
+    private static final int ANCHOR_RELAYS = 100;
 
     private final Roster roster;
     private final RandomGenerator random;

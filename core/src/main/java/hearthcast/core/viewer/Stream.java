@@ -128,8 +128,8 @@ final class Stream {
         fetch.timing.dueAt(
                 switch (purpose) {
                     case RELAY -> now + timeUs / 2;
-                    // A copy takes its turn among viewers, or a swamped holder would never get help.
-                    case STOCK, SEED -> now + periodUs();
+                    // A copy goes before viewers, or a swamped holder would never get help.
+                    case STOCK, SEED -> now + periodUs() / 4;
                     default -> fetch.timing.dueUs();
                 });
         hurried = startup ? fetch : hurried;
