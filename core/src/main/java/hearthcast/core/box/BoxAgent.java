@@ -1,6 +1,7 @@
 package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
+import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.ReceiptStore;
@@ -105,7 +106,8 @@ public final class BoxAgent implements Source {
             relays.want(
                     run.segment,
                     run.grant.stripe(),
-                    run.waiting ? run.dueUs : link.nowUs() + 2L * link.tuning().maxLeaseUs());
+                    run.waiting ? run.dueUs : link.nowUs() + 2L * link.tuning().maxLeaseUs(),
+                    Run.isForCopy(run.grant.mint()));
         }
         return true;
     }

@@ -27,7 +27,7 @@ final class Relays {
     private static final int FETCH_US = 20_000_000;
 
     /** How far beyond the newest request a relay fetches. Live viewers are seldom further behind. */
-    private static final int LIVE_AHEAD = 2;
+    private static final int LIVE_AHEAD = 4;
 
     /** A relay's own supply goes this far ahead of the request that waits for it. */
     private static final long LEAD_US = 2_000_000;
@@ -60,8 +60,8 @@ final class Relays {
         return kept.containsKey(new Stripe(segment, chunks));
     }
 
-    /** A holder wants this stripe by then. */
-    void want(long segment, int chunks, long dueUs) {
+    /** A holder wants this stripe by then. Another relay looks ahead itself, and levels must not add up. */
+    void want(long segment, int chunks, long dueUs, boolean forRelay) {
         Title title = link.directory().catalog().title(SegmentKey.title(segment));
         Track track = link.directory().catalog().track(segment);
         if (title == null || track == null) {
@@ -73,7 +73,7 @@ final class Relays {
             kept.putLast(new Stripe(segment, chunks), new Kept(known.bytes, link.nowUs()));
         }
         int end = Math.min(Shelf.runEnd(sequence), track.segments());
-        int last = title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1);
+        int last = title.live() ? sequence + (forRelay ? 1 : LIVE_AHEAD) : Math.min(sequence + 1, end - 1);
         fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * 500L, true);
     }
 

@@ -47,9 +47,12 @@ final class Placer {
      */
     private static final double SINGLE_LOAD = 0.45;
 
+    /** Relays count as this busy for their {@link Pressure}, and each as so many asks that found nothing wrong. */
     private static final double LIVE_LOAD = 0.7;
-    private static final double ASKS_PER_RELAY = 2;
-    private static final int DESPERATE_US = 1_000_000;
+
+    private static final int ASKS_PER_RELAY = 2;
+    /** A live viewer that is still looking for a source with this little time left shows that relays are late. */
+    private static final int DESPERATE_US = 850_000;
 
     private static final double SHORTAGE_MISS_SHARE = 0.55;
 
@@ -105,7 +108,7 @@ final class Placer {
     }
 
     void onTick(long elapsedUs, long nowUs) {
-        livePressure.onTick(LIVE_LOAD, (int) (swarms.relays() * ASKS_PER_RELAY), nowUs);
+        livePressure.onTick(LIVE_LOAD, swarms.relays() * ASKS_PER_RELAY, nowUs);
         missShare *= Math.max(0, 1 - (double) elapsedUs / 10e6);
     }
 

@@ -16,12 +16,14 @@ final class Swarm {
     private static final int FAN_OUT = 5;
     private static final int RELAYS_PER_ROOT = 20;
     private static final int SPARING_RELAYS_PER_ROOT = 40;
+    /** While the cap is short, only so many more than are due may be roots for want of a parent. */
     private static final int SPARE_ROOTS = 1;
+
     private static final int SAMPLES = 24;
     private static final int PARENT_SAMPLES = 64;
 
     /** Viewers leave the rest of a relay's time to the relays that it feeds. */
-    private static final double VIEWER_LOAD = 0.55;
+    private static final double VIEWER_LOAD = 0.5;
 
     /** A relay that is younger than this may not have the segments that viewers are at. */
     private static final long WARMING_US = 4_000_000;

@@ -28,7 +28,7 @@ final class Swarms {
     private static final long STRIPE_BITS = 4_000_000;
 
     /** A channel's anchor sends further viewers to their own shards once a stripe has so many relays. */
-    private static final int ANCHOR_RELAYS = 100;
+    private static final int ANCHOR_RELAYS = 30;
 
     private final Roster roster;
     private final RandomGenerator random;

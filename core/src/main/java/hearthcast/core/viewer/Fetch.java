@@ -219,7 +219,10 @@ final class Fetch {
 
     /** The chunks that the transfer is not projected to deliver in good time. */
     int late(RangeTransfer transfer, long nowUs) {
-        if (!home.hedges() || saturated || home.downlink().restraint().isOn() || timing.endUs() - nowUs < HOPELESS_US) {
+        if (!home.hedges()
+                || saturated
+                || home.downlink().restraint().forbidsHedging(nowUs)
+                || timing.endUs() - nowUs < HOPELESS_US) {
             return 0;
         }
         if (whole != -1 && transfer.isLeased() && transfer.leftUs(nowUs) < LOYAL_US) {
@@ -306,6 +309,11 @@ final class Fetch {
         boolean ownLine = speed > 0
                 && (home.downlink().onSpeed(speed * 0.9, 0, 0)
                         || home.downlink().isFull(speed));
+        if (outcome == Outcome.DELIVERED && transfer.peer != null && transfer.reached() == transfer.end()) {
+            home.downlink()
+                    .restraint()
+                    .onDelivery(speed, home.downlink().through(transfer.peer.expectedBytesPerS()), home.nowUs());
+        }
         closedBytes += transfer.arrivedBytes();
         stalls += transfer.hasStalled(outcome, home.nowUs()) ? 1 : 0;
         int bytes = transfer.close();

@@ -165,6 +165,12 @@ final class Peer {
         booked = 0;
     }
 
+    /** Stops counting on it, without blame. */
+    void giveUp(boolean keepAsSpare) {
+        retire(Outcome.UNUSED);
+        failed |= !keepAsSpare;
+    }
+
     /** The run has been played to its end, when its booking ends by itself. */
     void finish() {
         if (measuredBytesPerS > 0) {

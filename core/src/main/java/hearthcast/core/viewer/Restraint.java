@@ -22,6 +22,10 @@ final class Restraint {
     private static final double TIGHT = 0.2;
 
     private static final long LONG_QUEUE_US = 300_000;
+    /** A transfer at this share of the speed expected shows, for so long, that a late one is its source's fault. */
+    private static final double CLEAR = 0.6;
+
+    private static final long CLEAR_US = 7_000_000;
     private static final long SILENCE_US = 1_500_000;
     private static final long LASTS_US = 30_000_000;
 
@@ -30,6 +34,7 @@ final class Restraint {
     private double reliefSteps;
     private long untilUs;
     private long stalledUntilUs;
+    private long clearUntilUs;
     private boolean on;
 
     Restraint(RandomGenerator random) {
@@ -38,6 +43,16 @@ final class Restraint {
 
     boolean isOn() {
         return on;
+    }
+
+    /** Whether a late source must be waited for, since another would do no better. */
+    boolean forbidsHedging(long nowUs) {
+        return on && nowUs >= clearUntilUs;
+    }
+
+    /** @param bytesPerS 0 if it was too quick to measure */
+    void onDelivery(double bytesPerS, double expectedBytesPerS, long nowUs) {
+        clearUntilUs = bytesPerS == 0 || bytesPerS >= CLEAR * expectedBytesPerS ? nowUs + CLEAR_US : clearUntilUs;
     }
 
     /** The least time for which a source may be silent. */
@@ -65,7 +80,8 @@ final class Restraint {
         // One request's boxes may all stall by chance.
         boolean again = stalled && nowUs < stalledUntilUs;
         stalledUntilUs = stalled && !fetch.isComplete() ? nowUs + LASTS_US / 2 : stalledUntilUs;
-        if (!fetch.isComplete() && (on || queued || again)) {
+        boolean blocked = forbidsHedging(nowUs);
+        if (!fetch.isComplete() && (blocked || queued || again)) {
             on = true;
             raiseTo(MOST_STEPS);
         } else if (on && (queued || stalled || fetch.timing.isWithin(TIGHT, nowUs))) {
@@ -75,7 +91,7 @@ final class Restraint {
             reliefSteps = Math.min(MOST_STEPS, 2 * reliefSteps);
         }
         // A slow line or a live edge makes every request tight, so that alone prolongs nothing.
-        untilUs = on && (queued || stalled || !fetch.isComplete()) ? nowUs + LASTS_US : untilUs;
+        untilUs = on && (queued || again || (blocked && (stalled || !fetch.isComplete()))) ? nowUs + LASTS_US : untilUs;
     }
 
     private void raiseTo(double wanted) {

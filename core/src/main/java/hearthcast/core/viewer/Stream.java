@@ -283,6 +283,12 @@ final class Stream {
             endings.add(() -> requester.onPlayed(fetch.segment(), fetch.content(), fetch.centralBytes()));
         } else if (requester != null && (nowUs >= fetch.timing.endUs() || lacking)) {
             Refusal reason = lacking ? Refusal.UNAVAILABLE : reason(fetch);
+            // Whoever is at fault, the next segment is not counted on from the same boxes.
+            for (RangeTransfer transfer : fetch.transfers()) {
+                if (transfer.peer != null) {
+                    transfer.peer.giveUp(transfer.hasStarted());
+                }
+            }
             end(fetch, !lacking && reason != Refusal.NOT_PUBLISHED, nowUs);
             search.abandon();
             endings.add(
@@ -323,7 +329,9 @@ final class Stream {
             next++;
         }
         int wished = steering.fitting(title, steering.ceiling(), periodUs() * 92 / 100);
-        int most = steering.isLimited(title, wished) ? Math.min(LOWERED_AHEAD, segmentsAhead()) : segmentsAhead();
+        boolean lowered = steering.isLimited(title, wished)
+                || home.downlink().restraint().limit(title, steering.ceiling()) != steering.ceiling();
+        int most = lowered ? Math.min(LOWERED_AHEAD, segmentsAhead()) : segmentsAhead();
         boolean exists = title.live() ? publishedUs(next) + periodUs() / 2 <= positionUs : next < rung().segments();
         if (next > position + most
                 || !exists
