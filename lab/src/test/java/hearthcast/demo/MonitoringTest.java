@@ -152,6 +152,9 @@ class MonitoringTest {
     @Test
     @Order(5)
     void theDashboardShowsARefusalAndADeadServer() throws Exception {
+        // The sample itself would play on, from what was read ahead and from runs that outlive their scheduler.
+        demo.succeed("publish", root.resolve("demo/sample/master.m3u8").toString(), "--title", "unwatched");
+        assertThat(demo.get(demo.url("unwatched/master.m3u8")).statusCode()).isEqualTo(200);
         try (Tab tab = new Tab(scratch)) {
             tab.open(demo.info().dashboard());
             tab.awaitText("#servers", "(?s)(\\s(ok|leader)\\b.*?){9}");
@@ -164,7 +167,7 @@ class MonitoringTest {
                             ProcessHandle.of(member.pid()).orElseThrow().destroyForcibly());
             tab.awaitText("#servers", "scheduler-local-1\\s+down");
             tab.awaitText("#regions", "no scheduler");
-            assertThat(demo.get(demo.url("sample/240p/29.m4s")).statusCode()).isEqualTo(503);
+            assertThat(demo.get(demo.url("unwatched/240p/29.m4s")).statusCode()).isEqualTo(503);
             tab.awaitText("#home-charts", "no scheduler\\s*0\\.\\d");
             tab.awaitText("#tiles", "Decision time, p99\\s+–");
         }
