@@ -23,7 +23,9 @@ final class Sizing {
     /** Shrinking further frees too little to be worth the distortion of headers that do not shrink. */
     private static final double LEAST_LOAD_FOR_BYTES = 0.06;
 
-    private static final double LANE_LOAD = 0.5;
+    /** A lane is half as fast on a busy machine, and one that falls behind makes its viewers hedge, which adds work. */
+    private static final double LANE_LOAD = 0.25;
+
     private static final int LARGEST_SHRINK = 128;
     /** A transfer from the origin takes a descriptor, and a process has 20,000. */
     private static final int HOMES_PER_PROCESS = 12_000;
