@@ -109,7 +109,6 @@ class Story:
         for box in late:
             box.start()
         cluster.wait_ready(*late)
-        cluster.command("announce", "--title", "film", "--viewers", 1000)
         for box in self.boxes:
             cluster.repeat(0.25, lambda box=box: cluster.sample(box, [UPLOADED]))
         cluster.command("control", "backup", cluster.out / "control.json.gz")
