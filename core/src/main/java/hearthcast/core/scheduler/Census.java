@@ -17,6 +17,7 @@ final class Census {
         int known;
         int boxes;
         int reachable;
+        int filling;
         int slots;
         double busySlots;
         double bytesPerS;
@@ -55,6 +56,11 @@ final class Census {
     /** The share of the boxes' uplink that is booked. */
     double load() {
         return latest.bytesPerS == 0 ? 0 : latest.bookedBytesPerS / latest.bytesPerS;
+    }
+
+    /** How many boxes are taking a copy. */
+    int filling() {
+        return latest.filling;
     }
 
     double cacheBytes() {
@@ -97,6 +103,7 @@ final class Census {
         double bytesPerS = Math.min(box.bytesPerS, most * Math.max(1, latest.bytesPerS));
         Router router = box.candidates.router;
         counting.boxes++;
+        counting.filling += box.fillingUntilUs > nowUs ? 1 : 0;
         counting.byRouter[router.value()]++;
         counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(box.candidates.kind()) ? 1 : 0;
         counting.slots += box.slots;

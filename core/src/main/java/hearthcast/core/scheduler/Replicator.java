@@ -70,6 +70,11 @@ final class Replicator {
     /** Above this share of the shard's uplink, only starved shelves are copied. */
     private static final double BUSY_LOAD = 0.45;
 
+    /** While anyone watches, only this share of the boxes, or so many, take copies that no viewer is waiting for. */
+    private static final double FILLING = 0.08;
+
+    private static final int LEAST_FILLING = 2;
+
     private record Fill(Member box, int cells) {}
 
     /** What the replicator remembers about one shelf. */
@@ -111,6 +116,7 @@ final class Replicator {
     private double topUps;
     private int cursor;
     private long orderedUs;
+    private long watchedUntilUs;
     private long nowUs;
     private boolean cold;
 
@@ -197,6 +203,7 @@ final class Replicator {
         for (int title = 0; title < Shelf.TITLES; title++) {
             shelf.runs[title] =
                     shelf.runs[title] * kept + (holders.size == 0 ? 0 : (double) holders.segments[title] / Shelf.RUN);
+            watchedUntilUs = holders.size > 0 && holders.segments[title] > 0 ? nowUs + DEMAND_US : watchedUntilUs;
             holders.segments[title] = 0;
         }
         shelf.countedUs = nowUs;
@@ -280,7 +287,11 @@ final class Replicator {
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
             // Each copy needs a source, so their number can only about double at a time.
-            if (cells == 0 || fills < 1 || filling > survey.copies(title)) {
+            boolean mustWait = !cold
+                    && starved <= floor
+                    && nowUs < watchedUntilUs
+                    && census.filling() >= Math.max(LEAST_FILLING, FILLING * census.boxes());
+            if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
                 continue;
             }
             Member behind = survey.behind(title);

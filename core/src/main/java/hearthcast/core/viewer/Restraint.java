@@ -16,18 +16,18 @@ final class Restraint {
     /** Each step is a rung, and the last is the lowest. */
     private static final double MOST_STEPS = 3;
 
-    private static final double FIRST_RELIEF_STEPS = 0.15;
+    private static final double FIRST_RELIEF_STEPS = 0.2;
 
     /** A request that ends with less than this share of its time left was close to failing. */
     private static final double TIGHT = 0.2;
 
     private static final long LONG_QUEUE_US = 300_000;
     /** A transfer at this share of the speed expected shows, for so long, that a late one is its source's fault. */
-    private static final double CLEAR = 0.6;
+    private static final double CLEAR = 0.85;
 
-    private static final long CLEAR_US = 7_000_000;
-    private static final long SILENCE_US = 1_500_000;
-    private static final long LASTS_US = 30_000_000;
+    private static final long CLEAR_US = 5_000_000;
+    private static final long SILENCE_US = 2_300_000;
+    private static final long LASTS_US = 35_000_000;
 
     private final RandomGenerator random;
     private double steps;
