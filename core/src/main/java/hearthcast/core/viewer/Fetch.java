@@ -265,7 +265,7 @@ final class Fetch {
                 home.count(HomeCounter.HEDGES);
                 if (next.first <= late.reached()) {
                     if (late.peer != null) {
-                        late.peer.relievedOf = segment();
+                        late.peer.relievedOf.add(segment());
                     }
                     close(late, Outcome.UNUSED);
                 } else {

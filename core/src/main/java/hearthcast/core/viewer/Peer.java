@@ -17,6 +17,8 @@ import hearthcast.wire.Outcome;
 import hearthcast.wire.Progress;
 import hearthcast.wire.RequestEncoder;
 import hearthcast.wire.StatusDecoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +47,8 @@ final class Peer {
     @Nullable
     RangeTransfer transfer;
 
-    /** The segment on which it was last relieved, and which it is not given back. */
-    long relievedOf = -1;
+    /** The segments on which it was relieved. None is given back, or late fetches would swap their boxes without end. */
+    final List<Long> relievedOf = new ArrayList<>(0);
 
     private final Surroundings home;
     private final HomeLink link;

@@ -147,7 +147,7 @@ final class Peers {
         List<Peer> free = new ArrayList<>();
         for (Peer peer : all) {
             if (!peer.serves(title, fetch.sequence, fetch.track())
-                    || peer.relievedOf == fetch.segment()
+                    || peer.relievedOf.contains(fetch.segment())
                     || (peer.grant.isRelayed() && !peer.isInGoodStanding() && fetch.wasGranted())) {
                 continue;
             }
@@ -206,7 +206,7 @@ final class Peers {
                     && peer.isConnected()
                     && !peer.grant.isRelayed()
                     && !fetch.isSaturated()
-                    && peer.relievedOf != fetch.segment()
+                    && !peer.relievedOf.contains(fetch.segment())
                     && peer.serves(title, fetch.sequence, fetch.track())) {
                 int left = last.end() - last.reached();
                 double leftUs = last.leftUs(nowUs);
