@@ -32,6 +32,9 @@ final class Relays {
     /** A relay's own supply goes this far ahead of the request that waits for it. */
     private static final long LEAD_US = 2_000_000;
 
+    /** A relay that waits repeats its request more often than this. Without a limit, relays would keep each other busy. */
+    private static final long RELAY_SILENCE_US = 2_000_000;
+
     private static final long HASTEN_GAP_US = 150_000;
 
     private record Stripe(long segment, int chunks) {}
@@ -73,11 +76,32 @@ final class Relays {
             kept.putLast(new Stripe(segment, chunks), new Kept(known.bytes, link.nowUs()));
         }
         int end = Math.min(Shelf.runEnd(sequence), track.segments());
-        int last = title.live() ? sequence + (forRelay ? 1 : LIVE_AHEAD) : Math.min(sequence + 1, end - 1);
-        fetchFrom(segment, chunks, last, Math.max(link.nowUs(), dueUs - LEAD_US), track.segmentMs() * 500L, true);
+        int last = title.live() ? sequence + LIVE_AHEAD : Math.min(sequence + 1, end - 1);
+        last = forRelay ? sequence : last;
+        long untilUs = link.nowUs() + (forRelay ? RELAY_SILENCE_US : track.segmentMs() * 1_500L + RELAY_SILENCE_US);
+        for (Copy copy : coming.values()) {
+            if (copy.stripe.chunks == chunks
+                    && copy.stripe.segment >= segment
+                    && copy.stripe.segment <= SegmentKey.withSequence(segment, last)) {
+                copy.untilUs = Math.max(copy.untilUs, untilUs);
+            }
+        }
+        fetchFrom(
+                segment,
+                chunks,
+                last,
+                Math.max(link.nowUs(), dueUs - LEAD_US),
+                track.segmentMs() * 500L,
+                untilUs,
+                true);
     }
 
     void onWake() {
+        for (Copy copy : coming.values()) {
+            if (link.nowUs() >= copy.untilUs) {
+                fetcher.forsake(copy.stripe.segment, copy.stripe.chunks);
+            }
+        }
         while (!kept.isEmpty()
                 && (keptBytes > MOST_BYTES || link.nowUs() - kept.firstEntry().getValue().usedUs > KEEP_US)) {
             Map.Entry<Stripe, Kept> oldest = kept.pollFirstEntry();
@@ -87,7 +111,8 @@ final class Relays {
     }
 
     /** Fetches the first stripe from here to {@code last} that is not kept. Its arrival starts the next, which is due a step later. */
-    private void fetchFrom(long segment, int chunks, int last, long firstDueUs, long stepUs, boolean wanted) {
+    private void fetchFrom(
+            long segment, int chunks, int last, long firstDueUs, long stepUs, long untilUs, boolean wanted) {
         for (int sequence = SegmentKey.sequence(segment); sequence <= last; sequence++) {
             Stripe stripe = new Stripe(SegmentKey.withSequence(segment, sequence), chunks);
             long dueUs = firstDueUs + (sequence - SegmentKey.sequence(segment)) * stepUs;
@@ -101,6 +126,7 @@ final class Relays {
                 return;
             } else if (!kept.containsKey(stripe)) {
                 copy = new Copy(stripe, last, dueUs, stepUs);
+                copy.untilUs = untilUs;
                 coming.put(stripe, copy);
                 fetcher.relay(stripe.segment, chunks, FETCH_US, copy);
                 fetcher.hasten(stripe.segment, chunks, dueUs);
@@ -112,6 +138,9 @@ final class Relays {
     private final class Copy implements Requester {
         private final Stripe stripe;
         int last;
+
+        /** It is given up then, unless someone wants it again. */
+        long untilUs;
 
         private final long dueUs;
         private final long stepUs;
@@ -133,7 +162,9 @@ final class Relays {
             link.counters().increment(HomeCounter.COPIES_RELAYED);
             link.witness().copyStored(segment, part.content().length);
             onArrival.run();
-            fetchFrom(segment, stripe.chunks, last, Math.max(dueUs, link.nowUs()), stepUs, false);
+            if (link.nowUs() < untilUs) {
+                fetchFrom(segment, stripe.chunks, last, Math.max(dueUs, link.nowUs()), stepUs, untilUs, false);
+            }
         }
 
         @Override

@@ -90,11 +90,23 @@ public final class Fetcher implements Viewer {
 
     /** Says by when a stripe that is being fetched is needed. */
     public void hasten(long segment, int chunks, long dueUs) {
-        Title title = title(segment);
-        Stream stream = title == null ? null : find(title, SegmentKey.track(segment), Purpose.RELAY, chunks);
+        Stream stream = relaying(segment, chunks);
         if (stream != null) {
             stream.hasten(SegmentKey.sequence(segment), dueUs);
         }
+    }
+
+    /** Ends the fetch of a stripe that nobody wants any more. Its requester is refused at the next wake. */
+    public void forsake(long segment, int chunks) {
+        Stream stream = relaying(segment, chunks);
+        if (stream != null) {
+            stream.forsake(SegmentKey.sequence(segment));
+        }
+    }
+
+    private @Nullable Stream relaying(long segment, int chunks) {
+        Title title = title(segment);
+        return title == null ? null : find(title, SegmentKey.track(segment), Purpose.RELAY, chunks);
     }
 
     /** Names the shard that a relay's asks go to. */

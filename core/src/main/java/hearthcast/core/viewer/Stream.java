@@ -148,6 +148,16 @@ final class Stream {
         advance();
     }
 
+    void forsake(int sequence) {
+        for (Fetch fetch : fetches) {
+            if (fetch.sequence == sequence) {
+                fetch.timing.limit(0, home.nowUs());
+            }
+        }
+        wakeUs = home.nowUs();
+        wish();
+    }
+
     /** Moves a relay's fetch up the boxes' queues, and has it look again at once. */
     void hasten(int sequence, long dueUs) {
         for (Fetch fetch : fetches) {
