@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * go smoothly. The constants come from the runs in journal/overload.md.
  */
 final class Restraint {
-    /** Each step is a rung, and the last is the lowest. */
+    /** The steps are spread over the ladder, and the last is the lowest rung. */
     private static final double MOST_STEPS = 3;
 
     private static final double FIRST_RELIEF_STEPS = 0.2;
@@ -65,7 +65,12 @@ final class Restraint {
         if (!on) {
             return track;
         }
-        int most = title.descend(title.top(track), steps < MOST_STEPS ? (int) steps : Integer.MAX_VALUE);
+        int top = title.top(track);
+        int most = title.descend(
+                top,
+                steps < MOST_STEPS
+                        ? (int) (steps * (title.rungsBelow(top) + 1) / (MOST_STEPS + 1))
+                        : Integer.MAX_VALUE);
         return title.isWithin(most, track) ? most : track;
     }
 
@@ -90,8 +95,8 @@ final class Restraint {
             steps = Math.max(0, steps - reliefSteps);
             reliefSteps = Math.min(MOST_STEPS, 2 * reliefSteps);
         }
-        // A slow line or a live edge makes every request tight, so that alone prolongs nothing.
-        untilUs = on && (queued || again || (blocked && (stalled || !fetch.isComplete()))) ? nowUs + LASTS_US : untilUs;
+        // A slow line makes every request tight, and not hedging makes some fail, so neither alone prolongs it.
+        untilUs = on && (queued || again || (blocked && stalled)) ? nowUs + LASTS_US : untilUs;
     }
 
     private void raiseTo(double wanted) {
