@@ -23,6 +23,8 @@ Some shelves stayed empty for exactly the 300 s that a shard waits for another t
 shares of the cap; changing each bought nothing. Printing each shelf's cells showed one title with three rungs beside four titles with none. The first orders go out
 before any viewer has missed, so the shard did not yet think itself cold, and each shelf's one seeder was busy with a top rung for minutes.
 
+Copies that go before viewers can also swamp a small fleet, so while anyone watches only 8% of the boxes take copies that no viewer is waiting for.
+
 ## Still wrong
 
 The bit rate climbs far more slowly than the cap allows. Shards own unequal numbers of shelves but get equal shares, and a shard imports one cell at a time. A single hot

@@ -1,5 +1,7 @@
 # Crowds: live finals and surges
 
+This is version 0.2.0's design. [relays.md](relays.md) says what has replaced it.
+
 Figures are refused / downgraded per 100,000 in the simulator.
 
 ## Live: asks that wait

@@ -1,5 +1,7 @@
 # Fewer datagrams for each decision
 
+This is version 0.2.0's design. [runs.md](runs.md) says what has replaced it.
+
 **Problem.** A profile of the full mix put 55% of a shard's CPU in the kernel: about 0.75 µs for each datagram in and 1.6 µs
 for each one out, on a Xeon where a whole decision took 8 µs. In `calm` a request cost 2.63 datagrams in and 1.63 out:
 

@@ -1,5 +1,7 @@
 # Hedging: when to ask for a second source
 
+This is version 0.2.0's design. [runs.md](runs.md) says what has replaced it.
+
 ## The problem
 
 On a calm evening about 0.5% of uploads stall, break or are corrupt, and 3% of boxes are far slower than they claim. The

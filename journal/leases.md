@@ -1,5 +1,7 @@
 # Leases: who may book a box's slots
 
+This is version 0.2.0's design. [runs.md](runs.md) says what has replaced it.
+
 ## The problem
 
 Leases must never exceed a box's slots, across scheduler failover, at 2.75M grants a second and 14M boxes.

@@ -18,7 +18,7 @@ starts on one anchor shard and spreads to the others at 30 relays a stripe. Noth
 |---|---|
 | Stripes, with a relay's patience at 4 s | 1,461 / 5,382 (quarter) |
 | Patience of 1.8 s. It took quarter live-close from 277 / 407 to about 5 / 3 | 1,296 / 5,690 |
-| Sixteen settings of fan-out, depth, roots, lead and memory | 752 to 3,360 refused |
+| Over a dozen settings of fan-out, depth, roots, lead and memory | 752 to 3,360 refused |
 | **A relay finishes a stripe that is under way, however late** | 117 / 613 |
 | The best of 80 boxes is recruited, not of 24 | 41 / 150 |
 | The best of 200 | 4 / 11 |
@@ -37,9 +37,15 @@ its patience counted from before the lease came. Its whole subtree then started 
 | No new relay for a viewer in a hurry | 880 refused to 1,221 |
 | Relays that hedge on a projection, as viewers do | All left their parents at once |
 
+## Relays that outlived their viewers
+
+Each relay fetched four segments beyond whatever it was asked for, also by another relay, and tried each for 20 s. After an overloaded crowd had left, relays kept each other
+busy for a minute and starved viewers on demand. I took the random schedules that showed it for noise in `Restraint`, and tuned that for a quarter of an hour, although an audit had
+already named the cause. A relay now looks ahead only for viewers, and drops a stripe 2 s after the last relay asked for it.
+
 ## Small crowds on a small cap
 
 150 viewers in 8 s, on a 40 Mbps cap with 35% of boxes blinking or corrupt, refused 41,222; 0.2.0 refused next to none. Late relays sent viewers to new, cold relays, whose
 roots emptied the cap, the lowest rung's among them. Keeping the last of the cap for the lowest rung, with a `Pressure` that lowers live viewers while many are still
-looking with little time left, gave 11,728. That pressure took homes-match from 29,566 refused to under 1,000, and cost live-sharp about 100 downgrades. This is
+looking with little time left, gave 11,728. That pressure took homes-match from about 50,000 refused to under 1,000 on its own seed, but on seed 1 it still tips over, at 25,108. It costs live-sharp about 100 downgrades. This is
 still the worst regression from 0.2.0. A relay does not tell the shard which stripes it has, so a rescue is a guess; that is the thing to fix.

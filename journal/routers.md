@@ -9,7 +9,7 @@
 | ICE for each connection | Several round trips through a signalling server for every stranger, and the scheduler learns nothing to choose by |
 | Relaying through servers | Spends the cap, which is 1.1% of demand |
 | Guessing a symmetric router's ports | Hundreds of datagrams a connection, and no guarantee |
-| **Learn the router's kind once, and introduce only pairs that can connect** | A symmetric viewer without IPv6 has a fifth of the boxes to choose from |
+| **Learn the router's kind once, and introduce only pairs that can connect** | A symmetric viewer without IPv6 has about a quarter of the boxes to choose from |
 
 Only the last was built; the others were ruled out on these grounds. A home greets two servers: different addresses mean a symmetric router, and an answer from another port
 means one that does not filter by port. A lost datagram makes it look stricter, which costs choice and never a connection. The shard's notice to the box and its answer to

@@ -41,7 +41,8 @@ free now. That costs the asks that runs saved. Viewers that read ahead keep thei
 - **Removing 0.2.0's two congestion controllers** was a mistake: behind a shrunken shared link 66 to 99% were refused. See `overload.md`.
   Their successor, `Restraint`, then stopped all hedging for 30 s after any failure, so one bad box kept it on for good, and about 2% of random fault
   schedules did not recover. It now hedges while other transfers are quick. Its six constants come from a search of 164 settings against `OverloadTest`, of which six passed,
-  and then against the suite's 300 schedules, so those two tests are no evidence for it.
+  and I chose among those by the suite's 300 schedules, so those two tests are no evidence for it; fresh schedules are. The last failing schedule had a ladder of two rungs,
+  on which two of the three steps changed nothing. Steps are now spread over the ladder.
 
 ## Where it loses
 

@@ -1,5 +1,7 @@
 # Shelves: what a box holds
 
+This is version 0.2.0's design. [cold-start.md](cold-start.md) says what has replaced it.
+
 ## The problem
 
 A tenth of the titles change rank overnight, so one of today's top ten was usually obscure yesterday. On the calm fleet

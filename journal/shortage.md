@@ -1,5 +1,7 @@
 # Shortage: who gets which rung
 
+This is version 0.2.0's design. [runs.md](runs.md) says what has replaced it.
+
 ## The cap and the links
 
 When a region loses 97% of its boxes, 4,000 transfers stall at once and all need rescuing within 2 s. A controller that

@@ -1,5 +1,7 @@
 # Five trade-offs, each built both ways
 
+This is version 0.2.0's design. [runs.md](runs.md) says what has replaced it.
+
 Figures are refused / downgraded per 100,000 in the simulator, one seed each. Unless a scenario is named, the fleet is 5,600
 boxes of the calm evening's classes on four schedulers, with a cap of 160 Mbps, for 120 s:
 
