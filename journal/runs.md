@@ -48,3 +48,5 @@ free now. That costs the asks that runs saved. Viewers that read ahead keep thei
 
 The rivals let an urgent fetch cut off an upload that is only being read ahead. A lease here cannot be cut short, and they downgrade less in a collapse
 and refuse far less when uplinks slump (`docs/results.md`). Pre-emption by the box would keep promise 3, and is the next thing to build.
+
+On 10,005 fresh random schedules, 65 did not recover in time, so the suite's 300 pass with little to spare: any change to the cores may tip one.
