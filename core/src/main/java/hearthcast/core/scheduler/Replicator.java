@@ -194,9 +194,9 @@ final class Replicator {
 
     private void visit(int at) {
         Progress shelf = progress[at];
-        shelf.fills.removeIf(fill -> hasFinished(fill.box) || fill.box.fillingShelf != plan.shelves[at]);
+        shelf.fills.removeIf(fill -> !isFilling(fill.box, at));
         Member seeder = shelf.seeder;
-        shelf.seeder = seeder == null || hasFinished(seeder) || seeder.fillingShelf != plan.shelves[at] ? null : seeder;
+        shelf.seeder = seeder != null && isFilling(seeder, at) ? seeder : null;
         survey.look(plan.shelves[at], nowUs);
         Holders holders = index.holders(plan.shelves[at]);
         double kept = Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US);
@@ -265,12 +265,9 @@ final class Replicator {
         double floor = due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, MOST_FLOOR));
         int wanted = 0;
         for (int title = 0; title < Shelf.TITLES; title++) {
-            wanted |= survey.holders(title) + filling(shelf, title)
-                            < Math.min(
-                                    Math.max(least, Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs[title])),
-                                    census.boxes())
-                    ? Shelf.titleCells(title)
-                    : 0;
+            double enough = Math.max(least, Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs[title]));
+            boolean isShort = survey.holders(title) + filling(shelf, title) < Math.min(enough, census.boxes());
+            wanted |= isShort ? Shelf.titleCells(title) : 0;
         }
         int present = survey.present & plan.cells[at];
         boolean pressing = false;
@@ -286,11 +283,11 @@ final class Replicator {
             boolean isStarved = survey.copies(title) < Math.min(starved, census.boxes());
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
-            // Each copy needs a source, so their number can only about double at a time.
             boolean mustWait = !cold
                     && starved <= floor
                     && nowUs < watchedUntilUs
                     && census.filling() >= Math.max(LEAST_FILLING, FILLING * census.boxes());
+            // Each copy needs a source, so their number can only about double at a time.
             if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
                 continue;
             }
@@ -358,6 +355,10 @@ final class Replicator {
         ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
         orders.fill(box, plan.shelves[at], portion, displace, seed);
         return new Fill(box, portion);
+    }
+
+    private boolean isFilling(Member box, int at) {
+        return !hasFinished(box) && box.fillingShelf == plan.shelves[at];
     }
 
     private boolean hasFinished(Member filler) {

@@ -17,10 +17,8 @@ final class Survey {
     private final @Nullable Member[] idle = new Member[Shelf.TITLES];
     private final @Nullable Member[] behind = new Member[Shelf.TITLES];
 
-    /** The cells that a usable box has, and those that any box that was here lately has. */
+    /** The cells that a usable box has. */
     int present;
-
-    int remembered;
 
     Survey(Roster roster, ShelfIndex index) {
         this.roster = roster;
@@ -68,10 +66,8 @@ final class Survey {
         Holders holders = index.holders(shelf);
         index.purge(holders);
         present = 0;
-        remembered = 0;
         for (int at = 0; at < holders.size; at++) {
             long entry = holders.entries[at];
-            remembered |= Holders.cells(entry);
             present |= roster.mark(Holders.box(entry)) > Roster.NO_SCORE ? Holders.cells(entry) : 0;
         }
         Arrays.fill(copies, 0);

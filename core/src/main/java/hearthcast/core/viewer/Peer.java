@@ -100,10 +100,6 @@ final class Peer {
         return connected;
     }
 
-    boolean hasFailed() {
-        return failed;
-    }
-
     /** Whether it has been neither blamed nor given up. */
     boolean isInGoodStanding() {
         return !reviewed;

@@ -9,8 +9,8 @@ import java.util.random.RandomGenerator;
  * <p>Hedging assumes that the next source will do better than the last. When a shared link is the cause it will not, and
  * each retry adds to the queue that made it late. The sign is a request that fails while its asks wait in a queue, or a
  * second that fails while boxes that have answered fall silent. Boxes that have left answer nothing, and slow ones keep sending; both need
- * every hedge. The home then takes the lowest rung, stops hedging and blaming, and climbs back ever faster while requests
- * go smoothly. The constants come from the runs in journal/overload.md.
+ * every hedge. The home then takes the lowest rung, stops blaming, hedges only while other transfers are quick, and
+ * climbs back ever faster while requests go smoothly. The constants come from the runs in journal/overload.md and journal/runs.md.
  */
 final class Restraint {
     /** The steps are spread over the ladder, and the last is the lowest rung. */
