@@ -41,6 +41,12 @@ public final class EgressLimiter {
         return taken;
     }
 
+    /** Takes all of these bytes, or none. */
+    public boolean tryTake(long bytes, long nowUs) {
+        fill(nowUs);
+        return tokens >= (double) bytes && take(bytes, nowUs) == bytes;
+    }
+
     private void fill(long nowUs) {
         tokens = Math.min((double) burstBytes(), tokens + (double) (nowUs - filledAtUs) * (double) bytesPerS() / 1e6);
         filledAtUs = nowUs;

@@ -63,6 +63,7 @@ public final class Origin implements Node, Source {
     private long busyUntilUs;
     private long repeatEdgesUs;
     private boolean lending = true;
+    private long ableBytesPerS = Long.MAX_VALUE;
 
     public Origin(Env env, Supplier<Keyring> keys, Directory directory, EgressLimiter limiter) {
         this.env = env;
@@ -79,6 +80,11 @@ public final class Origin implements Node, Source {
     /** While this is false, shards get shares of nothing, and so send their viewers to other origins. */
     public void lend(boolean on) {
         lending = on;
+    }
+
+    /** The most that the machine can send for now. Shards are lent no more, so that they refuse what it could not finish. */
+    public void canSend(long bytesPerS) {
+        ableBytesPerS = bytesPerS;
     }
 
     /** A live title has a new segment. */
@@ -116,7 +122,8 @@ public final class Origin implements Node, Source {
             counters.increment(OriginCounter.DATAGRAMS_REFUSED);
             return;
         }
-        long bytesPerS = shares.lend(want.shard(), want.bytesPerS(), lending ? limiter.bytesPerS() : 0, now);
+        long wholeBytesPerS = Math.min(limiter.bytesPerS(), ableBytesPerS);
+        long bytesPerS = shares.lend(want.shard(), want.bytesPerS(), lending ? wholeBytesPerS : 0, now);
         link.sendToServer(
                 want.shard(),
                 link.begin(new ShareEncoder())
@@ -124,7 +131,7 @@ public final class Origin implements Node, Source {
                         .term(term)
                         .originClockUs(now)
                         .bytesPerS(bytesPerS)
-                        .capBytesPerS(limiter.bytesPerS())
+                        .capBytesPerS(wholeBytesPerS)
                         .origin(want.origin())
                         .down(shares.silent(region.shards()))
                         .backlogUs((int) Math.max(0, busyUntilUs - now)));
