@@ -1,7 +1,6 @@
 package hearthcast.net.peer;
 
 import hearthcast.core.Env;
-import hearthcast.core.wire.Outbound;
 import hearthcast.net.Budget;
 import hearthcast.net.seal.Packet;
 import java.util.ArrayList;
@@ -19,8 +18,11 @@ final class Uplink {
     /** Below the queue that a sender such as BBR keeps, so that the box gives way even to that. */
     static final int TARGET_US = 10_000;
 
+    /** With IPv6's and UDP's headers, 1,280 bytes, which every path carries. Many drop a larger packet without a word. */
+    private static final int DATAGRAM_BYTES = 1_232;
+
     /** Parity as wide has one number more. */
-    static final int PACKET_DATA_BYTES = Outbound.MAX_BYTES - Packet.DATA_OVERHEAD_BYTES - Integer.BYTES;
+    static final int PACKET_DATA_BYTES = DATAGRAM_BYTES - Packet.DATA_OVERHEAD_BYTES - Integer.BYTES;
 
     /** Before anything is known: 10 Mbps, if the limit allows. */
     private static final double FIRST_BYTES_PER_S = 1_250_000;

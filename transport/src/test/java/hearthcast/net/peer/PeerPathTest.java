@@ -12,6 +12,7 @@ import hearthcast.core.wire.Outbound;
 import hearthcast.net.peer.Street.Datagram;
 import hearthcast.net.peer.Street.Fetch;
 import hearthcast.net.peer.Street.Host;
+import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.Proof;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerPathTest {
     private static final int BYTES = 300_000;
+    private static final int IPV6_AND_UDP_BYTES = 48;
     private static final long ELSEWHERE = Address.of(99, 99);
 
     private final Street street = new Street(20 * MBPS, 20 * MBPS);
@@ -37,7 +39,7 @@ class PeerPathTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 1_351, BYTES, 5_000_000})
+    @ValueSource(ints = {1, Uplink.PACKET_DATA_BYTES + 4, 1_351, BYTES, 5_000_000})
     void aSegmentAndItsProofSurviveLossReorderingAndRepeats(int bytes) {
         street.loss = 0.05;
         street.jitterUs = 8_000;
@@ -54,6 +56,20 @@ class PeerPathTest {
         assertThat(fetch.assembly.segment().content())
                 .isEqualTo(Street.segment(bytes).content());
         assertThat(street.proofs).containsExactly(new Proof(bytes, -5));
+    }
+
+    @Test
+    void aPathThatSilentlyDropsWhatIpv6NeedNotCarryLosesNothing() {
+        street.loss = 0.05;
+        Fetch fetch = viewer.fetch(BYTES);
+        street.run(3 * SECOND);
+
+        assertThat(fetch.transfer.verifiedBytes()).isEqualTo(BYTES);
+        assertThat(tapped)
+                .anyMatch(each -> Packet.read(new UnsafeBuffer(each.bytes()), each.bytes().length)
+                                .kind()
+                        == Kind.PARITY)
+                .allMatch(each -> each.bytes().length + IPV6_AND_UDP_BYTES <= 1_280);
     }
 
     @Test
