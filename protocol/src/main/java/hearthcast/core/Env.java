@@ -26,6 +26,11 @@ public interface Env {
         return List.of();
     }
 
+    /** 16 bits that homes behind one home router have in common, and others seldom. 0 if the host cannot tell. */
+    default int routerTag() {
+        return 0;
+    }
+
     /** Asks for {@link Node#onWake} at this time. Only the earliest pending wish is kept; waking clears it. */
     void wakeAt(long atUs);
 

@@ -83,6 +83,11 @@ public final class LoopEnv implements Env {
     }
 
     @Override
+    public int routerTag() {
+        return OwnRouter.tag();
+    }
+
+    @Override
     public void wakeAt(long atUs) {
         if (node != null && atUs < wakeAtUs) {
             wakeAtUs = atUs;

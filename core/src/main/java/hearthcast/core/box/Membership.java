@@ -69,6 +69,7 @@ public final class Membership {
     private @Nullable Welcome welcome;
     private @Nullable Offer joinedWith;
     private Router joinedBehind = Router.PORT_RESTRICTED;
+    private int joinedWithPort;
     private long term;
     private long shard;
     private int rank;
@@ -126,6 +127,13 @@ public final class Membership {
     /** A notice shows that the shard is alive as well as an ack does. */
     public void onNotice() {
         heardUs = link.nowUs();
+    }
+
+    /** A viewer that a notice introduced has answered none of the box's punches. */
+    public void onUnanswered() {
+        if (state == State.MEMBER) {
+            reach.onUnanswered(shard);
+        }
     }
 
     /** Has the next beat ask for an ack. */
@@ -218,6 +226,7 @@ public final class Membership {
         return nowUs >= leaveUs
                 || termIds.isOutranked()
                 || reach.router() != joinedBehind
+                || reach.peerPort() != joinedWithPort
                 || !offers.get().equals(joinedWith);
     }
 
@@ -248,6 +257,7 @@ public final class Membership {
             state = State.JOINING;
             joinedWith = offers.get();
             joinedBehind = reach.router();
+            joinedWithPort = reach.peerPort();
             joinedUs = nowUs;
             unanswered = 0;
             rank %= link.ownRegion().shards().size();

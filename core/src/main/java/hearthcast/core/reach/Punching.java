@@ -1,5 +1,6 @@
 package hearthcast.core.reach;
 
+import hearthcast.core.Address;
 import hearthcast.wire.Router;
 
 /**
@@ -15,6 +16,17 @@ public final class Punching {
     /** Whether a punch works between these two over IPv4. A fresh port gets in only where ports are not filtered. */
     public static boolean works(Router one, Router other) {
         return !(one == Router.SYMMETRIC && filtersPorts(other)) && !(other == Router.SYMMETRIC && filtersPorts(one));
+    }
+
+    /**
+     * Whether two homes with one public address are on one network, and not neighbours behind a carrier's NAT. Neither
+     * kind of router can be relied on to turn a datagram round, so neighbours connect only by IPv6. Where a home cannot
+     * tell its router's tag, all that is left to go by is whether the two private addresses could be on one network.
+     */
+    public static boolean shareNetwork(long lan, int routerTag, long otherLan, int otherRouterTag) {
+        return routerTag != 0 && otherRouterTag != 0
+                ? routerTag == otherRouterTag
+                : lan != otherLan && Address.ipv4(lan) >>> Short.SIZE == Address.ipv4(otherLan) >>> Short.SIZE;
     }
 
     public static boolean filtersPorts(Router router) {

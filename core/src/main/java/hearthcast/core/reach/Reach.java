@@ -24,6 +24,7 @@ public final class Reach {
     private static final long AGAIN_US = 3_600_000_000L;
 
     private final HomeLink link;
+    private final PeerPort peerPort;
     private volatile Router router;
     private long dueUs;
     private long greetedUs = -1;
@@ -40,6 +41,7 @@ public final class Reach {
     public Reach(HomeLink link, long delayUs, Router assumed) {
         this.router = assumed;
         this.link = link;
+        this.peerPort = new PeerPort(link, server -> hello(server, false));
         this.dueUs = link.nowUs() + delayUs;
     }
 
@@ -50,6 +52,18 @@ public final class Reach {
 
     public Router router() {
         return router;
+    }
+
+    /** The public port that other homes should send to, or 0 for the one that the shard sees. */
+    public int peerPort() {
+        return peerPort.port();
+    }
+
+    /** A home that this shard introduced was never heard from. Call it on both sides of a punch. */
+    public void onUnanswered(long shard) {
+        if (router == Router.PORT_RESTRICTED) {
+            peerPort.onUnanswered(shard);
+        }
     }
 
     public void write(CandidatesEncoder into) {
@@ -91,15 +105,18 @@ public final class Reach {
                             Math.min(attempts++, MOST_DOUBLINGS),
                             link.env().random());
         }
-        link.env().wakeAt(dueUs);
+        link.env().wakeAt(Math.min(dueUs, peerPort.onWake(now)));
     }
 
     public void onWelcome(WelcomeDecoder welcome) {
+        long address = Fields.address(welcome.seen());
+        if (peerPort.onWelcome(welcome.server(), welcome.clockUs(), address)) {
+            onChecked(address);
+        }
         // The two greetings leave within a moment of each other.
         if (greetedUs < 0 || welcome.clockUs() < greetedUs || welcome.clockUs() > greetedUs + FIRST_RETRY_US / 4) {
             return;
         }
-        long address = Fields.address(welcome.seen());
         openAside |= welcome.aside() != 0;
         boolean second = seen != 0 && welcome.server() != seenBy;
         if (second && address != seen && Address.isIpv6(address) == Address.isIpv6(seen)) {
@@ -116,5 +133,15 @@ public final class Reach {
         }
         seen = address;
         seenBy = welcome.server();
+        if (router != Router.PORT_RESTRICTED) {
+            peerPort.forget();
+        }
+    }
+
+    /** A router whose port has strayed would look symmetric. One with a new address may really be another. */
+    private void onChecked(long address) {
+        if (peerPort.port() != 0) {
+            dueUs = link.nowUs() + (Address.sameHost(address, seen) ? AGAIN_US : 0);
+        }
     }
 }
