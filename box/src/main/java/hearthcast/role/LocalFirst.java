@@ -61,6 +61,11 @@ record LocalFirst(
     }
 
     @Override
+    public void refreshCatalog() {
+        network.refreshCatalog();
+    }
+
+    @Override
     public Catalog catalog() {
         return network.catalog();
     }

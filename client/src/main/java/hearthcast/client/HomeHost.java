@@ -191,6 +191,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public void refreshCatalog() {
+        directory.refreshSoon();
+    }
+
+    @Override
     public Catalog catalog() {
         return directory.catalog();
     }

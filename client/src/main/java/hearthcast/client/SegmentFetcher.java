@@ -34,6 +34,9 @@ public interface SegmentFetcher {
     @Nullable
     Title findTitle(String name);
 
+    /** Has the catalogue checked for changes soon, as when a live title stands still. Never blocks. */
+    default void refreshCatalog() {}
+
     /** The latest catalogue. Cheap. */
     Catalog catalog();
 }

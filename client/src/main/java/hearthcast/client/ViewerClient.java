@@ -77,6 +77,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public void refreshCatalog() {
+        host.refreshCatalog();
+    }
+
+    @Override
     public Catalog catalog() {
         return host.catalog();
     }

@@ -28,7 +28,14 @@ import java.util.zip.InflaterInputStream;
  */
 public record TitleIndex(
         String entry, Map<String, String> playlists, Map<String, List<Piece>> files, List<Rung> rungs) {
-    private static final int FORMAT = 1;
+    private static final int FIRST_FORMAT = 1;
+
+    /** Adds checksums and editions to pieces. An index without any keeps the first format, and so its hash. */
+    private static final int FORMAT = 2;
+
+    private static final int HAS_INLINE = 1;
+    private static final int HAS_CHECKSUM = 2;
+    private static final int HAS_EDITION = 4;
 
     /** A segment with a short name takes about 60 bytes in an index, and 240 as objects and links. */
     private static final int HEAP_PER_BYTE = 4;
@@ -42,6 +49,14 @@ public record TitleIndex(
                 .anyMatch(text -> isMpd(text) ? text.contains(" type=\"static\"") : text.endsWith("#EXT-X-ENDLIST\n"));
     }
 
+    /** The index of edition {@code id}, for a later edition to carry on from. */
+    public TitleIndex inheritedFrom(int id) {
+        Map<String, List<Piece>> inherited = new HashMap<>(files);
+        inherited.replaceAll((_, pieces) ->
+                pieces.stream().map(piece -> piece.inheritedFrom(id)).toList());
+        return new TitleIndex(entry, playlists, inherited, rungs);
+    }
+
     /** Whether one of the {@link #playlists} is a DASH manifest. */
     public static boolean isMpd(String text) {
         return text.startsWith("<");
@@ -50,7 +65,8 @@ public record TitleIndex(
     /** A format byte, then the deflated fields. Equal indexes give equal bytes. */
     public byte[] toBytes() {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(FORMAT);
+        boolean isPlain = files.values().stream().flatMap(List::stream).allMatch(piece -> flags(piece) <= HAS_INLINE);
+        bytes.write(isPlain ? FIRST_FORMAT : FORMAT);
         try (var out = new DataOutputStream(new BufferedOutputStream(new DeflaterOutputStream(bytes)))) {
             writeText(out, entry);
             out.writeInt(playlists.size());
@@ -82,7 +98,7 @@ public record TitleIndex(
     public static TitleIndex fromBytes(byte[] bytes) throws IOException {
         ByteArrayInputStream raw = new ByteArrayInputStream(bytes);
         int format = raw.read();
-        if (format != FORMAT) {
+        if (format < FIRST_FORMAT || format > FORMAT) {
             throw new IOException("index format " + format + " is unknown to this version");
         }
         try (var in = new DataInputStream(new BufferedInputStream(new InflaterInputStream(raw)))) {
@@ -116,10 +132,22 @@ public record TitleIndex(
         out.writeByte(piece.track());
         out.writeInt(piece.sequence());
         byte[] inline = piece.inline();
-        out.writeBoolean(inline != null);
+        out.writeByte(flags(piece));
+        if (piece.checksum() != Piece.UNCHECKED) {
+            out.writeInt((int) piece.checksum());
+        }
+        if (piece.edition() != Piece.OWN) {
+            out.writeInt(piece.edition());
+        }
         if (inline != null) {
             out.write(inline);
         }
+    }
+
+    private static int flags(Piece piece) {
+        return (piece.inline() == null ? 0 : HAS_INLINE)
+                | (piece.checksum() == Piece.UNCHECKED ? 0 : HAS_CHECKSUM)
+                | (piece.edition() == Piece.OWN ? 0 : HAS_EDITION);
     }
 
     private static List<Piece> readPieces(DataInputStream in) throws IOException {
@@ -129,7 +157,11 @@ public record TitleIndex(
             int length = in.readInt();
             int track = in.readUnsignedByte();
             int sequence = in.readInt();
-            pieces.add(new Piece(offset, length, track, sequence, in.readBoolean() ? in.readNBytes(length) : null));
+            int flags = in.readUnsignedByte();
+            long checksum = (flags & HAS_CHECKSUM) == 0 ? Piece.UNCHECKED : Integer.toUnsignedLong(in.readInt());
+            int edition = (flags & HAS_EDITION) == 0 ? Piece.OWN : in.readInt();
+            byte[] inline = (flags & HAS_INLINE) == 0 ? null : in.readNBytes(length);
+            pieces.add(new Piece(offset, length, edition, track, sequence, checksum, inline));
         }
         return List.copyOf(pieces);
     }

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
@@ -186,6 +187,93 @@ class ChannelTest {
             assertThat(text("900.m3u8"))
                     .contains("MEDIA-SEQUENCE:4\n", "#EXT-X-DISCONTINUITY\n", "900-init.mp4?hearthcast-version=1");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void aStandbyThatCannotSeeEveryOriginUsesNoKeyOfTheOtherPublishersEdition(String manifest) throws Exception {
+        ScriptedEncoder other = new ScriptedEncoder(folder.resolve("b"), "b");
+        other.ladder(HIGH, LOW);
+        LiveChannel first = start(encoder, manifest, false);
+        LiveChannel standby = start(other, manifest, true);
+        for (int segment = 0; segment < 4; segment++) {
+            other.segment(segment, HIGH, LOW);
+            encode(segment, HIGH, LOW);
+        }
+
+        Set<Long> shared = Set.copyOf(cluster.stored.keySet());
+        cluster.isOutOfSight = key -> SegmentKey.title(key) == 0 && !shared.contains(key);
+        running.remove(first);
+        for (int segment = 4; segment < 7; segment++) {
+            other.segment(segment, HIGH, LOW);
+            encoder.segment(segment, HIGH, LOW);
+            first.poll(nowMs); // It hears nothing of the catalogue.
+            pass(SEGMENT_MS);
+        }
+        assertThat(track(2))
+                .hasSize(7)
+                .allSatisfy((sequence, text) -> assertThat(text).isEqualTo("a 900 " + sequence));
+        assertThat(cluster.titles.get("tv").id()).isEqualTo(1);
+        assertThat(cluster.text("tv/900-3.m4s?hearthcast-edition=1")).isEqualTo("a 900 3");
+        assertThat(cluster.text("tv/900-5.m4s?hearthcast-edition=1")).isEqualTo("b 900 5");
+        assertThat(cluster.text("tv/900-5.m4s?hearthcast-edition=0")).isEqualTo("a 900 5");
+
+        cluster.isOutOfSight = null;
+        running.add(first);
+        pass(2 * STEP_MS);
+        assertThat(states).containsEntry(first, State.STANDING_BY).containsEntry(standby, State.PUBLISHING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void playersOfOneEncoderKeepTheirWindowThroughNewEditionsUntilItHasSlidPast(String manifest) throws Exception {
+        cluster.isOutOfSight = _ -> false;
+        start(encoder, manifest, false);
+        for (int segment = 0; segment < 9; segment++) {
+            if (segment == 3 || segment == 6) {
+                running.clear();
+                start(encoder, manifest, true);
+            }
+            encode(segment, HIGH, LOW);
+        }
+
+        assertThat(cluster.editions).hasSize(3);
+        for (int segment = 0; segment < 9; segment++) {
+            assertThat(cluster.text("tv/300-" + segment + ".m4s")).isEqualTo("a 300 " + segment);
+        }
+        assertThat(cluster.text("tv/" + manifest.replace("top.m3u8", "300.m3u8")))
+                .doesNotContain("#EXT-X-DISCONTINUITY\n", "hearthcast-version", "hearthcast-live/1/");
+        assertThat(cluster.stored.keySet())
+                .filteredOn(key -> SegmentKey.track(key) == 3)
+                .hasSize(9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b 900 0", "a 900 0 and more", "a 900"})
+    void theGatewaySendsNothingButWhatTheEntryNamed(String other) throws Exception {
+        start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        cluster.stored.put(SegmentKey.of(0, 2, 0), other.getBytes(UTF_8));
+
+        assertThat(cluster.get("tv/900-0.m4s").statusCode()).isIn(307, 503);
+        assertThat(cluster.get("tv/900-0.m4s", "Range", "bytes=0-1").statusCode())
+                .isIn(307, 503);
+        assertThat(cluster.text("tv/300-0.m4s")).isEqualTo("a 300 0");
+    }
+
+    @Test
+    void aGatewayWhoseChannelStandsStillLooksForANewEditionButNotAtEveryReload() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        cluster.get("tv/900.m3u8");
+        assertThat(cluster.catalogRefreshes).hasValue(0);
+
+        for (int reloads = 0; reloads < 300 && cluster.catalogRefreshes.get() == 0; reloads++) {
+            Thread.sleep(STEP_MS);
+            cluster.get("tv/900.m3u8");
+        }
+        cluster.get("tv/900.m3u8");
+        assertThat(cluster.catalogRefreshes).hasValue(1);
     }
 
     /** Publishers pause, die between a segment and its index, and come back, at random. */

@@ -15,6 +15,8 @@ import hearthcast.hls.gateway.GatewaySettings;
 import hearthcast.hls.publish.Destination;
 import hearthcast.hls.publish.Edition;
 import hearthcast.hls.publish.Upload;
+import hearthcast.origin.Claim;
+import hearthcast.origin.Superseded;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -55,6 +58,13 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile LongPredicate failsToStore = _ -> false;
     public volatile LongPredicate isCentral = _ -> false;
 
+    /** Keys that only an origin holds which publishers cannot read from. Without that origin nothing can be claimed. */
+    public volatile LongPredicate isOutOfSight;
+
+    public final AtomicInteger catalogRefreshes = new AtomicInteger();
+
+    private final Map<Integer, Integer> terms = new ConcurrentHashMap<>();
+    private final Set<Integer> takeovers = ConcurrentHashMap.newKeySet();
     private final AtomicInteger nextTitle = new AtomicInteger();
     private final Gateway gateway = Gateway.start(
             new GatewaySettings(
@@ -106,6 +116,28 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
+    public int beginTakeover(String name) {
+        int id = begin(name, "", false);
+        takeovers.add(id);
+        return id;
+    }
+
+    @Override
+    public boolean isTakeover(int title) {
+        return takeovers.contains(title);
+    }
+
+    @Override
+    public Claim claim(int title) throws IOException {
+        return isOutOfSight != null ? null : new Claim(terms.merge(title, 1, Integer::sum), newest(title));
+    }
+
+    @Override
+    public void refreshCatalog() {
+        catalogRefreshes.incrementAndGet();
+    }
+
+    @Override
     public Title current(String name) {
         return titles.get(name);
     }
@@ -115,19 +147,23 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         Map<Long, byte[]> hashes = new HashMap<>();
         stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0))
                 .forEach((key, content) -> hashes.put(key, Sha256.of(content)));
+        hashes.keySet().removeIf(key -> read(key) == null);
         return hashes;
     }
 
     @Override
     public byte[] read(long key) {
-        return stored.get(key);
+        return isOutOfSight != null && isOutOfSight.test(key) ? null : stored.get(key);
     }
 
     @Override
-    public void put(SequencedMap<Long, byte[]> segments) throws IOException {
+    public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
         for (var segment : segments.entrySet()) {
             if (failsToStore.test(segment.getKey())) {
                 throw new IOException("the origin is down");
+            }
+            if (term < terms.getOrDefault(SegmentKey.title(segment.getKey()), 0)) {
+                throw new Superseded();
             }
             byte[] before = stored.putIfAbsent(segment.getKey(), segment.getValue());
             if (before != null && !Arrays.equals(before, segment.getValue())) {

@@ -1,5 +1,6 @@
 package hearthcast.origin;
 
+import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Json;
@@ -24,12 +25,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The publisher's side of the origins. Thread-safe, and every call may be repeated. An upload goes to any one origin,
- * which passes it on, so it crosses the publisher's line once. A refusal is thrown as {@link hearthcast.BadInput}, and
+ * which passes it on, so it crosses the publisher's line once. A refusal is thrown as {@link BadInput}, and
  * an {@link IOException} means that no origin could be used.
  */
 public final class OriginClient implements AutoCloseable {
@@ -77,6 +80,56 @@ public final class OriginClient implements AutoCloseable {
 
     /** {@code progress} hears how many bytes have arrived, manifests included. Repeating the call resumes it. */
     public void put(List<Segment> signed, LongConsumer progress) throws IOException {
+        put(signed, 0, progress);
+    }
+
+    /** The same for a live edition. Throws {@link Superseded} if a later term has been {@linkplain #claim claimed}. */
+    public void putInTerm(List<Segment> signed, int term) throws IOException {
+        try {
+            put(signed, term, _ -> {});
+        } catch (BadInput refusal) {
+            if (isOvertaken(refusal)) {
+                throw new Superseded();
+            }
+            throw refusal;
+        }
+    }
+
+    /**
+     * Shuts a live edition's publishers out of every origin. Null if that cannot be done, or they might have used keys
+     * that no origin knows of. Throws {@link Superseded} if another publisher is claiming it too.
+     */
+    public @Nullable Claim claim(int title) throws IOException {
+        String path = OriginRoutes.TERM + "?title=" + title;
+        List<Fence.Word> before = wordOfAll("GET", path);
+        int term = 1 + before.stream().mapToInt(Fence.Word::term).max().orElse(0);
+        List<Fence.Word> after = before.isEmpty() ? before : wordOfAll("PUT", path + "&term=" + term);
+        return after.isEmpty()
+                ? null
+                : new Claim(term, byTrack(after.stream().flatMap(word -> word.newest().stream())));
+    }
+
+    /** Empty unless every origin of the cluster answers and vouches. */
+    private List<Fence.Word> wordOfAll(String method, String path) throws IOException {
+        try {
+            List<Fence.Word> words =
+                    onEach(origin -> Json.MAPPER.readValue(call(origin, method, path, new byte[0]), Fence.Word.class));
+            return words.stream().allMatch(word -> word.vouches() && word.origins() == words.size())
+                    ? words
+                    : List.of();
+        } catch (BadInput refusal) {
+            if (isOvertaken(refusal)) {
+                throw new Superseded();
+            }
+            return List.of(); // An origin of an earlier version has no fence.
+        }
+    }
+
+    private static boolean isOvertaken(BadInput refusal) {
+        return String.valueOf(refusal.getMessage()).endsWith(Fence.OVERTAKEN);
+    }
+
+    private void put(List<Segment> signed, int term, LongConsumer progress) throws IOException {
         long done = 0;
         int from = 0;
         while (from < signed.size()) {
@@ -89,7 +142,7 @@ public final class OriginClient implements AutoCloseable {
             }
             byte[] body = SegmentCodec.encode(signed.subList(from, until));
             long before = done;
-            done += onAny(origin -> upload(origin, body, held -> progress.accept(before + held)));
+            done += onAny(origin -> upload(origin, body, term, held -> progress.accept(before + held)));
             from = until;
         }
     }
@@ -153,13 +206,12 @@ public final class OriginClient implements AutoCloseable {
 
     /** The key of the newest segment on each of a title's tracks, by track. */
     public Map<Integer, Long> newest(int title) throws IOException {
-        Map<Integer, Long> newest = new HashMap<>();
-        for (byte[] json : onEach("GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0])) {
-            for (long key : Json.MAPPER.readValue(json, long[].class)) {
-                newest.merge(SegmentKey.track(key), key, Math::max);
-            }
-        }
-        return newest;
+        return byTrack(onEach("GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0]).stream()
+                .flatMap(json -> Arrays.stream(Json.MAPPER.readValue(json, Long[].class))));
+    }
+
+    private static Map<Integer, Long> byTrack(Stream<Long> keys) {
+        return keys.collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
     }
 
     /** Null if no origin in reach holds it. */
@@ -187,8 +239,9 @@ public final class OriginClient implements AutoCloseable {
     }
 
     /** The body's hash names the upload, so any later attempt finds what the origin already has of it. */
-    private int upload(Server origin, byte[] body, LongConsumer progress) throws IOException {
-        String path = OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + "&of=" + body.length + "&at=";
+    private int upload(Server origin, byte[] body, int term, LongConsumer progress) throws IOException {
+        String path =
+                OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + "&term=" + term + "&of=" + body.length + "&at=";
         int held = 0;
         while (held < body.length) {
             int size = sliceSize.bytes();

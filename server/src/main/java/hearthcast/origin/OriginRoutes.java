@@ -32,6 +32,7 @@ final class OriginRoutes {
     static final String MANIFESTS = "/origin/manifests";
     static final String STANDING = "/origin/standing";
     static final String NEWEST = "/origin/newest";
+    static final String TERM = "/origin/term";
     static final String STOCK = "/origin/stock";
     static final String COPIES = "/origin/copies";
     static final String LINKS = "/origin/links";
@@ -52,6 +53,7 @@ final class OriginRoutes {
     }
 
     private final OriginStore store;
+    private final Fence fence;
     private final DirectorySync directory;
     private final Peers peers;
     private final Repair repair;
@@ -67,6 +69,7 @@ final class OriginRoutes {
             PartialUploads partials,
             LongConsumer onStored) {
         this.store = store;
+        this.fence = new Fence(store);
         this.directory = directory;
         this.peers = peers;
         this.repair = repair;
@@ -84,6 +87,8 @@ final class OriginRoutes {
         admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
         admin.route("PUT", MANIFESTS, Access.ADMIN, small, on(routes, OriginRoutes::resign));
         admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
+        admin.route("GET", TERM, Access.ADMIN, small, on(routes, OriginRoutes::word));
+        admin.route("PUT", TERM, Access.ADMIN, small, on(routes, OriginRoutes::claim));
         admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
         admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
         admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
@@ -108,7 +113,7 @@ final class OriginRoutes {
     }
 
     private Reply putWhole(Request request) throws IOException {
-        storeAndShare(request.body());
+        storeAndShare(request.body(), term(request));
         return Reply.empty();
     }
 
@@ -118,14 +123,14 @@ final class OriginRoutes {
                 request.query("upload"), Arguments.upTo(request, "at", totalBytes), totalBytes, request.body());
         byte[] whole = progress.whole();
         if (whole != null) {
-            storeAndShare(whole);
+            storeAndShare(whole, term(request));
         }
         return Reply.json(progress.heldBytes());
     }
 
     private Reply putCopies(Request request) throws IOException {
         List<Segment> segments = decode(request.body());
-        store.put(segments);
+        fence.putCopies(segments, term(request));
         segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
         return Reply.empty();
     }
@@ -162,13 +167,14 @@ final class OriginRoutes {
     }
 
     /** Stores first, so that what this origin refuses goes no further. */
-    private void storeAndShare(byte[] body) throws IOException {
+    private void storeAndShare(byte[] body, int term) throws IOException {
         List<Segment> segments = decode(body);
-        List<Long> written = store.put(segments);
+        List<Long> written = fence.put(segments, term);
         List<Long> keys = segments.stream().map(SegmentCodec::key).toList();
         keys.forEach(key -> uploading.touch(SegmentKey.title(key)));
         try {
-            peers.share(COPIES, body, keys.stream().anyMatch(this::isLive) ? LIVE_PATIENCE : PATIENCE);
+            peers.share(
+                    COPIES + "?term=" + term, body, keys.stream().anyMatch(this::isLive) ? LIVE_PATIENCE : PATIENCE);
         } catch (BadInput taken) {
             store.retract(written);
             keys.forEach(key -> repair.suspect(SegmentKey.title(key)));
@@ -190,7 +196,9 @@ final class OriginRoutes {
         return title != null && title.live();
     }
 
+    /** It counts as use, since a publisher also trims the earlier editions whose segments it still lists. */
     private Reply trim(Request request) throws IOException {
+        uploading.touch(Arguments.title(request));
         store.trim(Arguments.title(request), track(request), Arguments.upTo(request, "before", Integer.MAX_VALUE));
         return Reply.empty();
     }
@@ -221,6 +229,15 @@ final class OriginRoutes {
         return Reply.json(store.newest(Arguments.title(request)));
     }
 
+    private Reply word(Request request) throws IOException {
+        return Reply.json(fence.word(Arguments.title(request), peers.count() + 1));
+    }
+
+    private Reply claim(Request request) throws IOException {
+        fence.claim(Arguments.title(request), term(request));
+        return word(request);
+    }
+
     private Reply stock(Request request) throws IOException {
         int title = Arguments.title(request);
         return Reply.json(request.optional("track") == null ? store.stock(title) : store.stock(title, track(request)));
@@ -246,6 +263,10 @@ final class OriginRoutes {
 
     private Reply standing() {
         return Reply.json(new OriginWatch.Standing(repair.lacking(), peers.unshared()));
+    }
+
+    private static int term(Request request) {
+        return request.optional("term") == null ? 0 : Arguments.upTo(request, "term", Integer.MAX_VALUE);
     }
 
     private static int track(Request request) {

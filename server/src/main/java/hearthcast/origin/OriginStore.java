@@ -55,6 +55,7 @@ final class OriginStore implements AutoCloseable {
     /** An empty file for each title that was purged. */
     private final Path tombstones;
 
+    private final Path terms;
     private final Verifier verifier;
     private final IntPredicate purgedByControl;
     private final Thread sweeper;
@@ -72,6 +73,7 @@ final class OriginStore implements AutoCloseable {
         this.files = new SegmentFiles(folder, verifier);
         this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
+        this.terms = folder.resolve("terms");
         this.verifier = verifier;
         this.purgedByControl = purgedByControl;
         Instant abandonedBefore = Instant.now().minus(RECENT);
@@ -320,6 +322,11 @@ final class OriginStore implements AutoCloseable {
         damaged.subSet(SegmentKey.of(title, track, 0), floor).clear();
     }
 
+    /** Where the {@link Fence} keeps a title's term. */
+    Path termFile(int title) {
+        return terms.resolve(Integer.toString(title));
+    }
+
     boolean isTrimmed(long key) {
         return SegmentKey.sequence(key) < floors.getOrDefault(SegmentKey.rendition(key), 0);
     }
@@ -343,6 +350,7 @@ final class OriginStore implements AutoCloseable {
             files.emptyTitle(title);
             DurableFiles.write(tombstone(title));
             files.deleteTitle(title);
+            Files.deleteIfExists(termFile(title));
         }
         damaged(title).clear();
         floors.keySet().removeIf(rendition -> SegmentKey.title(SegmentKey.inRendition(rendition, 0)) == title);

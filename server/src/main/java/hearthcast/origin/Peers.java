@@ -38,6 +38,10 @@ final class Peers {
         return !watch.all().isEmpty();
     }
 
+    int count() {
+        return watch.all().size();
+    }
+
     List<Server> reachable() {
         return watch.reachable();
     }

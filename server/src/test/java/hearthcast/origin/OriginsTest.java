@@ -100,6 +100,35 @@ class OriginsTest {
     }
 
     @Test
+    void aClaimShutsEarlierPublishersOutOfEveryOriginEvenThroughARestart() throws Exception {
+        int match = publish("match", 2, true);
+        List<Segment> next = List.of(cluster.sign(SegmentKey.of(match, 0, 2)));
+
+        assertThat(awaitClaim(match, 1, 0)).isEqualTo(new Claim(1, Map.of(0, SegmentKey.of(match, 0, 1))));
+        assertThatThrownBy(() -> publisher.putInTerm(next, 0)).isInstanceOf(Superseded.class);
+        cluster.stop(0);
+        cluster.stop(1);
+        cluster.start(1);
+        assertThatThrownBy(() -> publisher.putInTerm(next, 0)).isInstanceOf(Superseded.class);
+        publisher.putInTerm(next, 1);
+    }
+
+    @Test
+    void nothingIsClaimedWhileAnOriginIsDownOrMayHaveForgottenKeys() throws Exception {
+        int match = publish("match", 2, true);
+        int term = awaitClaim(match, 1, 0).term();
+        cluster.stop(0);
+        assertThat(publisher.claim(match)).isNull();
+        publisher.putInTerm(List.of(cluster.sign(SegmentKey.of(match, 0, 2))), term);
+
+        cluster.start(0);
+        awaitCopies(0, SegmentKey.of(match, 0, 2));
+        assertThat(publisher.claim(match)).isNull();
+
+        assertThat(awaitClaim(match, 3, term).newest()).containsEntry(0, SegmentKey.of(match, 0, 3));
+    }
+
+    @Test
     void aFrozenOriginHoldsUpNeitherThePublisherNorTheOtherOrigin() throws Exception {
         int match = publish("match", 1, true);
         cluster.stop(0);
@@ -453,6 +482,17 @@ class OriginsTest {
         publisher.put(segments(id, segments));
         commit(id, name, segments, live);
         return id;
+    }
+
+    /** Sends an index until it has reached both origins, which takes a probe after one has been down. */
+    private Claim awaitClaim(int title, int index, int term) throws Exception {
+        AtomicReference<Claim> claim = new AtomicReference<>();
+        eventually("both origins vouch for the title", () -> {
+            publisher.putInTerm(List.of(cluster.sign(SegmentKey.of(title, 0, index))), term);
+            claim.set(publisher.claim(title));
+            return claim.get() != null;
+        });
+        return claim.get();
     }
 
     private static void commit(int id, String name, int segments, boolean live) throws IOException {

@@ -1,6 +1,7 @@
 package hearthcast.hls.gateway;
 
 import hearthcast.client.Fetched.From;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
 import io.netty.handler.codec.http.HttpMethod;
@@ -175,6 +176,10 @@ final class FileSender {
     private Playback.Verified fetch(Piece piece, Patience patience, Memory.Share room)
             throws Unavailable, InterruptedException {
         Playback.Verified verified = playback.fetch(piece, patience, room);
+        if (!piece.matches(verified.fetched().content())) {
+            throw new Unavailable(
+                    "segment " + SegmentKey.format(playback.key(piece)) + " is not the one that the playlist named", 0);
+        }
         From next = verified.fetched().from();
         from = from == next || next == From.CACHE ? from : from == From.CACHE ? next : From.MIXED;
         return verified;

@@ -29,7 +29,10 @@ final class OpenTitle {
     /** After this long without news, an old live playlist would only hide the outage from the player. */
     private static final long STALE_NS = Duration.ofSeconds(15).toNanos();
 
+    private static final long MOST_BETWEEN_DOUBTS_NS = Duration.ofMinutes(1).toNanos();
+
     private final int id;
+    private final long segmentNs;
     private final boolean isLive;
     private final SegmentFetcher fetcher;
     private final IndexSource source;
@@ -42,6 +45,8 @@ final class OpenTitle {
     private volatile long confirmedNs;
     private @Nullable Unavailable failure;
     private long failedNs;
+    private long movedNs = System.nanoTime();
+    private long doubtAfterNs;
 
     /** Fetches and reads one of a title's indexes. */
     @FunctionalInterface
@@ -51,6 +56,7 @@ final class OpenTitle {
 
     OpenTitle(Title title, SegmentFetcher fetcher, IndexSource source, Playback playback) {
         this.id = title.id();
+        this.segmentNs = TimeUnit.MILLISECONDS.toNanos(title.tracks().getFirst().segmentMs());
         this.isLive = title.live();
         this.fetcher = fetcher;
         this.source = source;
@@ -103,6 +109,7 @@ final class OpenTitle {
 
     private Contents refresh(Patience patience) throws Unavailable, InterruptedException {
         Contents known = index;
+        doubtIfStill(known);
         if (known == null) {
             return load(isLive ? awaitLiveEdge(patience) : 0, patience.left());
         }
@@ -128,7 +135,23 @@ final class OpenTitle {
         index = loaded;
         indexSequence = sequence;
         confirmedNs = System.nanoTime();
+        movedNs = confirmedNs;
+        doubtAfterNs = 0;
         return loaded;
+    }
+
+    /**
+     * A channel that stands still may have gone on in a new edition, and in a large fleet the next poll of the catalogue
+     * is minutes away. The whole audience asks, so each does it less and less often.
+     */
+    private void doubtIfStill(@Nullable Contents known) {
+        long stillNs = System.nanoTime() - movedNs;
+        if (isLive
+                && stillNs > Math.max(2 * segmentNs, doubtAfterNs)
+                && (known == null || !known.index().hasEnded())) {
+            doubtAfterNs = stillNs + Math.min(stillNs / 2, MOST_BETWEEN_DOUBTS_NS);
+            fetcher.refreshCatalog();
+        }
     }
 
     private int awaitLiveEdge(Patience patience) throws Unavailable, InterruptedException {

@@ -58,7 +58,7 @@ final class Playback {
     }
 
     long key(Piece piece) {
-        return SegmentKey.of(id, piece.track(), piece.sequence());
+        return piece.key(id);
     }
 
     Verified fetch(Piece piece, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {

@@ -6,8 +6,10 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import hearthcast.directory.Listing;
+import hearthcast.directory.Publication;
 import hearthcast.media.Location;
 import hearthcast.media.Signer;
+import hearthcast.origin.Claim;
 import hearthcast.origin.Link;
 import hearthcast.origin.OriginClient;
 import hearthcast.source.SourceAccess;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterDestination implements Destination, AutoCloseable {
     /** The titles of a library share one look at the catalogue for this long. */
     private static final Duration LISTING_HOLDS = Duration.ofSeconds(5);
+
+    /** Starts a fingerprint. The rest is random, so that no two standbys are given one draft. */
+    private static final String TAKEOVER = "takeover ";
 
     private final ClusterDir cluster;
     private final OriginClient origins;
@@ -54,8 +60,24 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
-    public void put(SequencedMap<Long, byte[]> segments) throws IOException {
-        origins.put(sign(segments));
+    public int beginTakeover(String name) throws IOException {
+        return control.begin(name, TAKEOVER + UUID.randomUUID(), false);
+    }
+
+    @Override
+    public boolean isTakeover(int title) throws IOException {
+        Publication publication = control.listing().pageOf(title).publications().get(title);
+        return publication != null && publication.fingerprint().startsWith(TAKEOVER);
+    }
+
+    @Override
+    public @Nullable Claim claim(int title) throws IOException {
+        return origins.claim(title);
+    }
+
+    @Override
+    public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
+        origins.putInTerm(sign(segments), term);
     }
 
     @Override

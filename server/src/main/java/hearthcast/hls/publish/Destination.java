@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.media.Location;
+import hearthcast.origin.Claim;
 import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.util.Map;
@@ -26,13 +27,28 @@ public interface Destination {
     @Nullable
     Title current(String name) throws IOException;
 
-    /** Signs and stores contents by segment key. Durable on return, and safe to repeat. It waits out no failure. */
-    void put(SequencedMap<Long, byte[]> segments) throws IOException;
+    /** An id for an edition in which a standby carries a channel on. */
+    int beginTakeover(String name) throws IOException;
+
+    /** Whether this published edition was begun so. */
+    boolean isTakeover(int title) throws IOException;
+
+    /** Shuts out a live edition's other publishers. Null if that is not certain, or not all the keys that they used are known. */
+    @Nullable
+    Claim claim(int title) throws IOException;
+
+    /**
+     * Signs and stores contents by segment key. Durable on return, and safe to repeat. It waits out no failure.
+     *
+     * @param term that of a {@link #claim}, or 0 for an edition's first publisher
+     * @throws hearthcast.origin.Superseded if there has been a later claim
+     */
+    void put(SequencedMap<Long, byte[]> segments, int term) throws IOException;
 
     /** The same, but it waits out a broken line, and tells how many bytes have arrived and why it is waiting. */
     default void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
             throws IOException {
-        put(segments);
+        put(segments, 0);
     }
 
     /** Whether this published edition's media stay in the service's own store. */

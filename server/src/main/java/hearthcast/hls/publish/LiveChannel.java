@@ -1,8 +1,11 @@
 package hearthcast.hls.publish;
 
+import hearthcast.BadInput;
 import hearthcast.core.catalog.Title;
 import hearthcast.hls.Layout;
 import hearthcast.hls.TitleIndex;
+import hearthcast.origin.Claim;
+import hearthcast.origin.Superseded;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -13,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One publisher of a live channel, which either publishes or stands by.
  *
- * <p>Publishers do not talk to each other, and need no control to change places. A standby watches what the origins
- * hold. When that has stood still for longer than a segment while its own encoder has moved on, it takes up the same
- * edition from the last index, so players, relays and caches notice nothing. That covers a dead publisher and a dead
- * encoder alike. Origins take each key only once, so if both write, one is refused, and stands by in turn.
+ * <p>Publishers do not talk to each other. A standby watches what the origins hold. When that has stood still for longer
+ * than a segment while its own encoder has moved on, it carries on from the last index. That covers a dead publisher and
+ * a dead encoder alike.
+ *
+ * <p>A key must never name two contents. So it stays in the same edition, where relays and caches notice nothing, only
+ * if every origin has shut the other publisher out. Otherwise that one may have used keys out of sight, or still be using
+ * them, and the standby goes on in a new edition from control. Either way the other stands by in turn.
  */
 public final class LiveChannel {
     /** How long a top manifest is waited for: an encoder writes it only with its first segment. */
@@ -30,6 +36,9 @@ public final class LiveChannel {
 
     /** How long a standby leaves it to another publisher to start the channel. */
     private static final long START_GRACE_MS = 5_000;
+
+    /** If control took longer, a cut may just have healed, and the origins behind it get time to answer again. */
+    private static final long SPARE_LASTS_MS = 2_000;
 
     private static final long WATCH_EVERY_MS = 100;
     private static final long PROBE_EVERY_MS = 10_000;
@@ -49,8 +58,14 @@ public final class LiveChannel {
         Title current() throws IOException;
     }
 
-    /** @param asked the edition that this publisher was on when it asked */
-    private record Listed(@Nullable Title asked, @Nullable Title current) {}
+    /**
+     * @param asked the edition that this publisher was on when it asked
+     * @param isTakeover whether another one is current, and a standby began it
+     */
+    private record Listed(@Nullable Title asked, @Nullable Title current, boolean isTakeover) {}
+
+    /** An edition to take over in, and when control was asked for it. */
+    private record Spare(int id, long askedMs) {}
 
     private final Destination destination;
     private final String name;
@@ -70,6 +85,7 @@ public final class LiveChannel {
     private Map<Integer, Long> newest = Map.of();
 
     private boolean adopted;
+    private @Nullable Spare spare;
     private boolean sawItRun;
     private int endedId = -1;
     private long watchMs = Long.MIN_VALUE;
@@ -113,7 +129,10 @@ public final class LiveChannel {
 
     /** Call now and then, from another thread than {@link #poll}, since the stream carries on while control is down. */
     public void check(Catalogue catalogue) throws IOException {
-        listed = new Listed(title, catalogue.current());
+        Title mine = title;
+        Title current = catalogue.current();
+        boolean isOther = mine != null && current != null && current.id() != mine.id();
+        listed = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)));
     }
 
     /** Call again and again, from one thread. After a failure, the next call takes up where it left off. */
@@ -127,12 +146,16 @@ public final class LiveChannel {
                 case STANDING_BY -> watch(nowMs);
                 case ENDED, WITHDRAWN -> {}
             }
-        } catch (LiveStream.Superseded _) {
-            notices.accept("Another publisher has taken over " + name + "; standing by");
-            sawItRun = true;
-            standBy(title, nowMs);
+        } catch (Superseded _) {
+            giveWay(title, nowMs);
         }
         return state;
+    }
+
+    private void giveWay(@Nullable Title to, long nowMs) {
+        notices.accept("Another publisher has taken over " + name + "; standing by");
+        sawItRun = true;
+        standBy(to, nowMs);
     }
 
     private void followCatalogue(long nowMs) {
@@ -144,6 +167,8 @@ public final class LiveChannel {
         Title current = news.current;
         if (current != null && current.id() == idOf(mine)) {
             title = current;
+        } else if (news.isTakeover) {
+            giveWay(current, nowMs);
         } else if (standby && current != null && current.live() && current.id() != endedId) {
             notices.accept("Standing by for " + name);
             standBy(current, nowMs);
@@ -188,6 +213,7 @@ public final class LiveChannel {
         sinceMs = nowMs;
         readyMs = Long.MAX_VALUE;
         adopted = false;
+        spare = null;
     }
 
     private void watch(long nowMs) throws IOException {
@@ -224,14 +250,46 @@ public final class LiveChannel {
         if (hasNews
                 && nowMs - readyMs >= Math.max(LEAST_GRACE_MS, paceMs / 4)
                 && nowMs - sinceMs >= quietMs(stream.segmentMs())) {
-            notices.accept(
-                    "%s has stood still for %.1f s; taking over".formatted(name, (double) (nowMs - sinceMs) / 1000));
-            state = State.PUBLISHING;
-            stream.poll(destination, nowMs);
+            takeOver(watched, nowMs);
         }
     }
 
-    /** Throws {@link hearthcast.BadInput} if players could not follow this publisher on from it. */
+    /** Whatever goes wrong, the watch starts again, since the other publisher may have come back meanwhile. */
+    private void takeOver(Title watched, long nowMs) throws IOException {
+        String notice = "%s has stood still for %.1f s; taking over".formatted(name, (double) (nowMs - sinceMs) / 1000);
+        Spare fresh = spare;
+        try {
+            Claim claim = fresh == null ? destination.claim(watched.id()) : null;
+            if (claim == null && fresh == null) {
+                spare = new Spare(destination.beginTakeover(name), nowMs);
+            } else if (claim != null && claim.newest().equals(newest)) {
+                notices.accept(notice);
+                stream.writeAs(watched, claim.term());
+                state = State.PUBLISHING;
+                stream.poll(destination, nowMs);
+            } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS && isStillListed(watched)) {
+                Title next = new Title(fresh.id, name, watched.tracks(), true, 0, 0);
+                notices.accept(notice + " in a new edition, since an origin is out of reach or has restarted");
+                stream.writeAs(next, 0);
+                stream.poll(destination, nowMs);
+                destination.list(next);
+                title = next;
+                state = State.PUBLISHING;
+            } else {
+                onMoved(nowMs);
+            }
+        } catch (IOException | BadInput e) {
+            onMoved(nowMs);
+            throw e instanceof IOException own ? own : new IOException("cannot take over: " + e.getMessage(), e);
+        }
+    }
+
+    /** An operator may just have unpublished or replaced it. */
+    private boolean isStillListed(Title watched) throws IOException {
+        return idOf(destination.current(name)) == watched.id();
+    }
+
+    /** Throws {@link BadInput} if players could not follow this publisher on from it. */
     private @Nullable TitleIndex newestIndex() throws IOException {
         Long key = newest.get(Layout.INDEX_TRACK);
         byte[] bytes = key == null ? null : destination.read(key);

@@ -1,6 +1,7 @@
 package hearthcast.hls.publish;
 
 import hearthcast.cluster.Sha256;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
 import hearthcast.hls.publish.Edition.Part;
@@ -113,7 +114,7 @@ final class LiveFiles {
                         ? before.getValue()
                         : bySegment.computeIfAbsent(List.of(piece.track(), piece.sequence()), _ -> new Placed());
                 if (placed.pieces.isEmpty() || piece.offset() - offset == placed.size()) {
-                    placed.pieces.add(shifted(piece, -offset));
+                    placed.pieces.add(piece.shifted(-offset));
                 }
                 placed.version = Math.max(placed.version, version);
                 if (piece.inline() != null) {
@@ -126,7 +127,9 @@ final class LiveFiles {
     }
 
     /** Tells what another publisher stored as this segment, so that it can be recognised and need not be sent again. */
-    synchronized void adopt(int track, int sequence, byte[] content) {
+    synchronized void adopt(long key, byte[] content) {
+        int track = SegmentKey.track(key);
+        int sequence = SegmentKey.sequence(key);
         onStored(track, sequence);
         Placed placed = named.values().stream()
                 .flatMap(ofName -> ofName.values().stream())
@@ -135,7 +138,7 @@ final class LiveFiles {
                 .orElse(null);
         if (placed == null) {
             placed = new Placed();
-            placed.pieces.add(new Piece(0, content.length, track, sequence));
+            placed.pieces.add(Piece.of(0, content, track, sequence, false).inheritedFrom(SegmentKey.title(key)));
             orphans.add(placed);
         }
         placed.hash(content);
@@ -259,7 +262,7 @@ final class LiveFiles {
         named.forEach((name, ofName) -> {
             ofName.values().removeIf(placed -> hasExpired(placed, nowMs));
             ofName.forEach((offset, placed) -> placed.pieces.forEach(piece ->
-                    retained.computeIfAbsent(name, _ -> new ArrayList<>()).add(shifted(piece, offset))));
+                    retained.computeIfAbsent(name, _ -> new ArrayList<>()).add(piece.shifted(offset))));
         });
         named.values().removeIf(Map::isEmpty);
         newestVersions.entrySet().removeIf(one -> !named.containsKey(name(one.getKey(), one.getValue())));
@@ -296,12 +299,12 @@ final class LiveFiles {
     private Piece send(int track, long offset, byte[] content) {
         int sequence = nextSequence[track]++;
         unsent.add(new Part(track, sequence, content));
-        return new Piece(offset, content.length, track, sequence);
+        return Piece.of(offset, content, track, sequence, false);
     }
 
     /** Its number only tells it from others, for the gateway's entity tags. */
     private Piece inline(byte[] content) {
-        return new Piece(0, content.length, Layout.INDEX_TRACK, nextSequence[Layout.INDEX_TRACK]++, content);
+        return Piece.of(0, content, Layout.INDEX_TRACK, nextSequence[Layout.INDEX_TRACK]++, true);
     }
 
     private static long retentionMs(long playlistMs) {
@@ -310,9 +313,5 @@ final class LiveFiles {
 
     private static String name(String path, int version) {
         return version == 0 ? path : Layout.versioned(path, Integer.toString(version));
-    }
-
-    private static Piece shifted(Piece piece, long by) {
-        return new Piece(piece.offset() + by, piece.length(), piece.track(), piece.sequence(), piece.inline());
     }
 }

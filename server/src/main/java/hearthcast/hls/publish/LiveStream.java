@@ -9,11 +9,13 @@ import hearthcast.hls.Line;
 import hearthcast.hls.Piece;
 import hearthcast.hls.TitleIndex;
 import hearthcast.hls.publish.Edition.Part;
+import hearthcast.origin.Superseded;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,15 +48,6 @@ public final class LiveStream {
     /** Enough that a gateway which has just heard of an index can still fetch it. */
     private static final int INDEXES_KEPT = 64;
 
-    /** Another publisher has written to the title. */
-    static final class Superseded extends IOException {
-        private static final long serialVersionUID = 1;
-
-        Superseded() {
-            super("another publisher has taken the channel over");
-        }
-    }
-
     private final LiveTitle live;
     private final List<Watched> tops;
     private final Map<Watched, LiveManifest> manifests = new LinkedHashMap<>();
@@ -69,6 +62,7 @@ public final class LiveStream {
     private @Nullable TitleIndex adopted;
     private Map<String, String> published = Map.of();
     private Map<String, List<Piece>> retained = Map.of();
+    private int term;
     private int indexes;
     private int offeredIndexes;
     private int offeredTracks;
@@ -185,14 +179,15 @@ public final class LiveStream {
     }
 
     /**
-     * Takes up another publisher's edition where that left off, in place of {@link #start}. Nothing is sent yet.
+     * Takes up another publisher's edition where that left off, in place of {@link #start}. Nothing may be sent until {@link
+     * #writeAs} has said where. The pieces name their edition, since that may be a new one.
      *
      * @param newest the key of the last segment that the origins hold of each track
      */
     void adopt(Destination destination, Title title, TitleIndex index, Map<Integer, Long> newest, long nowMs)
             throws IOException {
         live.reserveTracks(title.tracks().size());
-        live.files.adopt(index.files(), longestPlaylistMs(index));
+        live.files.adopt(index.inheritedFrom(title.id()).files(), longestPlaylistMs(index));
         for (long key : newest.values()) {
             int track = SegmentKey.track(key);
             if (track == Layout.INDEX_TRACK) {
@@ -210,6 +205,12 @@ public final class LiveStream {
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         sentAtMs = nowMs;
+    }
+
+    /** Has an adopted stream go on in this edition and term. */
+    void writeAs(Title title, int claimed) {
+        listing = new LiveListing(title, live.notices);
+        term = claimed;
     }
 
     /** Whether it has something for players that they have not had: a segment, or the end. */
@@ -281,17 +282,18 @@ public final class LiveStream {
     /** The last segment that players got shows where the encoder goes on. Later ones were stored and never listed. */
     private void adoptNewest(Destination destination, TitleIndex index, long newest) throws IOException {
         int track = SegmentKey.track(newest);
-        int listed = index.files().values().stream()
+        long listed = index.files().values().stream()
                 .flatMap(List::stream)
                 .filter(piece -> piece.track() == track)
-                .mapToInt(Piece::sequence)
-                .max()
-                .orElse(SegmentKey.sequence(newest));
+                .max(Comparator.comparingInt(Piece::sequence))
+                .map(piece -> piece.key(SegmentKey.title(newest)))
+                .orElse(newest);
         live.files.onStored(track, SegmentKey.sequence(newest));
-        for (int sequence = listed; sequence <= SegmentKey.sequence(newest); sequence++) {
-            byte[] content = destination.read(SegmentKey.withSequence(newest, sequence));
+        for (int sequence = SegmentKey.sequence(listed); sequence <= SegmentKey.sequence(newest); sequence++) {
+            long key = sequence == SegmentKey.sequence(listed) ? listed : SegmentKey.withSequence(newest, sequence);
+            byte[] content = destination.read(key);
             if (content != null) {
-                live.files.adopt(track, sequence, content);
+                live.files.adopt(key, content);
             }
         }
     }
@@ -343,10 +345,7 @@ public final class LiveStream {
         unsent.add(List.of(new Part(Layout.INDEX_TRACK, indexes++, index)));
     }
 
-    /**
-     * An origin takes a key only once, so of two publishers one finds its next segment taken. After a long silence the
-     * other's may have been trimmed again, so then it asks first.
-     */
+    /** Origins refuse a publisher that has been overtaken. One may have lost its disk, so after a silence it asks them all. */
     private void flush(Destination destination, long nowMs) throws IOException {
         int id = listing().title().id();
         if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(segmentMs())) {
@@ -364,9 +363,9 @@ public final class LiveStream {
         }
     }
 
-    private static void put(Destination destination, SequencedMap<Long, byte[]> segments) throws IOException {
+    private void put(Destination destination, SequencedMap<Long, byte[]> segments) throws IOException {
         try {
-            destination.put(segments);
+            destination.put(segments, term);
         } catch (BadInput refused) {
             for (var segment : segments.entrySet()) {
                 byte[] stored = destination.read(segment.getKey());
@@ -378,15 +377,20 @@ public final class LiveStream {
         }
     }
 
+    /** This is also what keeps an earlier edition from being purged while its segments are listed. */
     private void trim(Destination destination) throws IOException {
-        Map<Integer, Integer> oldest = new HashMap<>();
-        retained.values().stream()
-                .flatMap(List::stream)
-                .forEach(piece -> oldest.merge(piece.track(), piece.sequence(), Math::min));
-        oldest.put(Layout.INDEX_TRACK, indexes - INDEXES_KEPT);
-        for (var track : oldest.entrySet()) {
-            if (track.getValue() > 0) {
-                destination.trim(listing().title().id(), track.getKey(), track.getValue());
+        int id = listing().title().id();
+        Map<Integer, Long> oldest = new HashMap<>();
+        Stream.concat(
+                        Stream.of(SegmentKey.of(id, Layout.INDEX_TRACK, Math.max(0, indexes - INDEXES_KEPT))),
+                        retained.values().stream()
+                                .flatMap(List::stream)
+                                .filter(piece -> piece.inline() == null)
+                                .map(piece -> piece.key(id)))
+                .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
+        for (long key : oldest.values()) {
+            if (SegmentKey.sequence(key) > 0 || SegmentKey.title(key) != id) {
+                destination.trim(SegmentKey.title(key), SegmentKey.track(key), SegmentKey.sequence(key));
             }
         }
     }
