@@ -19,6 +19,19 @@ replaying an old log under a narrower memory could drop credit that had been ack
 
 The run's leases, their worth and the mark for copies take the mint's lowest 15 bits, so tickets do not grow. That leaves 49 to guess.
 
+## Pools
+
+A pool leaves 5 to 30 grants open on a box, and 256 on a live relay, each for up to 100 s. Sizes are arithmetic, for 14M boxes.
+
+| Option | More memory | Result |
+|---|---|---|
+| Keep 27, and hold back | None | Correct, but a relay's credit waits up to 110 s for grants that nobody uses. Kept for blind starts, and past the deepest memory. |
+| A fixed 512 | 6 GB | Every box pays for the few relays. |
+| Only the grants that were used, or forget by the clock | Unbounded, or none | The ledger cannot tell an ended grant from a box that is switched off with its receipts. |
+| Each batch says how deep to remember | 4 bytes a box, and 16 plus one a grant past 27 | Chosen. The 27 stay where they were, so an old snapshot is a new one with no older marks. |
+
+A lost notice used to make a grant unleasable once 27 later ones had been sent. The box now counts a skipped number as open for 100 s.
+
 ## Calendars
 
 A box that started without the ledger took its terms from a calendar. Two such starts, the second from an old disk with the calendar ten

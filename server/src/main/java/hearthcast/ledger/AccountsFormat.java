@@ -4,6 +4,7 @@ import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Records;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,13 +20,15 @@ import java.util.function.Consumer;
 
 /**
  * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the {@link Periods}, the
- * credit in doubt, a count, then each {@link Account}'s words, little-endian. Version 1 has only the closed periods' names
- * and times, and no words for copies. Whoever stores the stream adds a checksum.
+ * credit in doubt, a count, then each {@link Account}'s words and its older marks after their count, little-endian.
+ * Version 2 has no older marks. Version 1 also has only the closed periods' names and times, and no words for copies.
+ * Whoever stores the stream adds a checksum.
  */
 final class AccountsFormat {
     private static final int MAGIC = 0x48434c41; // HCLA
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int READ_ACCOUNTS = 1_024;
+    private static final int BLOCK_BYTES = 1 << 17;
 
     private AccountsFormat() {}
 
@@ -46,15 +49,21 @@ final class AccountsFormat {
         out.writeBoolean(view.periods().inDoubt());
         BalanceStream.write(view.doubtful(), out);
         out.writeInt(view.size());
-        byte[] bytes = {};
-        for (long[] chunk = view.next(); chunk.length > 0; chunk = view.next()) {
-            int length = chunk.length * Long.BYTES;
-            if (bytes.length < length) {
-                bytes = new byte[length];
+        ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
+            for (int record = 0; record < chunk.size(); record++) {
+                byte[] marks = chunk.olderMarks[record];
+                if (block.remaining() < Account.WORDS * Long.BYTES + Character.BYTES + marks.length) {
+                    out.write(block.array(), 0, block.position());
+                    block.clear();
+                }
+                for (int word = 0; word < Account.WORDS; word++) {
+                    block.putLong(chunk.words[record * Account.WORDS + word]);
+                }
+                block.putChar((char) marks.length).put(marks);
             }
-            ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(chunk);
-            out.write(bytes, 0, length);
         }
+        out.write(block.array(), 0, block.position());
     }
 
     /** An empty stream is the ledger of a group that has just been founded. */
@@ -73,7 +82,7 @@ final class AccountsFormat {
         return earlier;
     }
 
-    private static Accounts read(InputStream stream, BiConsumer<Accounts, long[]> chunks) throws IOException {
+    private static Accounts read(InputStream stream, BiConsumer<Accounts, Records> chunks) throws IOException {
         DataInputStream in = new DataInputStream(stream);
         byte[] magic = in.readNBytes(Integer.BYTES);
         if (magic.length == 0) {
@@ -92,10 +101,7 @@ final class AccountsFormat {
             BalanceStream.read(in, doubtful::add);
         }
         Accounts accounts = new Accounts(periods, doubtful);
-        readAccounts(
-                in,
-                version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES,
-                chunk -> chunks.accept(accounts, chunk));
+        readAccounts(in, version, chunk -> chunks.accept(accounts, chunk));
         return accounts;
     }
 
@@ -111,16 +117,21 @@ final class AccountsFormat {
         return new Periods(closed, forgotten, version > 1 && in.readBoolean());
     }
 
-    private static void readAccounts(DataInputStream in, int words, Consumer<long[]> chunks) throws IOException {
-        byte[] bytes = new byte[READ_ACCOUNTS * words * Long.BYTES];
+    private static void readAccounts(DataInputStream in, int version, Consumer<Records> chunks) throws IOException {
+        int words = version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES;
+        ByteBuffer stored = ByteBuffer.allocate(words * Long.BYTES + (version > 2 ? Character.BYTES : 0))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        LongBuffer storedWords = stored.asLongBuffer();
         for (int left = in.readInt(); left > 0; left -= READ_ACCOUNTS) {
-            int records = Math.min(left, READ_ACCOUNTS);
-            in.readFully(bytes, 0, records * words * Long.BYTES);
-            LongBuffer stored =
-                    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
-            long[] chunk = new long[records * Account.WORDS];
-            for (int record = 0; record < records; record++) {
-                stored.get(chunk, record * Account.WORDS, words);
+            Records chunk = new Records(Math.min(left, READ_ACCOUNTS));
+            for (int record = 0; record < chunk.size(); record++) {
+                in.readFully(stored.array());
+                storedWords.get(0, chunk.words, record * Account.WORDS, words);
+                int marks = version > 2 ? stored.getChar(words * Long.BYTES) : 0;
+                if (marks > 0) {
+                    chunk.olderMarks[record] = new byte[marks];
+                    in.readFully(chunk.olderMarks[record]);
+                }
             }
             chunks.accept(chunk);
         }

@@ -2,6 +2,7 @@ package hearthcast.ledger;
 
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Records;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,9 +26,9 @@ final class BalanceStream {
     static void write(SharedAccounts.View view, Function<Account, Earned> part, OutputStream out) throws IOException {
         out.write(VERSION);
         Account account = new Account();
-        for (long[] chunk = view.next(); chunk.length > 0; chunk = view.next()) {
+        for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
             List<Earned> rows = new ArrayList<>();
-            for (int record = 0; record < chunk.length / Account.WORDS; record++) {
+            for (int record = 0; record < chunk.size(); record++) {
                 if (account.wrap(chunk, record).isAccount()) {
                     rows.add(part.apply(account));
                 }

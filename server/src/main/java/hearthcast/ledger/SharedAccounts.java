@@ -3,6 +3,7 @@ package hearthcast.ledger;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Scan;
 import hearthcast.replica.StateMachine;
 import java.io.IOException;
@@ -101,8 +102,8 @@ final class SharedAccounts implements StateMachine {
             return scan.doubtful();
         }
 
-        long[] next() throws IOException {
-            long[] chunk = with(_ -> scan.next());
+        Records next() throws IOException {
+            Records chunk = with(_ -> scan.next());
             if (released) {
                 throw new IOException("cut off: the reader was too slow, or too many were open");
             }

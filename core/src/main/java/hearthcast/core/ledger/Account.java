@@ -1,7 +1,7 @@
 package hearthcast.core.ledger;
 
 /**
- * One box's totals and its memory of {@link Credited} leases: a flyweight over {@link #WORDS} longs.
+ * One box's totals and its memory of {@link Credited} leases: a flyweight over one of some {@link Records}.
  *
  * <p>It splits the totals over the open payout period and the closed ones still kept. Closing a period touches no
  * account; each catches up when it is next credited or read.
@@ -34,11 +34,15 @@ public final class Account {
     }
 
     private final Credited credited = new Credited();
+    private Records records = new Records(0);
+    private int record;
     private long[] words = {};
     private int at;
 
-    public Account wrap(long[] words, int record) {
-        this.words = words;
+    public Account wrap(Records records, int record) {
+        this.records = records;
+        this.record = record;
+        this.words = records.words;
         this.at = record * WORDS;
         return this;
     }
@@ -70,7 +74,7 @@ public final class Account {
 
     /** Valid until the next {@link #wrap}. */
     Credited credited() {
-        return credited.wrap(words, at + CREDITED, at + CREDITED_TOPS);
+        return credited.wrap(records, record, CREDITED, CREDITED_TOPS);
     }
 
     /** A cheap check that reads the first, a middle and the last word that most credits touch. */
@@ -88,6 +92,7 @@ public final class Account {
         if (isAccount()) {
             System.arraycopy(other.words, other.at + CREDITED, words, at + CREDITED, Credited.WORDS);
             words[at + CREDITED_TOPS] = other.words[other.at + CREDITED_TOPS];
+            records.olderMarks[record] = other.records.olderMarks[other.record];
         } else {
             System.arraycopy(other.words, other.at, words, at, WORDS);
         }

@@ -15,7 +15,7 @@ final class AccountTable {
     private static final int PAGE_ACCOUNTS = 1 << 12;
     private static final int INDEX_BITS = 10;
 
-    private final List<long[]> pages = new ArrayList<>();
+    private final List<Records> pages = new ArrayList<>();
     private final Long2LongHashMap[] slots = new Long2LongHashMap[1 << INDEX_BITS];
     private final Account account = new Account();
     private final BlindStarts blindStarts = new BlindStarts();
@@ -66,7 +66,7 @@ final class AccountTable {
 
     int open(long box) {
         if (size % PAGE_ACCOUNTS == 0) {
-            pages.add(new long[PAGE_ACCOUNTS * Account.WORDS]);
+            pages.add(new Records(PAGE_ACCOUNTS));
         }
         int slot = size;
         size = Math.incrementExact(size);
@@ -82,18 +82,15 @@ final class AccountTable {
     }
 
     Account.Outcome rememberBlind(int slot, long term, int number, boolean ofRun) {
-        return blindStarts.remember(
-                pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS * Account.WORDS, term, number, ofRun);
+        return blindStarts.remember(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS, term, number, ofRun);
     }
 
-    void copyOut(int slot, long[] to, int record) {
-        long[] page = pages.get(slot / PAGE_ACCOUNTS);
-        System.arraycopy(page, slot % PAGE_ACCOUNTS * Account.WORDS, to, record * Account.WORDS, Account.WORDS);
+    void copyOut(int slot, Records to, int record) {
+        pages.get(slot / PAGE_ACCOUNTS).copy(slot % PAGE_ACCOUNTS, to, record);
     }
 
-    void copyIn(int slot, long[] from, int record) {
-        long[] page = pages.get(slot / PAGE_ACCOUNTS);
-        System.arraycopy(from, record * Account.WORDS, page, slot % PAGE_ACCOUNTS * Account.WORDS, Account.WORDS);
+    void copyIn(int slot, Records from, int record) {
+        from.copy(record, pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS);
     }
 
     private Long2LongHashMap index(long box) {

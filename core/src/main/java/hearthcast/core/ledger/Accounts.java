@@ -31,9 +31,9 @@ public final class Accounts {
         this.doubtful = List.copyOf(doubtful);
     }
 
-    public void restore(long[] chunk) {
+    public void restore(Records chunk) {
         Account account = new Account();
-        for (int record = 0; record < chunk.length / Account.WORDS; record++) {
+        for (int record = 0; record < chunk.size(); record++) {
             account.wrap(chunk, record);
             table.copyIn(table.open(account.box()), chunk, record);
             if (account.isAccount()) {
@@ -44,9 +44,9 @@ public final class Accounts {
     }
 
     /** For accounts from a backup: takes a later state's memory of leases, so that none that it paid is credited again. */
-    public void rememberLeases(long[] laterChunk) {
+    public void rememberLeases(Records laterChunk) {
         Account later = new Account();
-        for (int record = 0; record < laterChunk.length / Account.WORDS; record++) {
+        for (int record = 0; record < laterChunk.size(); record++) {
             later.wrap(laterChunk, record);
             table.at(table.findOrOpen(later.box())).rememberAs(later);
         }
@@ -131,7 +131,9 @@ public final class Accounts {
             beforeChange(slot);
             outcome = table.rememberBlind(slot, term, entry.number(claim), entry.isOfRun(claim));
         } else {
-            outcome = table.at(slots[run]).credited().remember(term, entry.number(claim), entry.isOfRun(claim));
+            outcome = table.at(slots[run])
+                    .credited()
+                    .remember(term, entry.depths[run], entry.number(claim), entry.isOfRun(claim));
         }
         if (outcome == Account.Outcome.FRESH) {
             table.at(slots[run]).credit(entry.bytes(claim), entry.isCopy(claim), periods.open());

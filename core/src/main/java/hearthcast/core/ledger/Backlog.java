@@ -112,7 +112,7 @@ final class Backlog {
 
     private static boolean isInReach(Receipt first, Receipt receipt) {
         return receipt.isOfRun()
-                ? Run.grant(receipt.number()) - Run.grant(first.number()) < Credited.GRANTS
+                ? Run.grant(receipt.number()) - Run.grant(first.number()) < Depth.grants(Depth.most(first.term()))
                 : (long) receipt.number() - first.number() < Credited.NUMBERS;
     }
 

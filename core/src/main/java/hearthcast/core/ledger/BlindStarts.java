@@ -28,26 +28,28 @@ final class BlindStarts {
         return ~box;
     }
 
-    Outcome remember(long[] words, int at, long term, int number, boolean ofRun) {
+    Outcome remember(Records records, int record, long term, int number, boolean ofRun) {
+        long[] words = records.words;
+        int at = record * Account.WORDS;
         long start = TermIds.start(term);
-        int live = at + (start(words, at + PREVIOUS) == start ? PREVIOUS : LATEST);
-        if (start(words, live) != start) {
+        int live = start(records, record, PREVIOUS) == start ? PREVIOUS : LATEST;
+        if (start(records, record, live) != start) {
             if (start <= words[at + ENDED] || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0) {
                 return Outcome.TOO_OLD;
             }
-            words[at + ENDED] = Math.max(words[at + ENDED], start(words, at + PREVIOUS));
+            words[at + ENDED] = Math.max(words[at + ENDED], start(records, record, PREVIOUS));
             Arrays.sort(words, at + ENDED, at + Account.WORDS);
-            System.arraycopy(words, live, words, at + PREVIOUS, LIVE_WORDS);
-            Arrays.fill(words, live, live + LIVE_WORDS, 0);
+            System.arraycopy(words, at + live, words, at + PREVIOUS, LIVE_WORDS);
+            Arrays.fill(words, at + live, at + live + LIVE_WORDS, 0);
         }
-        return wrap(words, live).remember(term, number, ofRun);
+        return wrap(records, record, live).remember(term, 0, number, ofRun);
     }
 
-    private long start(long[] words, int live) {
-        return TermIds.start(wrap(words, live).highestTerm());
+    private long start(Records records, int record, int live) {
+        return TermIds.start(wrap(records, record, live).highestTerm());
     }
 
-    private Credited wrap(long[] words, int live) {
-        return credited.wrap(words, live, live + Credited.WORDS);
+    private Credited wrap(Records records, int record, int live) {
+        return credited.wrap(records, record, live, live + Credited.WORDS);
     }
 }

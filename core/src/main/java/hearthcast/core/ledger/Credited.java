@@ -9,7 +9,8 @@ import hearthcast.core.ledger.Account.Outcome;
  *
  * <ul>
  *   <li>For runs: that term, the top grant, and for each of the {@link #GRANTS} up to it, how far its leases have been
- *       credited. A box sends a run's receipts in order, so one at or below that mark has come before.
+ *       credited. A box sends a run's receipts in order, so one at or below that mark has come before. The
+ *       marks of as many earlier grants as the box's {@link Depth} asks for lie beside the record, a byte each, newest first.
  *   <li>For single leases: the {@link #TERMS} highest terms, each with its top number and a bit for each of the
  *       {@link #NUMBERS} up to it.
  * </ul>
@@ -31,13 +32,18 @@ final class Credited {
     private static final int HOLDS_RUNS = -1;
 
     private long[] words = {};
+    private byte[][] olderMarks = {};
+    private int record;
     private int at;
     private int topHalf;
 
-    Credited wrap(long[] words, int at, int topsAt) {
-        this.words = words;
-        this.at = at;
-        this.topHalf = 2 * topsAt;
+    /** The two places count from the record's first word. */
+    Credited wrap(Records records, int record, int word, int topsWord) {
+        this.words = records.words;
+        this.olderMarks = records.olderMarks;
+        this.record = record;
+        this.at = record * Account.WORDS + word;
+        this.topHalf = 2 * (record * Account.WORDS + topsWord);
         return this;
     }
 
@@ -45,16 +51,17 @@ final class Credited {
         return words[at];
     }
 
-    Outcome remember(long term, int number, boolean ofRun) {
+    Outcome remember(long term, int depth, int number, boolean ofRun) {
         boolean holdsRuns = top(1) == HOLDS_RUNS;
         if (ofRun) {
             if (term > highestTerm()) {
                 setSingles(0, term, Run.grant(number), 0);
                 setSingles(1, 0, HOLDS_RUNS, 0);
+                olderMarks[record] = marks(Depth.grants(depth) - GRANTS);
             } else if (term < highestTerm() || !holdsRuns) {
                 return Outcome.TOO_OLD;
             }
-            return rememberOfRun(Run.grant(number), Run.index(number) + 1);
+            return rememberOfRun(Run.grant(number), Run.index(number) + 1, depth);
         }
         if (holdsRuns) {
             if (term <= highestTerm()) {
@@ -62,28 +69,61 @@ final class Credited {
             }
             // Leaves the term of runs with every number below what is remembered.
             setSingles(0, highestTerm(), Integer.MAX_VALUE, 1);
+            olderMarks[record] = Records.NO_MARKS;
         }
         return rememberSingle(term, number);
     }
 
-    /** The marks form a ring in all words but the first. */
-    private Outcome rememberOfRun(int grant, int mark) {
-        int top = top(0);
-        if (top - grant >= GRANTS) {
+    private Outcome rememberOfRun(int grant, int mark, int depth) {
+        if (grant > top(0)) {
+            advanceTo(grant, depth);
+        }
+        int older = top(0) - grant - GRANTS;
+        if (older >= 0 && older >= olderMarks[record].length) {
             return Outcome.TOO_OLD;
         }
-        if (grant > top) {
-            for (int later = Math.max(top, grant - GRANTS) + 1; later <= grant; later++) {
-                words[markWord(later)] &= ~(MARK_MASK << markShift(later));
-            }
-            Halves.set(words, topHalf, grant);
-        }
-        long reached = words[markWord(grant)] >>> markShift(grant) & MARK_MASK;
+        long reached = older < 0 ? markOf(grant) : olderMarks[record][older];
         if (mark <= reached) {
             return Outcome.REPEAT;
         }
-        words[markWord(grant)] += (mark - reached) << markShift(grant);
+        if (older < 0) {
+            words[markWord(grant)] += (mark - reached) << markShift(grant);
+        } else {
+            olderMarks[record][older] = (byte) mark;
+        }
         return Outcome.FRESH;
+    }
+
+    /** The older marks grow only by those that leave the ring, so no forgotten grant comes back. */
+    private void advanceTo(int grant, int depth) {
+        int top = top(0);
+        int step = grant - top;
+        byte[] before = olderMarks[record];
+        int length = Math.min(Depth.grants(depth) - GRANTS, before.length + step);
+        byte[] after = length == before.length ? before : marks(length);
+        if (step < length) {
+            System.arraycopy(before, 0, after, step, length - step);
+        }
+        for (int older = 0; older < Math.min(step, length); older++) {
+            int leaving = grant - GRANTS - older;
+            after[older] = leaving < 0 || leaving > top ? 0 : (byte) markOf(leaving);
+        }
+        if (after.length != before.length) {
+            olderMarks[record] = after;
+        }
+        for (int later = Math.max(top, grant - GRANTS) + 1; later <= grant; later++) {
+            words[markWord(later)] &= ~(MARK_MASK << markShift(later));
+        }
+        Halves.set(words, topHalf, grant);
+    }
+
+    private static byte[] marks(int length) {
+        return length == 0 ? Records.NO_MARKS : new byte[length];
+    }
+
+    /** The top grants' marks form a ring in all words but the first. */
+    private long markOf(int grant) {
+        return words[markWord(grant)] >>> markShift(grant) & MARK_MASK;
     }
 
     private int markWord(int grant) {

@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * CLAIMS     runs of: box i64, term i64, count u8, then count times: number i32, bytes i32
  *            The top bit of the number marks a lease of a granted run, and that of the bytes a copy.
+ *            The top bit of the box says that a {@link Depth}, u8, comes before the count.
  * CLOSE      atMs i64, groups i32 (not in version 1), then the period's name in UTF-8
  * RECONCILE  the names of the periods that were paid, in UTF-8 with a space between them
  * </pre>
  *
- * Claims with neither mark nor a blind term are written as version 1, so that replicas can be upgraded one at a time.
+ * Claims with neither mark nor a blind term are written as version 1, and those without a depth as version 2, so that replicas can be upgraded one at a time.
  *
  * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
  * changes nothing, and asks for the box's highest term. An entry's result is an outcome byte for each claim, then that
@@ -26,13 +27,14 @@ public final class Entry {
     static final int MAX_CLAIMS = 8_192;
 
     private static final byte FIRST_VERSION = 1;
-    private static final byte VERSION = 2;
+    private static final byte SECOND_VERSION = 2;
+    private static final byte VERSION = 3;
     private static final byte CLAIMS = 1;
     private static final byte CLOSE = 2;
     private static final byte RECONCILE = 3;
     private static final int MARK = Integer.MIN_VALUE;
     private static final int HEADER_BYTES = 2;
-    private static final int RUN_BYTES = 2 * Long.BYTES + 1;
+    private static final int RUN_BYTES = 2 * Long.BYTES + 2;
     private static final int CLAIM_BYTES = 2 * Integer.BYTES;
     private static final int MAX_RUN = 255;
 
@@ -41,6 +43,7 @@ public final class Entry {
             .put(CLAIMS);
     private long runBox;
     private long runTerm;
+    private int runDepth;
     private int runCountAt;
     private int runCount;
 
@@ -50,7 +53,7 @@ public final class Entry {
     public static byte[] closing(Periods.Closed period) {
         byte[] name = period.name().getBytes(StandardCharsets.UTF_8);
         return ByteBuffer.allocate(HEADER_BYTES + Long.BYTES + Integer.BYTES + name.length)
-                .put(VERSION)
+                .put(SECOND_VERSION)
                 .put(CLOSE)
                 .putLong(period.atMs())
                 .putInt(period.groups())
@@ -62,21 +65,28 @@ public final class Entry {
     public static byte[] reconciling(List<String> paid) {
         byte[] names = String.join(" ", paid).getBytes(StandardCharsets.UTF_8);
         return ByteBuffer.allocate(HEADER_BYTES + names.length)
-                .put(VERSION)
+                .put(SECOND_VERSION)
                 .put(RECONCILE)
                 .put(names)
                 .array();
     }
 
-    void claim(long box, long term, int number, int bytes, boolean ofRun, boolean isCopy) {
-        if (ofRun || isCopy || TermIds.isBlind(term)) {
+    void claim(long box, long term, int depth, int number, int bytes, boolean ofRun, boolean isCopy) {
+        if (depth > 0) {
             out.put(0, VERSION);
+        } else if (out.get(0) == FIRST_VERSION && (ofRun || isCopy || TermIds.isBlind(term))) {
+            out.put(0, SECOND_VERSION);
         }
-        if (runCount == 0 || runCount == MAX_RUN || box != runBox || term != runTerm) {
+        if (runCount == 0 || runCount == MAX_RUN || box != runBox || term != runTerm || depth != runDepth) {
             runBox = box;
             runTerm = term;
             runCount = 0;
-            runCountAt = out.putLong(box).putLong(term).position();
+            runDepth = depth;
+            out.putLong(depth > 0 ? box | Long.MIN_VALUE : box).putLong(term);
+            if (depth > 0) {
+                out.put((byte) depth);
+            }
+            runCountAt = out.position();
             out.put((byte) 0);
         }
         out.put(runCountAt, (byte) ++runCount)
@@ -101,6 +111,7 @@ public final class Entry {
     static final class Decoded {
         final long[] boxes = new long[MAX_CLAIMS];
         final long[] terms = new long[MAX_CLAIMS];
+        final int[] depths = new int[MAX_CLAIMS];
 
         /** For each run, the index after its last claim. */
         final int[] ends = new int[MAX_CLAIMS];
@@ -157,12 +168,14 @@ public final class Entry {
             while (in.hasRemaining()) {
                 long box = in.getLong();
                 long term = in.getLong();
+                int depth = box < 0 ? in.get() : 0;
                 int end = claims + Byte.toUnsignedInt(in.get());
                 if (end == claims) {
                     recalled[recalls++] = box;
                     continue;
                 }
-                boxes[runs] = box;
+                boxes[runs] = box & Long.MAX_VALUE;
+                depths[runs] = depth;
                 terms[runs] = term;
                 ends[runs++] = end;
                 for (; claims < end; claims++) {

@@ -178,7 +178,8 @@ public final class Front implements Node {
         boolean isShort = inbound.type() == SHORT_SUBMIT;
         while (receipts.hasNext()) {
             receipts.next();
-            int form = isShort ? Receipt.SINGLE : receipts.form();
+            int packed = isShort ? Receipt.SINGLE : receipts.form();
+            int form = Depth.form(packed);
             Verdict fault = check(batch.box(), receipts, form, keyring);
             gathering.verdicts.add(fault);
             if (fault == null) {
@@ -186,6 +187,7 @@ public final class Front implements Node {
                 entry.claim(
                         batch.box(),
                         receipts.term(),
+                        Depth.of(packed),
                         receipts.number(),
                         receipts.bytes(),
                         ofRun,

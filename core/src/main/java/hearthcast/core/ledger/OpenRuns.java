@@ -4,81 +4,149 @@ import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The runs that may still bring a box receipts. Sending a receipt moves the ledger's memory up to its grant, so it must
- * wait while that would leave such a run behind.
+ * The runs that may still bring a box receipts. Sending a receipt moves the ledger's memory up to its grant, so a batch
+ * asks for a {@link Depth} that keeps all of them, and a receipt waits while none would.
+ *
+ * <p>A shard numbers a term's grants one by one, so a number that was skipped is a run too: its holder may yet call.
  */
 final class OpenRuns {
+    /** No grant lasts longer, and a skipped one is older than the one that skipped it. */
+    static final long UNHEARD_US = 100_000_000;
+
+    private record Id(long term, int grant) implements Comparable<Id> {
+        static Id of(Receipt receipt) {
+            return new Id(receipt.term(), Run.grant(receipt.number()));
+        }
+
+        boolean isOfSameStart(Id other) {
+            return TermIds.start(term) == TermIds.start(other.term);
+        }
+
+        @Override
+        public int compareTo(Id other) {
+            return term == other.term ? Integer.compare(grant, other.grant) : Long.compare(term, other.term);
+        }
+    }
+
     private static final class Open {
-        final long term;
-        final int grant;
         long untilUs;
+        boolean isHeard;
         int lastSent = -1;
 
-        Open(long term, int grant) {
-            this.term = term;
-            this.grant = grant;
-        }
-
-        boolean is(long otherTerm, int otherGrant) {
-            return term == otherTerm && grant == otherGrant;
+        Open(long untilUs) {
+            this.untilUs = untilUs;
         }
     }
 
-    private final List<Open> open = new ArrayList<>(0);
+    /** The highest grant that was sent, and the lowest that the ledger is sure to remember. */
+    private record Sent(Id top, Id floor) {}
 
-    /** For each start of the box, a receipt of the highest grant that was sent. */
-    private final List<Receipt> furthest = new ArrayList<>(1);
+    private final TreeMap<Id, Open> open = new TreeMap<>();
 
-    /** Whether a ledger that has been sent this receipt has forgotten the grant. */
-    private static boolean isForgotten(long term, int grant, Receipt sent) {
-        return term == sent.term()
-                ? Run.grant(sent.number()) - grant >= Credited.GRANTS
-                : term < sent.term() && TermIds.start(term) == TermIds.start(sent.term());
-    }
+    /** One for each start of the box. */
+    private final List<Sent> sent = new ArrayList<>(1);
+
+    private Id newest = new Id(0, -1);
 
     boolean expect(long term, int grant, long untilUs, long nowUs) {
-        if (furthest.stream().anyMatch(sent -> isForgotten(term, grant, sent))) {
+        Id id = new Id(term, grant);
+        if (sent.stream().anyMatch(each -> each.floor.isOfSameStart(id) && id.compareTo(each.floor) < 0)) {
             return false;
         }
-        expire(nowUs);
-        Open run = open.stream().filter(each -> each.is(term, grant)).findAny().orElse(null);
-        if (run == null) {
-            run = new Open(term, grant);
-            open.add(run);
+        if (!open.containsKey(id)) {
+            expire(nowUs);
+            expectSkipped(id, nowUs);
         }
+        Open run = open.computeIfAbsent(id, _ -> new Open(untilUs));
         run.untilUs = untilUs;
+        run.isHeard = true;
         return true;
     }
 
     void end(long term, int grant, long nowUs) {
-        open.stream().filter(run -> run.is(term, grant)).forEach(run -> run.untilUs = Math.min(run.untilUs, nowUs));
+        Open run = open.get(new Id(term, grant));
+        if (run != null) {
+            run.untilUs = Math.min(run.untilUs, nowUs);
+        }
     }
 
     /** A run's last proof may come a little after its end, and then has to ripen. */
     void expire(long nowUs) {
-        open.removeIf(run -> nowUs - run.untilUs >= 2 * Backlog.RIPE_US);
+        open.values().removeIf(run -> nowUs - run.untilUs >= 2 * Backlog.RIPE_US);
+    }
+
+    /**
+     * Keeps a new receipt's run in mind until it is ripe. False if a later lease of the run has been sent, or may have
+     * been, so that the ledger would take this one for a repeat.
+     */
+    boolean admit(Receipt receipt, long nowUs) {
+        if (!receipt.isOfRun()) {
+            return true;
+        }
+        Id id = Id.of(receipt);
+        if (!open.containsKey(id)
+                && sent.stream().anyMatch(each -> each.top.term == id.term && id.grant <= each.top.grant)) {
+            return false;
+        }
+        Open run = open.computeIfAbsent(id, _ -> new Open(nowUs - Backlog.RIPE_US));
+        run.untilUs = Math.max(run.untilUs, nowUs - Backlog.RIPE_US);
+        run.isHeard = true;
+        return run.lastSent <= receipt.number();
     }
 
     boolean holdBack(Receipt receipt) {
-        return open.stream().anyMatch(run -> isForgotten(run.term, run.grant, receipt));
+        Id id = Id.of(receipt);
+        Id oldest = oldestUpTo(id);
+        return oldest.term < id.term || id.grant - oldest.grant >= Depth.grants(Depth.most(id.term));
     }
 
-    /** Whether a later lease of its run has been sent, so that the ledger would take this one for a repeat. */
-    boolean isOvertaken(Receipt receipt) {
-        int grant = Run.grant(receipt.number());
-        return open.stream().anyMatch(run -> run.is(receipt.term(), grant) && run.lastSent > receipt.number());
-    }
-
-    void onSent(Receipt receipt) {
-        int grant = Run.grant(receipt.number());
-        open.stream().filter(run -> run.is(receipt.term(), grant)).forEach(run -> run.lastSent = receipt.number());
-        Predicate<Receipt> ofSameStart = sent -> TermIds.start(sent.term()) == TermIds.start(receipt.term());
-        furthest.removeIf(ofSameStart.and(sent -> Backlog.LEASE_ORDER.compare(sent, receipt) < 0));
-        if (furthest.stream().noneMatch(ofSameStart)) {
-            furthest.add(receipt);
+    /** Notes a batch that is about to leave, and returns the depth for it. */
+    int onSent(List<Receipt> batch) {
+        for (Receipt receipt : batch) {
+            Open run = open.get(Id.of(receipt));
+            if (run != null) {
+                run.lastSent = receipt.number();
+            }
         }
+        Id last = Id.of(batch.getLast());
+        int depth = batch.getLast().isOfRun()
+                ? Depth.spanning(last.term, oldestUpTo(Id.of(batch.getFirst())).grant, last.grant)
+                : 0;
+        Sent now = new Sent(last, new Id(last.term, last.grant - Depth.grants(depth) + 1));
+        Predicate<Sent> ofSameStart = each -> each.top.isOfSameStart(last);
+        Sent before = sent.stream().filter(ofSameStart).findAny().orElse(now);
+        sent.removeIf(ofSameStart);
+        sent.add(new Sent(max(before.top, now.top), max(before.floor, now.floor)));
+        return depth;
+    }
+
+    /** A box admits no grant of a term that has ended, so those unheard of are given up. */
+    private void expectSkipped(Id id, long nowUs) {
+        if (id.isOfSameStart(newest) && id.compareTo(newest) <= 0) {
+            return;
+        }
+        if (id.term != newest.term) {
+            open.values().removeIf(run -> !run.isHeard);
+            newest = new Id(id.term, -1);
+        }
+        int first = Math.max(newest.grant, id.grant - Depth.grants(Depth.most(id.term))) + 1;
+        for (int skipped = first; skipped < id.grant; skipped++) {
+            open.putIfAbsent(new Id(id.term, skipped), new Open(nowUs + UNHEARD_US));
+        }
+        newest = id;
+    }
+
+    /** Of this one and the open runs of the same start. */
+    private Id oldestUpTo(Id id) {
+        Id oldest = open.ceilingKey(new Id(TermIds.firstOfStart(id.term), 0));
+        return oldest != null && oldest.compareTo(id) < 0 ? oldest : id;
+    }
+
+    private static Id max(Id one, Id other) {
+        return one.compareTo(other) < 0 ? other : one;
     }
 }

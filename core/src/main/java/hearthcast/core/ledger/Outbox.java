@@ -51,6 +51,7 @@ public final class Outbox {
     private final Errand recall;
 
     private List<Receipt> inFlight = List.of();
+    private int depthInFlight;
 
     public Outbox(Env env, Credentials me, Directory directory, ReceiptStore store, Witness witness) {
         this.env = env;
@@ -78,7 +79,7 @@ public final class Outbox {
 
     /**
      * Call it on hearing of a run, and lease nothing in one for which it is false: the ledger could not credit that. Until
-     * the run's last instant, or {@link #ended}, receipts of much later grants wait for it. It may be repeated.
+     * the run's last instant, or {@link #ended}, the ledger is asked to remember it. It may be repeated.
      */
     public boolean mayLease(long term, int grant, long untilUs) {
         return runs.expect(term, grant, untilUs, env.nowUs());
@@ -91,7 +92,7 @@ public final class Outbox {
 
     /** Takes charge of a receipt. One that repeats a lease, comes long after its successor or is past {@link #CAPACITY} is dropped. */
     public void add(Receipt receipt) {
-        if (backlog.size() >= CAPACITY || runs.isOvertaken(receipt) || !backlog.add(receipt, env.nowUs())) {
+        if (backlog.size() >= CAPACITY || !runs.admit(receipt, env.nowUs()) || !backlog.add(receipt, env.nowUs())) {
             return;
         }
         store.add(receipt);
@@ -141,13 +142,16 @@ public final class Outbox {
     private boolean cutBatch() {
         runs.expire(env.nowUs());
         inFlight = backlog.cut(env.nowUs(), LEAST_HOLD_US, runs);
-        inFlight.forEach(runs::onSent);
-        return !inFlight.isEmpty();
+        if (inFlight.isEmpty()) {
+            return false;
+        }
+        depthInFlight = runs.onSent(inFlight);
+        return true;
     }
 
     private void submit(long replica, long batch) {
         // Made afresh, because a batch is rare and a fleet has a million outboxes.
-        new Submitter().send(env, replica, me, batch, inFlight);
+        new Submitter().send(env, replica, me, batch, inFlight, depthInFlight);
     }
 
     private void onRecalled(RecalledDecoder recalled) {

@@ -1,7 +1,6 @@
 package hearthcast.core.ledger;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -23,8 +22,8 @@ public final class Scan {
     private final List<Earned> doubtful;
     private final int size;
     private final BitSet copied;
-    private final Deque<long[]> ready = new ArrayDeque<>();
-    private long[] filling = new long[CHUNK_ACCOUNTS * Account.WORDS];
+    private final Deque<Records> ready = new ArrayDeque<>();
+    private Records filling = new Records(CHUNK_ACCOUNTS);
     private int filled;
     private int cursor;
 
@@ -49,8 +48,8 @@ public final class Scan {
         return doubtful;
     }
 
-    /** Some more accounts, {@link Account#WORDS} longs each and in no particular order; empty at the end. */
-    public long[] next() {
+    /** Some more accounts, in no particular order; empty at the end. */
+    public Records next() {
         for (; ready.isEmpty() && cursor < size; cursor++) {
             if (!copied.get(cursor)) {
                 copy(cursor);
@@ -59,7 +58,7 @@ public final class Scan {
         if (!ready.isEmpty()) {
             return ready.remove();
         }
-        long[] rest = Arrays.copyOf(filling, filled * Account.WORDS);
+        Records rest = filling.first(filled);
         filled = 0;
         return rest;
     }
@@ -91,7 +90,7 @@ public final class Scan {
         table.copyOut(slot, filling, filled++);
         if (filled == CHUNK_ACCOUNTS) {
             ready.add(filling);
-            filling = new long[filling.length];
+            filling = new Records(CHUNK_ACCOUNTS);
             filled = 0;
         }
     }

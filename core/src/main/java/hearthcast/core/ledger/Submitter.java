@@ -27,6 +27,10 @@ public final class Submitter {
     private final Mac mac = new Mac();
 
     public void send(Env env, long replica, Credentials box, long batch, List<Receipt> receipts) {
+        send(env, replica, box, batch, receipts, 0);
+    }
+
+    void send(Env env, long replica, Credentials box, long batch, List<Receipt> receipts, int depth) {
         SubmitEncoder.ReceiptsEncoder group =
                 outbound.begin(submit).batch(batch).receiptsCount(receipts.size());
         for (Receipt receipt : receipts) {
@@ -38,7 +42,7 @@ public final class Submitter {
                     .bytes(receipt.bytes())
                     .mint(receipt.mint())
                     .proof(receipt.proof())
-                    .form((short) receipt.form());
+                    .form((short) Depth.pack(receipt.form(), depth));
         }
         outbound.send(env, replica, submit, box.id(), box.epoch(), mac.use(box.key()));
     }

@@ -47,6 +47,11 @@ public final class TermIds {
         return isBlind(term) ? term >>> COUNT_BITS : 0;
     }
 
+    /** No term of the same start has a lower id. */
+    static long firstOfStart(long term) {
+        return start(term) << COUNT_BITS;
+    }
+
     /** The id of a term that opens now, at a shard whose calendar reads {@code shardMs}. */
     public long next(long shardMs) {
         if (recalled) {

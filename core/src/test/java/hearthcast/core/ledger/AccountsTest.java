@@ -7,8 +7,10 @@ import hearthcast.core.auth.Run;
 import hearthcast.core.ledger.Account.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -103,6 +105,33 @@ class AccountsTest {
         assertThat(accounts.receipts()).isEqualTo(credited.size()).isGreaterThan(20);
     }
 
+    @Property(tries = 100, seed = "9")
+    void marksOfAnyDepthAgreeWithAFullMemoryThroughSnapshots(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Accounts accounts = new Accounts();
+        Map<Integer, Integer> reached = new HashMap<>();
+        int top = -1;
+        int floor = 0;
+        for (int step = 0; step < 3_000; step++) {
+            int grant = Math.max(0, top + random.nextInt(-300, step % 500 == 0 ? 1_500 : 60));
+            int index = random.nextInt(Run.MAX_LEASES);
+            int depth = random.nextInt(20) == 0 ? random.nextInt(4) : 8 + random.nextInt(24);
+            if (grant > top) {
+                top = grant;
+                floor = Math.max(floor, grant - Depth.grants(depth) + 1);
+            }
+            Outcome expected = grant < floor
+                    ? Outcome.TOO_OLD
+                    : index <= reached.getOrDefault(grant, -1) ? Outcome.REPEAT : Outcome.FRESH;
+            assertThat(claim(accounts, 1, 7, depth, Run.number(grant, index), true))
+                    .isEqualTo(expected);
+            reached.merge(grant, index, Math::max);
+            if (step % 700 == 0) {
+                accounts = copy(accounts);
+            }
+        }
+    }
+
     @Test
     void aRunIsCreditedUntilItsGrantLeavesTheWindow() {
         Accounts accounts = new Accounts();
@@ -153,7 +182,7 @@ class AccountsTest {
         Scan scan = accounts.scan();
         Accounts copy = new Accounts(scan.periods(), scan.doubtful());
         int number = 1;
-        for (long[] chunk = scan.next(); chunk.length > 0; chunk = scan.next()) {
+        for (Records chunk = scan.next(); chunk.size() > 0; chunk = scan.next()) {
             copy.restore(chunk);
             for (int writes = random.nextInt(1_500); writes > 0; writes--) {
                 claim(accounts, 1 + random.nextInt(7_000), 1, number++);
@@ -203,7 +232,11 @@ class AccountsTest {
     }
 
     private Outcome claim(Accounts accounts, long box, long term, int number, boolean ofRun) {
-        entry.claim(box, term, number, 100, ofRun, true);
+        return claim(accounts, box, term, 0, number, ofRun);
+    }
+
+    private Outcome claim(Accounts accounts, long box, long term, int depth, int number, boolean ofRun) {
+        entry.claim(box, term, depth, number, 100, ofRun, true);
         return Outcome.values()[accounts.apply(ByteBuffer.wrap(entry.take()))[0]];
     }
 

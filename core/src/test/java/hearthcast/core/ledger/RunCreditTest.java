@@ -46,32 +46,73 @@ class RunCreditTest {
         assertThat(faulty.accounts.receipts()).isEqualTo(earned.size()).isGreaterThan(1_000);
     }
 
+    @Property(tries = 12, seed = "9")
+    void everyReceiptOfAPoolIsCreditedOnceHoweverManyGrantsAreOpenOrUnheardOf(@ForAll long seed) {
+        LedgerWorld faulty = new LedgerWorld(seed);
+        Box relay = faulty.new Box(10);
+        faulty.faultRate = 0.1;
+        // Without a leader at first, the box makes a blind start.
+        faulty.leader = faulty.random.nextInt(3) == 0 ? CreditLog.NO_LEADER : 0;
+        faulty.run(60 * SECOND);
+        long gapUs = 100 * SECOND / List.of(30, 256, 1_500).get(faulty.random.nextInt(3));
+        long term = relay.outbox.terms().next(0);
+        List<Receipt> earned = new ArrayList<>();
+        for (int grant = 0; grant < 2_000; grant++) {
+            faulty.leader = grant / 100 == 7 ? CreditLog.NO_LEADER : grant / 300 % 3;
+            playPooled(faulty, relay.outbox, term, grant, earned);
+            faulty.run(faulty.random.nextLong(2 * gapUs));
+        }
+        faulty.faultRate = 0;
+        faulty.run(300 * SECOND);
+        assertThat(relay.verdicts.values()).hasSize(earned.size()).containsOnly(Verdict.CREDITED);
+        assertThat(faulty.accounts.receipts()).isEqualTo(earned.size()).isGreaterThan(1_000);
+    }
+
     @Test
-    void runsThatInterleaveAreCreditedWithinThirtySeconds() {
-        for (int grant = 0; grant < Credited.GRANTS; grant++) {
-            assertThat(box.outbox.mayLease(1, grant, 120 * SECOND)).isTrue();
+    void runsThatInterleaveAreCreditedWithinThirtySecondsAndOnlyManyCostMemory() {
+        for (int grant = 0; grant < 1_000; grant++) {
+            assertThat(box.outbox.mayLease(1, grant, 100 * SECOND)).isTrue();
             box.outbox.add(ofRun(1, grant, 0, 16, false));
         }
         world.run(30 * SECOND);
-        assertThat(world.accounts.receipts()).isEqualTo(Credited.GRANTS);
+        assertThat(world.accounts.receipts()).isEqualTo(1_000);
+        assertThat(world.accounts.scan().next().olderMarks[0]).hasSizeLessThan(1_000);
+
+        world.run(80 * SECOND);
+        box.outbox.mayLease(1, 1_000, 300 * SECOND);
+        box.outbox.add(ofRun(1, 1_000, 0, 16, false));
+        world.run(30 * SECOND);
+        assertThat(world.accounts.receipts()).isEqualTo(1_001);
+        assertThat(world.accounts.scan().next().olderMarks[0]).isEmpty();
+    }
+
+    @Test
+    void aProofLongAfterItsRunEndedIsNotAcknowledgedAsARepeat() {
+        box.outbox.mayLease(1, 0, SECOND);
+        box.outbox.add(ofRun(1, 0, 1, 16, false));
+        world.run(30 * SECOND);
+        box.outbox.add(ofRun(1, 0, 0, 16, false));
+        world.run(30 * SECOND);
+        assertThat(box.verdicts).hasSize(1);
     }
 
     @Test
     void aRunThatIsHeardOfTooLateIsNotLeasedAndAProofThatComesTooLateIsNotAcknowledged() {
-        box.outbox.mayLease(1, Credited.GRANTS, 120 * SECOND);
+        box.outbox.mayLease(1, Credited.GRANTS, 220 * SECOND);
+        world.run(OpenRuns.UNHEARD_US);
         box.outbox.add(ofRun(1, Credited.GRANTS, 1, 16, false));
         world.run(30 * SECOND);
-        assertThat(box.outbox.mayLease(1, 0, 120 * SECOND)).isFalse();
-        assertThat(box.outbox.mayLease(1, 1, 120 * SECOND)).isTrue();
+        assertThat(box.outbox.mayLease(1, 0, 300 * SECOND)).isFalse();
+        assertThat(box.outbox.mayLease(1, 1, 220 * SECOND)).isTrue();
         box.outbox.add(ofRun(1, Credited.GRANTS, 0, 16, false));
         world.run(30 * SECOND);
         assertThat(box.verdicts).hasSize(1);
 
-        assertThat(box.outbox.mayLease(2, 0, 120 * SECOND)).isTrue();
-        assertThat(box.outbox.mayLease(1, 0, 120 * SECOND)).isFalse();
+        assertThat(box.outbox.mayLease(2, 0, 220 * SECOND)).isTrue();
+        assertThat(box.outbox.mayLease(1, 0, 220 * SECOND)).isFalse();
         box.outbox.add(ofRun(2, 0, 0, 16, false));
         world.run(120 * SECOND);
-        assertThat(box.outbox.mayLease(1, Credited.GRANTS + 1, 300 * SECOND)).isFalse();
+        assertThat(box.outbox.mayLease(1, Credited.GRANTS + 1, 400 * SECOND)).isFalse();
     }
 
     @Test
@@ -110,6 +151,24 @@ class RunCreditTest {
         assertThat(box.verdicts).isEmpty();
         assertThat(box.store.load()).hasSize(1);
         assertThat(world.count(FrontCounter.KEYS_BEHIND)).isPositive();
+    }
+
+    /** A grant of 100 s whose notice may be lost, and whose holder calls at any times or never. */
+    private static void playPooled(LedgerWorld world, Outbox outbox, long term, int grant, List<Receipt> earned) {
+        long untilUs = world.nowUs + 100 * SECOND;
+        if (world.random.nextInt(4) > 0) {
+            assertThat(outbox.mayLease(term, grant, untilUs)).isTrue();
+        }
+        int leases = world.random.nextInt(100) == 0 ? Run.MAX_LEASES : Math.max(0, world.random.nextInt(-4, 5));
+        long[] atUs = world.random.longs(leases, 0, 100 * SECOND).sorted().toArray();
+        for (int index = 0; index < leases; index++) {
+            Receipt receipt = ofRun(term, grant, index, Run.MAX_LEASES, false);
+            earned.add(receipt);
+            world.after(
+                    atUs[index],
+                    () -> assertThat(outbox.mayLease(term, grant, untilUs)).isTrue());
+            world.after(atUs[index] + world.random.nextLong(4 * SECOND), () -> outbox.add(receipt));
+        }
     }
 
     /** Up to 16 leases in two minutes, whose proofs may swap places, and which a restart cuts short. */
