@@ -18,14 +18,14 @@ import hearthcast.net.Loop;
 import hearthcast.wire.Router;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A box's health and numbers. It is told how each request ended, on any thread. */
-final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwable> {
+final class BoxMetrics {
     /** Bounds the series that a catalogue of many ladders can make. */
     private static final int MAX_SERIES = 128;
 
@@ -34,6 +34,8 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
     private final Metrics metrics;
     private final HomeHost host;
     private final Map<String, LongAdder> series = new ConcurrentHashMap<>();
+    private final LongAdder requests = new LongAdder();
+    private final LongAdder open = new LongAdder();
     private final RecentDecisions decisions = new RecentDecisions();
     private volatile boolean lastRequestUnanswered;
 
@@ -43,7 +45,9 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
         for (Refusal reason : Refusal.values()) {
             refusals(reason);
         }
-        countBytes(0, 0, 0);
+        metrics.counter("viewer_requests", "Requests that were played or refused.", requests::sum);
+        metrics.gauge("viewer_requests_open", "Requests that are waiting.", open::sum);
+        host.directory().played().reportTo(metrics, "viewer_bytes", "viewer_fallback_handovers");
         host.directory().reportTo(metrics);
         metrics.counter("box_disk_written_bytes", "Bytes written to its folder.", DurableFiles::writtenBytes);
         decisionGauge("p50", 0.5);
@@ -84,25 +88,30 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
         decisions.add(Loop.nowUs(), tookUs);
     }
 
-    @Override
-    public void accept(@Nullable Fetched fetched, @Nullable Throwable failure) {
-        if (fetched != null) {
-            onPlayed(fetched);
-        } else if ((failure instanceof CompletionException ? failure.getCause() : failure)
-                instanceof RefusedException refused) {
-            refusals(refused.reason()).increment();
-            lastRequestUnanswered = refused.reason() == Refusal.NO_SCHEDULER;
-        }
+    /** A gateway's probe for the live edge always ends in NOT_PUBLISHED, and is no request unless it fails otherwise. */
+    CompletableFuture<Fetched> observe(long segment, CompletableFuture<Fetched> fetch) {
+        boolean isProbe = SegmentKey.sequence(segment) == Integer.MAX_VALUE;
+        open.add(isProbe ? 0 : 1);
+        return fetch.whenComplete((fetched, failure) -> {
+            open.add(isProbe ? 0 : -1);
+            if (fetched != null) {
+                onPlayed(fetched);
+            } else if ((failure instanceof CompletionException ? failure.getCause() : failure)
+                    instanceof RefusedException refused) {
+                lastRequestUnanswered = refused.reason() == Refusal.NO_SCHEDULER;
+                if (!isProbe || refused.reason() != Refusal.NOT_PUBLISHED) {
+                    requests.increment();
+                    refusals(refused.reason()).increment();
+                }
+            } else {
+                lastRequestUnanswered = true;
+            }
+        });
     }
 
     private void onPlayed(Fetched fetched) {
         lastRequestUnanswered = false;
-        int bytes = fetched.content().length;
-        if (fetched.from() == Fetched.From.CACHE) {
-            countBytes(0, 0, bytes);
-        } else {
-            countBytes(bytes - fetched.centralBytes(), fetched.centralBytes(), 0);
-        }
+        requests.increment();
         Title title = host.catalog().title(SegmentKey.title(fetched.segment()));
         int track = SegmentKey.track(fetched.segment());
         if (title != null && track < title.tracks().size() && isRung(title.tracks(), track)) {
@@ -142,12 +151,6 @@ final class BoxMetrics implements BiConsumer<@Nullable Fetched, @Nullable Throwa
 
     private LongAdder refusals(Refusal reason) {
         return counter("viewer_refusals", "Requests refused.", "reason", BoxSeries.label(reason));
-    }
-
-    private void countBytes(int peer, int central, int cache) {
-        Map.of("peer", peer, "central", central, "cache", cache)
-                .forEach((source, bytes) -> counter("viewer_bytes", "Bytes played.", "source", source)
-                        .add(bytes));
     }
 
     private LongAdder counter(String name, String help, String label, String value) {

@@ -10,7 +10,9 @@ import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Json;
 import hearthcast.core.Address;
 import hearthcast.core.Home;
+import hearthcast.directory.HomeDirectory;
 import hearthcast.hls.gateway.Gateway;
+import hearthcast.hls.gateway.Pilot;
 import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
@@ -54,7 +56,13 @@ public final class BoxProcess implements AutoCloseable {
         }
         fetcher = new LocalFirst(host, lender == null ? null : lender.cache(), metrics);
 
-        Gateway gateway = settings.gateway() == null ? null : resources.add(Gateway.start(settings.gateway(), fetcher));
+        HomeDirectory directory = host.directory();
+        Pilot pilot = new Pilot(
+                title -> directory.listing().fallback(title),
+                () -> directory.listing().leavesOut(host.id()),
+                directory.played());
+        Gateway gateway =
+                settings.gateway() == null ? null : resources.add(Gateway.start(settings.gateway(), fetcher, pilot));
         if (admin != null) {
             if (gateway != null) {
                 admin.metrics().counters(gateway.counters(), BoxSeries::of);

@@ -54,6 +54,9 @@ final class BoxSeries {
             case FROM_CENTRAL -> counter("gateway_from_central", "Segments that came from an origin.");
             case FROM_MIXED -> counter("gateway_from_mixed", "Segments that came from both.");
             case FROM_CACHE -> counter("gateway_from_cache", "Segments that this box had.");
+            case CUT_OFF -> counter("gateway_cut_off", "Requests sent to a fallback, since no scheduler answers.");
+            case LEFT_OUT ->
+                counter("gateway_left_out", "Requests sent to a fallback, since this home is outside the share.");
             case UNAVAILABLE -> counter("gateway_unavailable", "Answers of 503.");
             case STEERED_DOWN ->
                 counter("gateway_steered_down", "Segments handed over slowly, to keep a player off the upper rungs.");

@@ -1,6 +1,7 @@
 package hearthcast.role;
 
 import hearthcast.client.Fetched;
+import hearthcast.client.HomeHost;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
@@ -10,20 +11,22 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Plays from the box's own disk what it happens to hold, and the rest from the network. */
-record LocalFirst(
-        SegmentFetcher network, @Nullable DiskCache cache, BiConsumer<@Nullable Fetched, @Nullable Throwable> observer)
-        implements SegmentFetcher {
+/** Plays from the box's own disk what it happens to hold, and the rest from the network, unless that is cut off and there is a fallback. */
+record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metrics) implements SegmentFetcher {
     /** A slow disk gets one part in this many of the deadline. */
     private static final int DISK_PARTS = 4;
 
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        return metrics.observe(segment, fromEither(segment, deadline, startup, mayDowngrade));
+    }
+
+    private CompletableFuture<Fetched> fromEither(
+            long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
         if (cache == null || !cache.has(segment) || catalog().title(SegmentKey.title(segment)) == null) {
-            return network.fetch(segment, deadline, startup, mayDowngrade).whenComplete(observer);
+            return fromNetwork(segment, deadline, startup, mayDowngrade);
         }
         long dueNs = System.nanoTime() + deadline.toNanos();
         CompletableFuture<Optional<Segment>> read = new CompletableFuture<>();
@@ -32,12 +35,19 @@ record LocalFirst(
                 .thenCompose(stored -> stored.isPresent()
                         ? CompletableFuture.completedFuture(
                                 new Fetched(segment, stored.get().content(), Fetched.From.CACHE))
-                        : network.fetch(
+                        : fromNetwork(
                                 segment,
                                 Duration.ofNanos(Math.max(1, dueNs - System.nanoTime())),
                                 startup,
-                                mayDowngrade))
-                .whenComplete(observer);
+                                mayDowngrade));
+    }
+
+    private CompletableFuture<Fetched> fromNetwork(
+            long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        var fetch = network.fetch(segment, deadline, startup, mayDowngrade);
+        return network.directory().listing().fallback(SegmentKey.title(segment)) == null
+                ? fetch
+                : network.unlessCutOff(fetch);
     }
 
     @Override

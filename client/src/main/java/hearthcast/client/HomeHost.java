@@ -11,11 +11,14 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.reach.Reach;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
+import hearthcast.core.wire.HomeLink;
 import hearthcast.directory.HomeDirectory;
+import hearthcast.directory.Played;
 import hearthcast.directory.RoutedSocket;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.DatagramSocket;
@@ -26,6 +29,8 @@ import hearthcast.net.peer.Supply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +51,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     private static final int OVER_LIMIT_RETRY_MS = 1_000;
     private static final long QUIET_POLL_US = 50_000;
+    private static final int GREETED_AT_ONCE = 2;
 
     /** What a box adds to a viewer. Called on the loop. */
     public interface Extras {
@@ -70,10 +76,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private final HomeDirectory directory;
     private final HomeTransport transfers;
     private final Transport transport;
+    private final SchedulerWatch schedulers;
     private final Set<Pending<?>> open = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Throwable stoppedBy;
-    private volatile long schedulerHeardUs = Loop.nowUs();
     private volatile @Nullable KeyRenewal renewal;
 
     // The loop's own.
@@ -81,8 +87,9 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private @Nullable Core core;
     private boolean retiring;
     private int readAheadUs;
+    private int greetings;
 
-    private record Core(Home home, LoopEnv env) {}
+    private record Core(Home home, LoopEnv env, HomeLink link) {}
 
     /** Blocks until the home is enrolled and has a directory. Both come from {@code dataDir} after the first time. */
     public HomeHost(Loop loop, DatagramSocket socket, JoinFile join, @Nullable String region, Path dataDir)
@@ -95,6 +102,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.socket = new RoutedSocket(socket, directory);
         this.transfers = loop.call(() -> new HomeTransport(loop, socket, this.socket::route));
         this.transport = new VerifyingTransport(transfers, directory.verifier());
+        this.schedulers = new SchedulerWatch(loop, this::greetShards);
     }
 
     public void start(Extras with) {
@@ -140,7 +148,12 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** How long it is since a datagram came from a scheduler of this home's region. */
     public long schedulerSilenceUs() {
-        return Loop.nowUs() - schedulerHeardUs;
+        return schedulers.silenceUs();
+    }
+
+    /** Fails a fetch that has just begun with {@link CutOffException}, as soon as it is clear that no scheduler answers. */
+    public CompletableFuture<Fetched> unlessCutOff(CompletableFuture<Fetched> fetch) {
+        return schedulers.watch(fetch);
     }
 
     @Override
@@ -230,9 +243,18 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {
         if (directory.topology().regions().get(HomeId.region(id())).shards().contains(from)) {
-            schedulerHeardUs = Loop.nowUs();
+            schedulers.onHeard();
         }
         home().onDatagram(datagram, length, from);
+    }
+
+    /** Neighbours in the ring never share a process. */
+    private void greetShards() {
+        HomeLink link = Objects.requireNonNull(core).link;
+        List<Long> shards = link.ownRegion().shards();
+        for (int left = Math.min(shards.size(), GREETED_AT_ONCE); left > 0; left--) {
+            new Reach(link, 0).hello(shards.get(Math.floorMod(id() + greetings++, shards.size())), false);
+        }
     }
 
     private void startCore(Credentials me) {
@@ -244,7 +266,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             }
         };
         Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, witness, extras.box());
-        core = new Core(home, env);
+        core = new Core(home, env, new HomeLink(env, me, directory, Tuning.DEFAULT, Witness.NONE, home.counters()));
+        directory.reportAs(me);
         retiring = false;
         env.start(home);
         home.readAhead(readAheadUs);
@@ -292,7 +315,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
     }
 
-    private static final class Request implements Requester {
+    private final class Request implements Requester {
         private final Pending<Fetched> pending;
 
         Request(Pending<Fetched> pending) {
@@ -304,6 +327,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             Fetched.From from = centralBytes == 0
                     ? Fetched.From.PEER
                     : centralBytes < content.content().length ? Fetched.From.MIXED : Fetched.From.CENTRAL;
+            if (!pending.result.isDone()) {
+                directory.played().add(Played.Count.PEER, content.content().length - centralBytes);
+                directory.played().add(Played.Count.CENTRAL, centralBytes);
+            }
             pending.complete(new Fetched(segment, content.content(), from, centralBytes));
         }
 

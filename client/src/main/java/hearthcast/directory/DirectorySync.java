@@ -173,6 +173,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         supply.serveServers(admin);
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         if (homes != null) {
+            Played played = new Played();
+            played.collect(homes, this);
+            played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
             supply.serveHomes(homes);
             homes.reportTo(admin.metrics(), "homes");
         }

@@ -1,5 +1,6 @@
 package hearthcast.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hearthcast.cluster.Ed25519;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Layout;
@@ -18,6 +19,7 @@ import tools.jackson.core.JacksonException;
  * @param sources where each region's homes fetch the directory
  * @param pages the hash of each {@link Page}, by number
  * @param settings the hash of the {@link Settings}
+ * @param leftOutPpm as in the settings
  */
 record Head(
         int format,
@@ -27,7 +29,8 @@ record Head(
         int keyEpoch,
         int keyChangeOverS,
         Map<Integer, String> pages,
-        String settings) {
+        String settings,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm) {
     static final int FORMAT = 1;
     private static final int SIGNATURE_BYTES = 64;
 

@@ -6,6 +6,7 @@ import hearthcast.admin.Listener;
 import hearthcast.cluster.Hosts;
 import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.TrustStore;
+import hearthcast.core.auth.Credentials;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.net.URI;
@@ -38,6 +39,8 @@ public final class HomeDirectory extends CachedDirectory {
 
     private final JoinFile join;
     private final int region;
+    private final Played played = new Played();
+    private volatile @Nullable Credentials me;
     private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
     private final CountDownLatch ready = new CountDownLatch(1);
     private final Semaphore demands = new Semaphore(0);
@@ -62,6 +65,15 @@ public final class HomeDirectory extends CachedDirectory {
         directory.repeat(directory::poll);
         directory.awaitFirst(directory.ready, "a first directory");
         return directory;
+    }
+
+    /** What this home has played. Schedulers are told from the first {@link #reportAs} on. */
+    public Played played() {
+        return played;
+    }
+
+    public void reportAs(Credentials current) {
+        me = current;
     }
 
     /** The epoch that homes should have their keys in. */
@@ -145,6 +157,10 @@ public final class HomeDirectory extends CachedDirectory {
                 if (offer != null) {
                     if (offer.wantsHead()) {
                         showHead(address);
+                    }
+                    Credentials current = me;
+                    if (current != null) {
+                        played.tell(client, address, current);
                     }
                     lastGood = source;
                     backoffMs = Supply.MIN_POLL_MS;

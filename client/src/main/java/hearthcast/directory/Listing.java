@@ -2,12 +2,15 @@ package hearthcast.directory;
 
 import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Layout;
+import hearthcast.cluster.Sha256;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.hls.FallbackUrl;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.PrivateKey;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +56,8 @@ public final class Listing implements Directory {
                 settings.keys().epoch(),
                 settings.keys().changeOverS(),
                 parts.hashes(),
-                secret.hash());
+                secret.hash(),
+                settings.leftOutPpm());
         return new Listing(head.sign(key), head, parts, secret, previous);
     }
 
@@ -129,6 +133,18 @@ public final class Listing implements Directory {
     public boolean isInPlace(int title) {
         Publication publication = publication(title);
         return publication != null && publication.inPlace();
+    }
+
+    /** Where else this edition plays, if the operator has said. */
+    public @Nullable FallbackUrl fallback(int title) {
+        String url = pages.fallback(title);
+        return url == null ? null : new FallbackUrl(url);
+    }
+
+    /** Whether this home is outside the share that plays from Hearthcast. A larger share keeps every home of a smaller. */
+    public boolean leavesOut(long home) {
+        byte[] hash = Sha256.of(ByteBuffer.allocate(Long.BYTES).putLong(home).array());
+        return Long.remainderUnsigned(ByteBuffer.wrap(hash).getLong(), Settings.ALL_PPM) < head.leftOutPpm();
     }
 
     public boolean isPurged(int title) {

@@ -84,6 +84,11 @@ final class OpenPages implements Pages {
     }
 
     @Override
+    public @Nullable String fallback(int title) {
+        return pageOf(title).fallbacks().get(title);
+    }
+
+    @Override
     public boolean isPurged(int title) {
         return pageOf(title).purged().contains(title);
     }

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a home needs of a {@link Page}, in a few arrays. The packing is neither stored nor sent. Immutable. */
@@ -25,6 +26,7 @@ final class PackedPage {
     private final byte[] packed;
     private final int[] purged;
     private final int[] replaced;
+    private final Map<Integer, String> fallbacks;
 
     PackedPage(Part<Page> part) {
         hash = part.hash();
@@ -40,6 +42,7 @@ final class PackedPage {
         }
         packed = out.toByteArray();
         replaced = page.replaced().keySet().stream().mapToInt(Integer::intValue).toArray();
+        fallbacks = Map.copyOf(page.fallbacks());
         purged = page.purged().stream().mapToInt(Integer::intValue).toArray();
     }
 
@@ -65,6 +68,11 @@ final class PackedPage {
             }
         }
         return null;
+    }
+
+    @Nullable
+    String fallback(int id) {
+        return fallbacks.get(id);
     }
 
     boolean isPurged(int id) {

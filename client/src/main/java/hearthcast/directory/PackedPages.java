@@ -60,6 +60,12 @@ final class PackedPages implements Pages, Catalog {
     }
 
     @Override
+    public @Nullable String fallback(int title) {
+        PackedPage page = pages.get(title / Page.IDS);
+        return page == null ? null : page.fallback(title);
+    }
+
+    @Override
     public boolean isPurged(int title) {
         PackedPage page = pages.get(title / Page.IDS);
         return page != null && page.isPurged(title);

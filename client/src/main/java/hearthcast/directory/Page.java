@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The part of the catalogue with one run of ids: the unit in which it is hashed and fetched. The last three fields are
+ * The part of the catalogue with one run of ids: the unit in which it is hashed and fetched. The last four fields are
  * left out when empty, since a page that was stored without them must keep its hash.
  *
  * @param titles the editions that names lead to
@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param replaced those of the withdrawn that players may still finish, by id
  * @param publications of titles and of the withdrawn, where known
  * @param drafts uploads that have begun and are not committed
+ * @param fallbacks the {@link hearthcast.hls.FallbackUrl} of each playable edition that has one
  */
 public record Page(
         Map<Integer, Title> titles,
@@ -38,7 +39,10 @@ public record Page(
         Map<Integer, Publication> publications,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<Integer, Publication> drafts) {
+        Map<Integer, Publication> drafts,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, String> fallbacks) {
     public static final int IDS = 256;
     public static final Page EMPTY = new Page(Map.of(), Map.of(), Set.of());
 
@@ -49,10 +53,11 @@ public record Page(
         replaced = sorted(replaced);
         publications = sorted(publications);
         drafts = sorted(drafts);
+        fallbacks = sorted(fallbacks);
     }
 
     public Page(Map<Integer, Title> titles, Map<Integer, String> withdrawn, Set<Integer> purged) {
-        this(titles, withdrawn, purged, Map.of(), Map.of(), Map.of());
+        this(titles, withdrawn, purged, Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     /** This page of a backup, given a later one: what was purged since stays purged, and newer editions are withdrawn. */
@@ -68,7 +73,8 @@ public record Page(
                 deleted,
                 without(replaced, deleted),
                 without(union(publications, later.publications), deleted),
-                without(later.drafts, deleted));
+                without(later.drafts, deleted),
+                without(fallbacks, deleted));
     }
 
     /** The editions that can be played, in order of id. */

@@ -20,4 +20,7 @@ sealed interface Pages permits OpenPages, PackedPages {
     Title titleNamed(String name);
 
     boolean isPurged(int title);
+
+    @Nullable
+    String fallback(int title);
 }

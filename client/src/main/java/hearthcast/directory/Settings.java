@@ -18,6 +18,7 @@ import java.util.TreeSet;
  * @param spec as last applied; the cap in force is {@code cap}'s
  * @param drained the names of schedulers that shed their work
  * @param lookups the addresses that control has found for each host that is a name
+ * @param leftOutPpm how many homes in a million play every title that has a fallback from there
  */
 public record Settings(
         ClusterSpec spec,
@@ -30,9 +31,13 @@ public record Settings(
         Map<String, List<String>> lookups,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Rotation> rotations) {
+        List<Rotation> rotations,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm) {
+    public static final int ALL_PPM = 1_000_000;
+
     public Settings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, Keys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of());
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0);
     }
 
     public Settings {
@@ -52,18 +57,22 @@ public record Settings(
     }
 
     public Settings withRotations(List<Rotation> all) {
-        return new Settings(spec, peerUpload, drained, cap, keys, lookups, all);
+        return new Settings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm);
     }
 
     public Settings withLookups(Map<String, List<String>> found) {
-        return new Settings(spec, peerUpload, drained, cap, keys, found, rotations);
+        return new Settings(spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm);
+    }
+
+    public Settings leavingOut(int ppm) {
+        return new Settings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm);
     }
 
     public Settings with(CapSplit split) {
-        return new Settings(spec, peerUpload, drained, split, keys, lookups, rotations);
+        return new Settings(spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm);
     }
 
     public Settings with(Keys changed) {
-        return new Settings(spec, peerUpload, drained, cap, changed, lookups, rotations);
+        return new Settings(spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm);
     }
 }

@@ -1,6 +1,7 @@
 package hearthcast.hls;
 
 import hearthcast.core.catalog.Track;
+import java.util.regex.Pattern;
 
 /** How an HLS package lies on a title's tracks. */
 public final class Layout {
@@ -25,7 +26,14 @@ public final class Layout {
     /** The query parameter, a title's id, that keeps a player on the edition whose playlist it has. */
     public static final String EDITION_PARAMETER = "hearthcast-edition";
 
+    private static final Pattern OWN_FOLDER = Pattern.compile("hearthcast-(files|live|keys)/");
+
     private Layout() {}
+
+    /** Whether a path or manifest has names that the publisher made up, and that its source therefore lacks. */
+    public static boolean hasOwnNames(String text) {
+        return OWN_FOLDER.matcher(text).find();
+    }
 
     /** The index's name for a later content of {@code path}. No real path has an empty step. */
     public static String versioned(String path, String version) {

@@ -72,6 +72,12 @@ public record Line(int number, String text) {
         return new Line(number, text.substring(0, span.start) + uri + text.substring(span.end));
     }
 
+    /** The same line with more at the end of an attribute's value, if it has that attribute. */
+    public Line appendingTo(String attribute, String more) {
+        Span span = findAttribute(attribute);
+        return span == null ? this : new Line(number, text.substring(0, span.end) + more + text.substring(span.end));
+    }
+
     private Span uriSpan() {
         Span span = isUri() ? new Span(0, text.length()) : findAttribute(uriAttribute());
         if (span == null) {

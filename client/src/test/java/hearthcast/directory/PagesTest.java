@@ -80,11 +80,14 @@ class PagesTest {
                         Set.of(),
                         Map.of(0, title(0, "film")),
                         Map.of(),
-                        Map.of())));
+                        Map.of(),
+                        Map.of(1, "https://cdn.example/film/"))));
 
         for (Pages pages : List.of(fetched(OpenPages.NONE, control), fetched(PackedPages.NONE, control))) {
             assertThat(pages.titleNamed("film")).isEqualTo(title(1, "film"));
             assertThat(pages.catalog().title(0)).isEqualTo(title(0, "film"));
+            assertThat(pages.fallback(1)).isEqualTo("https://cdn.example/film/");
+            assertThat(pages.fallback(0)).isNull();
         }
     }
 

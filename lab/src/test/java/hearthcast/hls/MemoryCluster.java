@@ -1,6 +1,7 @@
 package hearthcast.hls;
 
 import hearthcast.BadInput;
+import hearthcast.client.CutOffException;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -9,9 +10,11 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
+import hearthcast.directory.Played;
 import hearthcast.hls.gateway.Gateway;
 import hearthcast.hls.gateway.GatewayCounter;
 import hearthcast.hls.gateway.GatewaySettings;
+import hearthcast.hls.gateway.Pilot;
 import hearthcast.hls.publish.Destination;
 import hearthcast.hls.publish.Edition;
 import hearthcast.hls.publish.Upload;
@@ -65,6 +68,11 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     private final Map<Integer, Integer> terms = new ConcurrentHashMap<>();
     private final Set<Integer> takeovers = ConcurrentHashMap.newKeySet();
+    public final Map<Integer, FallbackUrl> fallbacks = new ConcurrentHashMap<>();
+    public final Played played = new Played();
+    public volatile boolean isLeftOut;
+    public volatile boolean isCutOff;
+
     private final AtomicInteger nextTitle = new AtomicInteger();
     private final Gateway gateway = Gateway.start(
             new GatewaySettings(
@@ -72,7 +80,8 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
                     List.of(Browser.ORIGIN),
                     List.of("tv.home"),
                     HEAP_BYTES),
-            this);
+            this,
+            new Pilot(fallbacks::get, () -> isLeftOut, played));
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -192,6 +201,9 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
         asked.add(segment);
+        if (isCutOff) {
+            return CompletableFuture.failedFuture(new CutOffException());
+        }
         byte[] content = stored.get(segment);
         if (content == null || refuses.test(segment) || deadline.compareTo(needs) < 0) {
             return CompletableFuture.failedFuture(

@@ -8,6 +8,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.directory.Listing;
 import hearthcast.directory.Page;
 import hearthcast.directory.Publication;
+import hearthcast.hls.FallbackUrl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -48,7 +49,9 @@ final class CatalogCommands {
                 }
                 page.titles().forEach((id, title) -> {
                     String kind = title.live() ? "live" : listing.isInPlace(id) ? "in-place" : "on-demand";
-                    rows.put(id, row(title, kind, listing.publication(id)));
+                    FallbackUrl fallback = listing.fallback(id);
+                    String note = fallback == null ? "" : "  (fallback " + fallback.text() + ")";
+                    rows.put(id, row(title, kind, listing.publication(id)) + note);
                 });
             }
             say(ROW.formatted("ID", "KIND", "POPULARITY", "ANNOUNCED", "SIZE_MB", "PUBLISHED", "NAME"));

@@ -10,13 +10,19 @@ import hearthcast.cluster.Mbps;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
+import hearthcast.core.catalog.Title;
 import hearthcast.directory.Listing;
+import hearthcast.directory.Settings;
+import hearthcast.hls.FallbackUrl;
+import hearthcast.hls.Uris;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -89,8 +95,14 @@ final class SettingsCommands {
         }
     }
 
-    @Command(name = "set", description = "Changes the cap, or switches uploads from boxes on or off, while running.")
+    @Command(
+            name = "set",
+            sortOptions = false,
+            description = "Changes the cap, uploads from boxes, a fallback or the share of homes, while running.")
     static final class Set extends OfCap {
+        private static final String OFF = "off";
+        private static final String EACH_TITLE = "{title}";
+
         @Option(names = "--cap-mbps", paramLabel = "MBPS", description = "The most that all origins together may send.")
         @Nullable
         BigDecimal capMbps;
@@ -99,24 +111,78 @@ final class SettingsCommands {
         @Nullable
         Switch peerUpload;
 
+        @Option(
+                names = "--fallback",
+                paramLabel = "URL|off",
+                description = "The title's manifest or folder at a CDN, where players go while no scheduler answers.")
+        @Nullable
+        String fallback;
+
+        @Option(
+                names = "--title",
+                paramLabel = "NAME",
+                description =
+                        "Whose fallback. Default: every title's, with its name for " + EACH_TITLE + " in the URL.")
+        @Nullable
+        String title;
+
+        @Option(
+                names = "--share-percent",
+                paramLabel = "P",
+                description = "The share of homes that play from Hearthcast. The rest use each title's fallback.")
+        @Nullable
+        BigDecimal sharePercent;
+
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
-            if (capMbps == null && peerUpload == null) {
-                throw new BadInput("give --cap-mbps or --peer-upload");
+            if (title != null && fallback == null) {
+                throw new BadInput("--title goes with --fallback");
             }
             Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
-            String change = "";
+            Options.requireWithin("--share-percent", sharePercent, 0, 100);
+            StringJoiner changes = new StringJoiner(" ");
+            if (fallback != null) {
+                changes.add(setFallback(control, fallback));
+            }
+            if (sharePercent != null) {
+                control.leaveOut(
+                        Settings.ALL_PPM - (int) Math.round(sharePercent.doubleValue() * Settings.ALL_PPM / 100));
+                changes.add(PilotSummary.share(control.listing()) + ".");
+            }
             if (peerUpload != null) {
                 boolean on = peerUpload == Switch.ON;
-                long version = control.setPeerUpload(on);
-                change = "Peer upload is " + (on ? "on." : "off. Boxes stop as their terms end, within about 20 s.");
-                if (capMbps == null) {
-                    return spread(control, version, change);
-                }
+                control.setPeerUpload(on);
+                changes.add(
+                        "Peer upload is " + (on ? "on." : "off. Boxes stop as their terms end, within about 20 s."));
             }
-            long bytesPerS = Mbps.toBytesPerS(Objects.requireNonNull(capMbps));
-            control.setCap(bytesPerS);
-            return settle(control, (change + " " + capIs(bytesPerS)).strip());
+            if (capMbps != null) {
+                long bytesPerS = Mbps.toBytesPerS(capMbps);
+                control.setCap(bytesPerS);
+                return settle(control, changes.add(capIs(bytesPerS)).toString());
+            }
+            if (changes.length() == 0) {
+                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
+            }
+            if (fallback != null || sharePercent != null) {
+                control.awaitPlayers(control.newestChange());
+            }
+            return spread(control, control.newestChange(), changes.toString());
+        }
+
+        private String setFallback(ControlClient control, String url) throws IOException {
+            if (title == null && !url.equals(OFF) && !url.contains(EACH_TITLE)) {
+                throw new BadInput("give --title, or put " + EACH_TITLE + " in the URL to set every title's fallback");
+            }
+            List<String> names = title != null
+                    ? List.of(title)
+                    : control.listing().titles().stream().map(Title::name).toList();
+            Map<String, String> urls = new HashMap<>();
+            for (String name : names) {
+                String own = url.replace(EACH_TITLE, Uris.encodePath(name));
+                urls.put(name, url.equals(OFF) ? "" : FallbackUrl.parse(own).text());
+            }
+            control.fallbacks(urls);
+            return "The fallback of %s is %s.".formatted(title != null ? title : names.size() + " titles", url);
         }
     }
 

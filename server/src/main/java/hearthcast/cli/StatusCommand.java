@@ -69,6 +69,7 @@ final class StatusCommand extends OperatorCommand {
                                     .lagging(),
                     listing == null ? Set.of() : listing.settings().drained());
             boolean carrying = describeFleets(spec, survey);
+            PilotSummary.savings(survey.answers().values()).forEach(this::say);
             List<Server> origins =
                     spec.origins().stream().filter(answering::contains).toList();
             List<Frozen> frozen = Channels.ask(client, origins, TIMEOUT);
@@ -102,6 +103,7 @@ final class StatusCommand extends OperatorCommand {
                         ? ", but " + Mbps.format(held) + " until every origin confirms"
                         : ""));
         say("Peer upload  " + (settings.peerUpload() ? "on" : "off"));
+        say("Pilot        " + PilotSummary.share(listing));
         say("Keys         epoch %d, %d accepted; %d boxes revoked"
                 .formatted(
                         settings.keys().epoch(),

@@ -71,6 +71,13 @@ sealed interface Command {
         }
     }
 
+    /** By title's name. An empty URL takes the fallback away. */
+    record SetFallbacks(Map<String, String> urls) implements OfCatalog {
+        public SetFallbacks {
+            urls = Map.copyOf(urls);
+        }
+    }
+
     sealed interface OfSettings extends Command {}
 
     record Apply(ClusterSpec spec) implements OfSettings {}
@@ -88,6 +95,8 @@ sealed interface Command {
     record ConfirmShare(int origin, long version) implements OfSettings {}
 
     record SetPeerUpload(boolean on) implements OfSettings {}
+
+    record LeaveOut(int ppm) implements OfSettings {}
 
     record Drain(String scheduler, boolean on) implements OfSettings {}
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -131,13 +132,16 @@ public final class ControlClient implements AutoCloseable {
 
     /** Sets yesterday's share of all requests for each title named. */
     public long popularity(Map<String, Double> shares) throws IOException {
-        for (List<Map.Entry<String, Double>> batch : shares.entrySet().stream()
-                .gather(Gatherers.windowFixed(NAMES_PER_BATCH))
-                .toList()) {
-            change(new Command.SetPopularity(
-                    batch.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
-        }
-        return change(new Command.Barrier());
+        return inBatches(shares, Command.SetPopularity::new);
+    }
+
+    /** Sets the fallback of each title named, or takes it away where the URL is empty. */
+    public long fallbacks(Map<String, String> urls) throws IOException {
+        return inBatches(urls, Command.SetFallbacks::new);
+    }
+
+    public long leaveOut(int homesPpm) throws IOException {
+        return change(new Command.LeaveOut(homesPpm));
     }
 
     /** Changes the servers and regions, and the cap if the spec's has changed since it was last applied. */
@@ -239,6 +243,15 @@ public final class ControlClient implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+    }
+
+    private <V> long inBatches(Map<String, V> byName, Function<Map<String, V>, Command> command) throws IOException {
+        for (List<Map.Entry<String, V>> batch : byName.entrySet().stream()
+                .gather(Gatherers.windowFixed(NAMES_PER_BATCH))
+                .toList()) {
+            change(command.apply(batch.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+        }
+        return change(new Command.Barrier());
     }
 
     private long change(Command command) throws IOException {

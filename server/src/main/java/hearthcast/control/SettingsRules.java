@@ -58,7 +58,19 @@ final class SettingsRules {
                 yield old.with(old.cap().confirm(origin, stored));
             }
             case Command.SetPeerUpload(boolean on) ->
-                new Settings(old.spec(), on, old.drained(), old.cap(), keys, old.lookups(), old.rotations());
+                new Settings(
+                        old.spec(),
+                        on,
+                        old.drained(),
+                        old.cap(),
+                        keys,
+                        old.lookups(),
+                        old.rotations(),
+                        old.leftOutPpm());
+            case Command.LeaveOut(int ppm) -> {
+                require(ppm >= 0 && ppm <= Settings.ALL_PPM, "a share of homes must be from 0 to 100%");
+                yield old.leavingOut(ppm);
+            }
             case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
             case Command.Revoke(long home, boolean on) -> old.with(revoke(old, home, on));
             case Command.PrepareEpoch(Key master) -> old.with(prepareEpoch(keys, master));
@@ -105,7 +117,8 @@ final class SettingsRules {
             }
         }
         CapSplit split = old.cap().change(cap, spec.origins().size(), version);
-        return new Settings(spec, old.peerUpload(), drained, split, old.keys(), old.lookups(), old.rotations());
+        return new Settings(
+                spec, old.peerUpload(), drained, split, old.keys(), old.lookups(), old.rotations(), old.leftOutPpm());
     }
 
     private static Settings drain(Settings old, String scheduler, boolean on) {
@@ -119,7 +132,14 @@ final class SettingsRules {
                 !on || !drained.containsAll(regions.getFirst()),
                 scheduler + " is the last scheduler at work in its region, so nothing could take over from it");
         return new Settings(
-                old.spec(), old.peerUpload(), drained, old.cap(), old.keys(), old.lookups(), old.rotations());
+                old.spec(),
+                old.peerUpload(),
+                drained,
+                old.cap(),
+                old.keys(),
+                old.lookups(),
+                old.rotations(),
+                old.leftOutPpm());
     }
 
     private static Keys revoke(Settings old, long home, boolean on) {

@@ -6,6 +6,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.directory.Page;
 import hearthcast.directory.Publication;
+import hearthcast.hls.FallbackUrl;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Titles {
         final Map<Integer, Title> replaced;
         final Map<Integer, Publication> publications;
         final Map<Integer, Publication> drafts;
+        final Map<Integer, String> fallbacks;
 
         Edit(Page page) {
             titles = new HashMap<>(page.titles());
@@ -37,10 +39,12 @@ final class Titles {
             replaced = new HashMap<>(page.replaced());
             publications = new HashMap<>(page.publications());
             drafts = new HashMap<>(page.drafts());
+            fallbacks = new HashMap<>(page.fallbacks());
         }
 
         Page toPage() {
-            return new Page(titles, withdrawn, purged, replaced, publications, drafts);
+            fallbacks.keySet().removeIf(id -> !titles.containsKey(id) && !replaced.containsKey(id));
+            return new Page(titles, withdrawn, purged, replaced, publications, drafts, fallbacks);
         }
     }
 
@@ -80,6 +84,7 @@ final class Titles {
             case Command.Purge(String name) -> purge(name);
             case Command.Announce(String name, int viewers) -> announce(published(name), viewers);
             case Command.SetPopularity(Map<String, Double> shares) -> setPopularity(shares);
+            case Command.SetFallbacks(Map<String, String> urls) -> setFallbacks(urls);
         }
         if (!edits.isEmpty()) {
             Map<Integer, Page> next = new HashMap<>(pages);
@@ -147,6 +152,7 @@ final class Titles {
             Title old = named.get(title.name());
             if (old != null && old.id() != title.id()) {
                 withdraw(old);
+                setFallback(title.id(), page(old.id()).fallbacks().getOrDefault(old.id(), ""));
             }
             put(old == null ? title : inherit(old, title));
             nextId = Math.max(nextId, title.id() + 1);
@@ -220,6 +226,21 @@ final class Titles {
                 put(withAudience(title, share, title.announcedViewers()));
             }
         });
+    }
+
+    /** A replaced edition keeps its own URL for the players that are finishing it, unless the fallback is taken away. */
+    private void setFallbacks(Map<String, String> urls) {
+        urls.keySet().forEach(this::published);
+        urls.values().stream().filter(url -> !url.isEmpty()).forEach(FallbackUrl::parse);
+        urls.forEach((name, url) -> setFallback(published(name).id(), url));
+        pages.values().stream()
+                .flatMap(page -> page.replaced().values().stream())
+                .filter(old -> "".equals(urls.get(old.name())))
+                .forEach(old -> setFallback(old.id(), ""));
+    }
+
+    private void setFallback(int id, String url) {
+        edit(id).fallbacks.compute(id, (_, _) -> url.isEmpty() ? null : url);
     }
 
     private void unpublish(Title title) {

@@ -24,7 +24,8 @@ class LeftoversTest {
             Set.of(),
             Map.of(REPLACED, title(REPLACED, "film")),
             Map.of(),
-            Map.of(DRAFT, new Publication("new", "", false, 0)))));
+            Map.of(DRAFT, new Publication("new", "", false, 0)),
+            Map.of())));
 
     private final Leftovers leftovers = new Leftovers();
 

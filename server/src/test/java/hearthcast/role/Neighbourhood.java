@@ -31,6 +31,7 @@ public final class Neighbourhood implements AutoCloseable {
     private final OriginClient publisher;
     private final AdminClient admin;
     private OriginProcess origin;
+    private SchedulerProcess scheduler;
 
     public Neighbourhood(Path folder, Wiring schedulerWiring) throws IOException {
         cluster = resources.add(new TestCluster(
@@ -39,7 +40,8 @@ public final class Neighbourhood implements AutoCloseable {
                         .capBytesPerS(20_000_000)
                         .region("north", 1, 1, Region.UNLIMITED)
                         .build()));
-        resources.add(SchedulerProcess.start(dir(), scheduler(), dir().dataDir(scheduler()), schedulerWiring));
+        startScheduler(schedulerWiring);
+        resources.add(this::stopScheduler);
         startOrigin();
         resources.add(() -> origin.close());
         publisher = resources.add(OriginClient.open(dir()));
@@ -88,6 +90,14 @@ public final class Neighbourhood implements AutoCloseable {
         Track track = new Track(SEGMENT_BYTES * 8 / SEGMENT_MS, SEGMENT_BYTES, SEGMENT_MS, segments, Track.NONE);
         cluster.control().commit(new Title(id, name, List.of(track), live, 0, 0));
         return id;
+    }
+
+    public void startScheduler(Wiring wiring) throws IOException {
+        scheduler = SchedulerProcess.start(dir(), scheduler(), dir().dataDir(scheduler()), wiring);
+    }
+
+    public void stopScheduler() {
+        scheduler.close();
     }
 
     public void restartOrigin() throws IOException {

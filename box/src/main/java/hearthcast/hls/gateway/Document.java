@@ -27,7 +27,12 @@ final class Document {
     private final boolean isXml;
     private final boolean listsPlaylists;
 
-    private Document(String text, List<Link> links, boolean isXml) {
+    private final int additionAt;
+    private final String addition;
+
+    private Document(String text, List<Link> links, boolean isXml, int additionAt, String addition) {
+        this.additionAt = additionAt;
+        this.addition = addition;
         this.text = text;
         this.links = links;
         this.isXml = isXml;
@@ -36,7 +41,20 @@ final class Document {
 
     static Document of(String text) {
         boolean isXml = TitleIndex.isMpd(text);
-        return new Document(text, isXml ? Link.inMpd(text) : Link.inPlaylist(text), isXml);
+        return new Document(text, isXml ? Link.inMpd(text) : Link.inPlaylist(text), isXml, 0, "");
+    }
+
+    /** The same with more text, which gets no query, before this character. */
+    Document adding(int at, String more) {
+        return new Document(text, links, isXml, at, more);
+    }
+
+    String text() {
+        return text;
+    }
+
+    boolean isXml() {
+        return isXml;
     }
 
     String contentType() {
@@ -70,6 +88,15 @@ final class Document {
     }
 
     private void write(int from, int to, Sink sink) throws IOException, InterruptedException {
+        int split = from < additionAt && additionAt <= to ? additionAt : from;
+        writeText(from, split, sink);
+        if (split > from) {
+            sink.accept(addition.getBytes(UTF_8));
+        }
+        writeText(split, to, sink);
+    }
+
+    private void writeText(int from, int to, Sink sink) throws IOException, InterruptedException {
         for (int at = from, end; at < to; at = end) {
             end = Math.min(to, at + PART_CHARS);
             end += end < to && Character.isLowSurrogate(text.charAt(end)) ? 1 : 0;

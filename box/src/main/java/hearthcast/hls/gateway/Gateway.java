@@ -27,7 +27,7 @@ import java.util.concurrent.TimeUnit;
  * The JDK's own server would do, except that it rejects characters that browsers leave unescaped in query tokens.
  */
 public final class Gateway implements AutoCloseable {
-    /** Says where a segment came from: peer, central, mixed or cache. */
+    /** Says where a segment came from: peer, central, mixed or cache; or, on a redirect, fallback. */
     public static final String SOURCE_HEADER = "Hearthcast-Source";
 
     /** A shortage takes two segments to show, and players up to five more to step down. Those have to be in hand. */
@@ -46,10 +46,10 @@ public final class Gateway implements AutoCloseable {
     /** The loop's own. */
     private final Set<Connection> connections = new HashSet<>();
 
-    private Gateway(GatewaySettings settings, SegmentFetcher fetcher) {
+    private Gateway(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot) {
         InetSocketAddress listen = settings.listen();
         fetcher.readAhead(READ_AHEAD);
-        responder = new Responder(fetcher, settings);
+        responder = new Responder(fetcher, pilot, settings);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
@@ -74,8 +74,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     /** Starts listening. Port 0 takes any free port. */
-    public static Gateway start(GatewaySettings settings, SegmentFetcher fetcher) {
-        return new Gateway(settings, fetcher);
+    public static Gateway start(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot) {
+        return new Gateway(settings, fetcher, pilot);
     }
 
     public InetSocketAddress address() {

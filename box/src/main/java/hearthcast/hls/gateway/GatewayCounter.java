@@ -7,6 +7,10 @@ public enum GatewayCounter {
     FROM_CENTRAL,
     FROM_MIXED,
     FROM_CACHE,
+    /** Requests sent to a title's fallback, since no scheduler answers. */
+    CUT_OFF,
+    /** The same, since this home is outside the share. */
+    LEFT_OUT,
     /** Answers of 503. */
     UNAVAILABLE,
     /** Segments handed over slowly, to keep a player off the upper rungs. */

@@ -31,6 +31,7 @@ final class Reply {
     private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     private byte[] slice = {};
     private boolean started;
+    private long bodyBytes;
     private volatile ChannelFuture sending;
     private volatile long sendingSinceNs;
 
@@ -46,6 +47,10 @@ final class Reply {
 
     boolean isStarted() {
         return started;
+    }
+
+    long bodyBytes() {
+        return bodyBytes;
     }
 
     /** How long the player has left the last slice unread, or less than 0 if it has taken it. From any thread. */
@@ -76,6 +81,7 @@ final class Reply {
         if (slice.length < length) {
             slice = new byte[length];
         }
+        bodyBytes += length;
         System.arraycopy(bytes, offset, slice, 0, length);
         send(new DefaultHttpContent(Unpooled.wrappedBuffer(slice, 0, length)));
     }

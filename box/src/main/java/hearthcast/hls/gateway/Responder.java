@@ -1,13 +1,20 @@
 package hearthcast.hls.gateway;
 
+import hearthcast.client.CutOffException;
+import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.Counters;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.directory.Played.Count;
+import hearthcast.hls.FallbackUrl;
 import hearthcast.hls.gateway.Titles.Found;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Answers requests for {@code /TITLE/path}. Each runs on a thread of its own, and blocks. */
 final class Responder {
@@ -24,9 +31,11 @@ final class Responder {
     private final Memory forSegments;
     private final Memory forDocuments;
     private final Titles titles;
+    private final Pilot pilot;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
-    Responder(SegmentFetcher fetcher, GatewaySettings settings) {
+    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings) {
+        this.pilot = pilot;
         admission = new Admission(settings.origins(), settings.hosts());
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
@@ -65,22 +74,77 @@ final class Responder {
         }
     }
 
+    /** Only a home that is left out or cut off uses the fallback. A refusal never leads there, or a storm would melt it. */
     private void get(Request request, Reply reply) throws IOException, InterruptedException, Unavailable {
-        switch (titles.find(request)) {
+        Target target = request.target();
+        Title title = titles.title(target);
+        if (title == null) {
+            notFound(
+                    target.edition().isEmpty()
+                            ? "no such title; titles play at /NAME/PLAYLIST"
+                            : "this edition has gone; start again from the top playlist",
+                    reply);
+            return;
+        }
+        FallbackUrl fallback = pilot.fallbacks().apply(title.id());
+        String elsewhere = fallback == null ? null : target.at(fallback);
+        if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
+            count(GatewayCounter.LEFT_OUT, 1);
+            sendAway(elsewhere, title, request, reply);
+            return;
+        }
+        try {
+            send(titles.find(title, request), fallback, request, reply);
+        } catch (CutOffException _) {
+            if (elsewhere == null || reply.isStarted()) {
+                throw Unavailable.of(new RefusedException(Refusal.NO_SCHEDULER, 0));
+            }
+            count(GatewayCounter.CUT_OFF, 1);
+            sendAway(elsewhere, title, request, reply);
+        }
+    }
+
+    private void send(Found found, @Nullable FallbackUrl fallback, Request request, Reply reply)
+            throws IOException, InterruptedException, Unavailable {
+        switch (found) {
             case Found.Text(Document document, String query) -> {
                 // Waiting for room would itself keep the text in memory.
                 try (var _ = forDocuments.take(document, document.heapBytes(), Duration.ZERO)) {
                     count(GatewayCounter.PLAYLISTS, 1);
-                    DocumentSender.send(document, query, request, reply);
+                    Document sent = fallback == null ? document : Backups.addTo(document, fallback, request);
+                    DocumentSender.send(sent, query, request, reply);
                 }
             }
-            case Found.File file -> new FileSender(file, request, reply, forSegments, this::count).send();
-            case Found.Redirect(String location) -> reply.redirect(HttpResponseStatus.FOUND, location);
-            case Found.Nothing(String why) -> {
-                count(GatewayCounter.NOT_FOUND, 1);
-                reply.text(HttpResponseStatus.NOT_FOUND, why);
+            case Found.File file -> {
+                try {
+                    new FileSender(file, request, reply, forSegments, this::count).send();
+                } finally {
+                    if (Count.CACHE.label().equals(reply.headers().get(Gateway.SOURCE_HEADER))) {
+                        pilot.played().add(Count.CACHE, reply.bodyBytes());
+                    }
+                }
             }
+            case Found.Redirect(String location) -> reply.redirect(HttpResponseStatus.FOUND, location);
+            case Found.Nothing(String why) -> notFound(why, reply);
         }
+    }
+
+    private void sendAway(String location, Title title, Request request, Reply reply)
+            throws IOException, InterruptedException {
+        long size = titles.knownSize(title, request.target());
+        if (size < 0) {
+            pilot.played().add(Count.HANDOVERS, 1);
+        } else if (request.method().equals(HttpMethod.GET)) {
+            ByteRange range = ByteRange.parse(request.header("Range"), size);
+            pilot.played().add(Count.FALLBACK, range == null ? size : range.length());
+        }
+        reply.headers().set(Gateway.SOURCE_HEADER, Count.FALLBACK.label());
+        reply.redirect(HttpResponseStatus.FOUND, location);
+    }
+
+    private void notFound(String why, Reply reply) throws IOException, InterruptedException {
+        count(GatewayCounter.NOT_FOUND, 1);
+        reply.text(HttpResponseStatus.NOT_FOUND, why);
     }
 
     private void refuse(Unavailable cause, Request request, Reply reply) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package hearthcast.hls.gateway;
 
+import hearthcast.client.CutOffException;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exactly the segment that was asked for, fetched once however many requests want it, and remembered for a little
@@ -40,6 +42,9 @@ final class Segments {
     private final Map<Long, CompletableFuture<Fetched>> underway = new HashMap<>();
     private long recentBytes;
     private volatile long shortUntilNs = System.nanoTime();
+
+    /** Why fetches fail now, for a request whose own is still trying when its time is up. */
+    private volatile @Nullable RefusedException lastRefusal;
 
     Segments(SegmentFetcher fetcher) {
         this.fetcher = fetcher;
@@ -72,8 +77,10 @@ final class Segments {
                 }
                 return fetched;
             } catch (TimeoutException _) {
-                throw Patience.exhausted();
+                RefusedException last = lastRefusal;
+                throw last != null && isShortage() ? Unavailable.of(last) : Patience.exhausted();
             } catch (RefusedException refused) {
+                lastRefusal = refused;
                 if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
                     onShortage();
                 }
@@ -127,12 +134,16 @@ final class Segments {
         }
     }
 
-    /** The result, or the {@link RefusedException} itself. */
+    /** The result, or the {@link RefusedException} or {@link CutOffException} itself. */
     static <T> T await(CompletableFuture<T> result) throws InterruptedException {
         try {
             return result.get();
         } catch (ExecutionException e) {
-            throw e.getCause() instanceof RefusedException refused ? refused : new IllegalStateException(e);
+            throw switch (e.getCause()) {
+                case RefusedException refused -> refused;
+                case CutOffException cutOff -> cutOff;
+                case null, default -> new IllegalStateException(e);
+            };
         }
     }
 
@@ -150,6 +161,7 @@ final class Segments {
         if (fetched.segment() != segment) {
             throw new IllegalStateException("the viewer changed track although it was told not to");
         }
+        lastRefusal = null;
         Kept stale = recent.put(segment, new Kept(fetched.content(), System.nanoTime()));
         recentBytes += fetched.content().length - (stale == null ? 0 : stale.content.length);
         while (recent.size() > 1 && (recentBytes > CACHE_BYTES || recent.size() > CACHE_SEGMENTS)) {

@@ -1,11 +1,13 @@
 package hearthcast.hls.gateway;
 
+import hearthcast.hls.FallbackUrl;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Uris;
 import java.time.Duration;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request's URL names.
@@ -55,6 +57,15 @@ record Target(String title, String path, String edition, String version, String 
                 .filter(part -> !part.isEmpty())
                 .forEach(query::add);
         return query.add(WAITED + waitedInAll.toMillis()).toString();
+    }
+
+    /** The same file's URL at the fallback, with the viewer's token, or null if the fallback cannot have it. */
+    @Nullable
+    String at(FallbackUrl fallback) {
+        boolean isThere = path.isEmpty()
+                ? fallback.namesManifest()
+                : !Layout.hasOwnNames(path) && !("/" + path + "/").contains("/../");
+        return isThere ? fallback.of(Uris.encodePath(path), token) : null;
     }
 
     /** The file's name in the title's index. */

@@ -51,15 +51,8 @@ final class Titles {
         this.capacityBytes = capacityBytes;
     }
 
-    Found find(Request request) throws Unavailable, InterruptedException {
+    Found find(Title title, Request request) throws Unavailable, InterruptedException {
         Target target = request.target();
-        Title title = title(target);
-        if (title == null) {
-            return new Found.Nothing(
-                    target.edition().isEmpty()
-                            ? "no such title; titles play at /NAME/PLAYLIST"
-                            : "this edition has gone; start again from the top playlist");
-        }
         OpenTitle opened = open(title);
         Contents contents = opened.knownIndex();
         if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
@@ -86,7 +79,16 @@ final class Titles {
         return new Found.Nothing("the title has no such file");
     }
 
-    private @Nullable Title title(Target target) {
+    /** A file's size, if the index that is at hand has it, or else -1. Fetches nothing. */
+    synchronized long knownSize(Title title, Target target) {
+        OpenTitle opened = open.get(title.id());
+        Contents contents = opened == null ? null : opened.knownIndex();
+        List<Piece> pieces = contents == null ? null : contents.index().files().get(target.file());
+        return pieces == null ? -1 : FileSender.size(pieces);
+    }
+
+    @Nullable
+    Title title(Target target) {
         if (target.edition().isEmpty()) {
             return target.title().isEmpty() ? null : fetcher.findTitle(target.title());
         }

@@ -1,7 +1,6 @@
 package hearthcast.hls.gateway;
 
 import hearthcast.client.RefusedException;
-import hearthcast.core.viewer.Refusal;
 
 /** Something exists, but could not be had in time. */
 final class Unavailable extends Exception {
@@ -15,7 +14,12 @@ final class Unavailable extends Exception {
     }
 
     static Unavailable of(RefusedException refused) {
-        String why = refused.reason() == Refusal.UNAVAILABLE ? " (no box or origin can supply it)" : "";
+        String why = switch (refused.reason()) {
+            case UNAVAILABLE -> " (no box or origin can supply it)";
+            case NO_CAPACITY -> " (no box is free to send it, and central is at its cap)";
+            case TOO_SLOW -> " (neither a box, nor central within its cap, could send it in time)";
+            default -> "";
+        };
         return new Unavailable(refused.reason().name() + why, refused.retryAfterMs());
     }
 
