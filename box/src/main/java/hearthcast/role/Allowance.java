@@ -142,11 +142,6 @@ final class Allowance implements Budget {
     }
 
     @Override
-    public synchronized long burstBytes() {
-        return rate.burstBytes();
-    }
-
-    @Override
     public synchronized void onIdle(long nowUs) {
         rate.onIdle(nowUs);
     }

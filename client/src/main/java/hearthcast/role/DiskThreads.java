@@ -1,5 +1,6 @@
 package hearthcast.role;
 
+import hearthcast.media.SegmentStore;
 import hearthcast.net.Loop;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -12,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Threads that wait for the disk so that loops do not, behind a bounded queue. A bug in a task stops the process. */
 public final class DiskThreads implements AutoCloseable {
     private static final int CLOSE_PATIENCE_S = 5;
+
+    private record Queued(Runnable task, long sinceUs) implements Runnable {
+        @Override
+        public void run() {
+            task.run();
+        }
+    }
 
     private final ThreadPoolExecutor pool;
 
@@ -32,7 +40,7 @@ public final class DiskThreads implements AutoCloseable {
     /** False if the queue is full or closed. */
     public boolean offer(Runnable task) {
         try {
-            pool.execute(task);
+            pool.execute(new Queued(task, Loop.nowUs()));
             return true;
         } catch (RejectedExecutionException full) {
             return false;
@@ -44,6 +52,12 @@ public final class DiskThreads implements AutoCloseable {
         if (!offer(() -> done.accept(reading.get()))) {
             done.accept(null);
         }
+    }
+
+    public SegmentStore.Backlog backlog() {
+        return pool.getQueue().peek() instanceof Queued oldest
+                ? new SegmentStore.Backlog(pool.getQueue().size(), Loop.nowUs() - oldest.sinceUs)
+                : SegmentStore.Backlog.NONE;
     }
 
     /** Finishes what is queued. */

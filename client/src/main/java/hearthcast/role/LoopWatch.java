@@ -2,6 +2,7 @@ package hearthcast.role;
 
 import hearthcast.admin.AdminServer;
 import hearthcast.net.Loop;
+import java.util.List;
 
 /** Measures how late a loop's timers run, which is how long a datagram can wait for its turn. */
 public final class LoopWatch {
@@ -20,16 +21,32 @@ public final class LoopWatch {
 
     /** Adds a health check and a gauge for the loop. */
     public static void report(Loop loop, String name, AdminServer admin) {
-        LoopWatch watch = new LoopWatch(loop);
-        watch.plan(Loop.nowUs());
-        admin.health(name, () -> Loop.nowUs() - watch.dueUs > STUCK_US ? "its thread is stuck" : null);
+        report(List.of(loop), name, admin);
+    }
+
+    /** The same for the worst of several. */
+    public static void report(List<Loop> loops, String name, AdminServer admin) {
+        List<LoopWatch> watches = loops.stream().map(LoopWatch::new).toList();
+        watches.forEach(watch -> watch.plan(Loop.nowUs()));
+        admin.health(name, () -> watches.stream().anyMatch(LoopWatch::isStuck) ? "its thread is stuck" : null);
         admin.metrics()
                 .gauge(
                         "loop_delay_seconds",
                         "The longest that a timer waited for its thread in the last 30 to 60 s.",
-                        () -> (double) Math.max(watch.worstUs, watch.worstBeforeUs) / 1e6,
+                        () -> watches.stream()
+                                .mapToDouble(LoopWatch::worstS)
+                                .max()
+                                .orElse(0),
                         "loop",
                         name);
+    }
+
+    private boolean isStuck() {
+        return Loop.nowUs() - dueUs > STUCK_US;
+    }
+
+    private double worstS() {
+        return (double) Math.max(worstUs, worstBeforeUs) / 1e6;
     }
 
     private void plan(long nowUs) {

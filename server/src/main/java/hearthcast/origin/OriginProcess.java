@@ -1,5 +1,6 @@
 package hearthcast.origin;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import hearthcast.admin.AdminClient;
 import hearthcast.admin.AdminServer;
 import hearthcast.admin.Metrics;
@@ -15,19 +16,17 @@ import hearthcast.directory.RoutedSocket;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Verifier;
 import hearthcast.net.Addresses;
-import hearthcast.net.Budget;
-import hearthcast.net.CapBudget;
 import hearthcast.net.Endpoint;
-import hearthcast.net.Exchange;
 import hearthcast.net.Loop;
 import hearthcast.net.Pacer;
-import hearthcast.net.Uploader;
+import hearthcast.net.Uploaders;
 import hearthcast.process.FolderLock;
 import hearthcast.process.Resources;
 import hearthcast.role.Hosted;
 import hearthcast.role.LoopWatch;
 import hearthcast.role.Wiring;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -35,10 +34,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,10 +48,10 @@ public final class OriginProcess implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(OriginProcess.class);
 
-    /** The limiter saves up about 10 ms of its rate, so the pacer must come by well within that. */
-    private static final int TICK_US = 2_000;
+    /** An idle connection takes about 3 KB of the heap. */
+    private static final int MOST_CONNECTIONS = 1 << 18;
 
-    private static final int MAX_CONNECTIONS = 16_384;
+    private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
     private static final Duration SWEEP_EVERY = Duration.ofMinutes(1);
     private static final Duration DECIDE_EVERY = Duration.ofMillis(200);
 
@@ -63,8 +62,8 @@ public final class OriginProcess implements AutoCloseable {
      * Where a drill takes part.
      *
      * @param store given the store on disk, returns the one to serve from; with another, the disk is not repaired
-     * @param beforeEgress told on the loop of all bytes, before they go out
-     * @param headDivisor see {@link Uploader}
+     * @param beforeEgress told of all bytes before they go out, by one thread at a time
+     * @param headDivisor see {@link Uploaders}
      */
     public record Hooks(Wiring wiring, UnaryOperator<SegmentStore> store, LongConsumer beforeEgress, int headDivisor) {
         public static final Hooks NONE = new Hooks(Wiring.DIRECT, UnaryOperator.identity(), _ -> {}, 1);
@@ -74,8 +73,10 @@ public final class OriginProcess implements AutoCloseable {
     private final DirectorySync directory;
     private final OriginStore store;
     private final Loop loop;
-    private final EgressLimiter limiter;
-    private final Origin origin;
+    private final Pacer pacer;
+    private final SharedOrigin origin;
+    private final Uploaders uploaders;
+    private final HotStretches hot;
     private final Repair repair;
     private final SourceCache cache;
     private final Sources sources;
@@ -84,12 +85,11 @@ public final class OriginProcess implements AutoCloseable {
     private final Channels channels = new Channels(this::content);
     private final PartialUploads partials =
             new PartialUploads(Runtime.getRuntime().maxMemory() / 4);
-    private final LongAdder egressBytes = new LongAdder();
 
     private volatile @Nullable OriginRoutes routes;
     private volatile boolean lending;
+    private volatile long ableBytesPerS = Long.MAX_VALUE;
     private Set<Title> liveTitles = Set.of();
-    private Consumer<Exchange> uploads = Exchange::reset;
 
     private OriginProcess(
             Resources resources, ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
@@ -106,27 +106,32 @@ public final class OriginProcess implements AutoCloseable {
         store = resources.add(new OriginStore(dataDir.resolve("segments"), verifier, directory::isPurged));
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
         Peers peers = new Peers(watch);
-        repair = new Repair(store, directory::listing, peers, this::announceIfLive);
+        repair = new Repair(store, directory::listing, peers, this::onStored);
         cache = new SourceCache(dataDir.resolve("cache"), verifier, cacheBytes);
         sources = new Sources(store, peers, directory::listing);
         reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair));
         janitor = new Janitor(store, cache);
 
-        Endpoint endpoint = Endpoint.bind(
-                loop, Addresses.of(me.listenAt(me.port())), MAX_CONNECTIONS, exchange -> uploads.accept(exchange));
+        Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
         me.answering(endpoint.socket());
-        limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
+        EgressLimiter limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
+        pacer = new Pacer(loop, limiter, hooks.beforeEgress());
         origin = loop.call(() -> {
-            Origin core = Hosted.start(
+            SharedOrigin shared = Hosted.start(
                     loop,
                     new RoutedSocket(endpoint.socket(), directory),
                     hooks.wiring(),
-                    env -> new Origin(env, directory, directory, limiter));
-            core.lend(false);
-            return core;
+                    env -> new SharedOrigin(new Origin(env, directory, directory, limiter)));
+            shared.with(core -> core.lend(false));
+            return shared;
         });
         SegmentStore served = hooks.store().apply(reads);
-        loop.run(() -> uploads = hooks.wiring().uploads(loop, uploader(served, hooks)));
+        hot = new HotStretches(served, Runtime.getRuntime().maxMemory() / 4);
+        uploaders = new Uploaders(sendingLoops(admin), origin, hot, pacer, mostConnections(), hooks.headDivisor());
+        uploaders.watch(loop, this::canSend);
+        endpoint.serve(uploaders);
+        // A manifest's key may have been retired, or a title purged.
+        directory.onChange(hot::forgetAll);
         directory.onChange(this::followCap);
         Chores chores = resources.add(new Chores());
         directory.onChange(chores.repeat("bring the store up to date with the directory", this::sweep));
@@ -138,7 +143,7 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("look for frozen channels", this::checkChannels);
         report(admin);
         admin.ready();
-        routes = new OriginRoutes(store, directory, peers, repair, partials, this::announceIfLive);
+        routes = new OriginRoutes(store, directory, peers, repair, partials, this::onStored);
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
 
@@ -155,7 +160,7 @@ public final class OriginProcess implements AutoCloseable {
 
     /** Tells the schedulers of a live title's new segment. From any thread. */
     public void published(long segment) {
-        loop.execute(() -> origin.onPublished(segment));
+        loop.execute(() -> origin.with(core -> core.onPublished(segment)));
     }
 
     @Override
@@ -169,9 +174,27 @@ public final class OriginProcess implements AutoCloseable {
                 .toList();
     }
 
-    private Uploader uploader(SegmentStore served, Hooks hooks) {
-        Budget cap = new CapBudget(limiter).metered(hooks.beforeEgress().andThen(egressBytes::add));
-        return new Uploader(loop, origin, served, new Pacer(loop, cap, TICK_US), hooks.headDivisor());
+    /** One for each core. The core's own loop only answers shards, accepts connections and times the cap. */
+    private List<Loop> sendingLoops(AdminServer admin) {
+        List<Loop> loops = IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .mapToObj(index -> resources.add(new Loop("origin-sender-" + index)))
+                .toList();
+        LoopWatch.report(Stream.concat(Stream.of(loop), loops.stream()).toList(), "origin", admin);
+        return loops;
+    }
+
+    /** Leaves a fifth of the descriptors to files and the admin port. */
+    private static int mostConnections() {
+        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount() / 5 * 4
+                : Long.MAX_VALUE;
+        long heap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+        return Math.clamp(Math.min(descriptors, heap), 1, MOST_CONNECTIONS);
+    }
+
+    private void canSend(long bytesPerS) {
+        ableBytesPerS = bytesPerS;
+        origin.with(core -> core.canSend(bytesPerS));
     }
 
     /** Returns once the origin knows roughly how its disk compares with the others'. */
@@ -198,14 +221,15 @@ public final class OriginProcess implements AutoCloseable {
     private Duration decideLending() {
         boolean on = !repair.isFarBehind();
         lending = on;
-        loop.execute(() -> origin.lend(on));
+        origin.with(core -> core.lend(on));
         return DECIDE_EVERY;
     }
 
     /** Waits for the new cap to take effect, since control may raise another origin's share once this returns. */
     private void followCap() {
         long cap = directory.originCapBytesPerS();
-        loop.run(() -> limiter.setCap(cap, Loop.nowUs()));
+        // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
+        origin.with(_ -> pacer.setCap(cap));
     }
 
     /** Announces what live titles already have on disk, which covers a restart and a new track, and deletes what nobody needs. */
@@ -220,6 +244,11 @@ public final class OriginProcess implements AutoCloseable {
         partials.forgetAbandoned();
         janitor.sweep(directory.listing(), System.nanoTime());
         return SWEEP_EVERY;
+    }
+
+    private void onStored(long segment) {
+        hot.forget(segment);
+        announceIfLive(segment);
     }
 
     private void announceIfLive(long segment) {
@@ -244,9 +273,15 @@ public final class OriginProcess implements AutoCloseable {
 
     private void report(AdminServer admin) {
         Metrics metrics = admin.metrics();
-        metrics.counters(origin.counters(), OriginSeries::of);
+        origin.with(core -> metrics.counters(core.counters(), OriginSeries::of));
         metrics.gauge("origin_cap_bytes_per_second", "This origin's share of the cap.", directory::originCapBytesPerS);
-        metrics.counter("origin_egress_bytes", "Bytes sent, with headers and manifests.", egressBytes::sum);
+        metrics.counter("origin_egress_bytes", "Bytes sent, with headers and manifests.", pacer::paidBytes);
+        metrics.gauge(
+                "origin_able_bytes_per_second",
+                "Its share of the cap, or less while its cores, disk or line cannot carry that.",
+                () -> Math.min(ableBytesPerS, directory.originCapBytesPerS()));
+        metrics.counter(
+                "origin_leases_shed", "Leases turned away because the machine was behind.", uploaders::turnedAway);
         metrics.counter("origin_segments_missing", "Leased segments that could be had nowhere.", reads::failedReads);
         metrics.gauge(
                 "origin_segments_lacking",
@@ -259,6 +294,5 @@ public final class OriginProcess implements AutoCloseable {
         metrics.gauge("origin_cache_bytes", "Disk that segments of in-place titles take.", cache::usedBytes);
         sources.report(admin);
         admin.health("segments", repair::problem);
-        LoopWatch.report(loop, "origin", admin);
     }
 }

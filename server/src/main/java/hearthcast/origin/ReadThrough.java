@@ -30,7 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadThrough implements SegmentStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
-    private static final int READERS = 8;
+
+    /** They check what they read, which takes cores, and they wait for the disk, which takes none. */
+    private static final int READERS = Math.max(8, Runtime.getRuntime().availableProcessors());
+
     private static final int MAX_QUEUED_READS = 8_192;
     private static final int MAX_SEARCHES = 128;
 
@@ -89,6 +92,11 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
                 });
             }
         };
+    }
+
+    @Override
+    public Backlog backlog() {
+        return readers.backlog();
     }
 
     /** How often a leased segment could be had nowhere. */

@@ -2,9 +2,7 @@ package hearthcast.role;
 
 import hearthcast.core.Env;
 import hearthcast.core.Node;
-import hearthcast.net.Exchange;
 import hearthcast.net.Loop;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** What lies between a server's cores and its sockets. Nothing does, unless a drill puts faults there. */
@@ -14,10 +12,5 @@ public interface Wiring {
     /** Makes the core exactly once, and returns the node that gets its datagrams and wakes. Called on the loop. */
     default Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
         return core.apply(real);
-    }
-
-    /** Returns what gets the origin's requests. Called on the loop. */
-    default Consumer<Exchange> uploads(Loop loop, Consumer<Exchange> uploader) {
-        return uploader;
     }
 }

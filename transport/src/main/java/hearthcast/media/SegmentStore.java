@@ -20,6 +20,15 @@ public interface SegmentStore {
         default void release(Stretch stretch) {}
     }
 
+    /** Reads that have not begun, and how long the oldest has waited. */
+    record Backlog(int waiting, long waitedUs) {
+        public static final Backlog NONE = new Backlog(0, 0);
+    }
+
+    default Backlog backlog() {
+        return Backlog.NONE;
+    }
+
     void read(long segment, Consumer<@Nullable Segment> done);
 
     /** A store on disk overrides this to read a little at a time, so that an upload needs little memory. */

@@ -18,6 +18,12 @@ public record Stretch(byte[] manifest, int segmentBytes, int end, byte[] bytes, 
         return new Stretch(whole.manifest(), size, end, whole.content(), offset, Chunks.offset(size, end) - offset);
     }
 
+    /** Without the chunks from this one on. */
+    public Stretch upTo(int chunk) {
+        int cut = Chunks.offset(segmentBytes, end) - Chunks.offset(segmentBytes, chunk);
+        return chunk >= end ? this : new Stretch(manifest, segmentBytes, chunk, bytes, offset, length - cut);
+    }
+
     /** From a relayed part: a verified manifest, and the content from chunk {@code partFirst} on. */
     public static Stretch ofPart(Segment part, int partFirst, int first, int end) {
         int size = Objects.requireNonNull(Manifest.parse(part.manifest())).size();

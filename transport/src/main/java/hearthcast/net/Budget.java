@@ -2,16 +2,13 @@ package hearthcast.net;
 
 import java.util.function.LongConsumer;
 
-/** How many bytes a box or origin may send. */
+/** How many bytes a box may send. */
 public interface Budget {
     /** Takes up to {@code wanted} bytes and returns how many may be sent now. */
     long take(long wanted, long nowUs);
 
     /** The rate that can be sustained. */
     long bytesPerS();
-
-    /** The most that can be saved up. */
-    long burstBytes();
 
     /** Nothing was waiting to be sent until now. */
     default void onIdle(long nowUs) {}
@@ -32,11 +29,6 @@ public interface Budget {
             @Override
             public long bytesPerS() {
                 return inner.bytesPerS();
-            }
-
-            @Override
-            public long burstBytes() {
-                return inner.burstBytes();
             }
 
             @Override

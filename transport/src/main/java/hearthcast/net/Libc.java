@@ -1,10 +1,12 @@
 package hearthcast.net;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,6 +16,7 @@ import org.agrona.BufferUtil;
 final class Libc {
     private static final long SIOCOUTQNSD = 0x894B;
     private static final long SIOCGSTAMP = 0x8906;
+    private static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
     static final short AF_INET = 2;
     static final short AF_INET6 = 10;
     private static final int SOCK_DGRAM_NONBLOCK_CLOEXEC = 2 | 0x800 | 0x80000;
@@ -24,6 +27,12 @@ final class Libc {
             link("recvmmsg", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle SENDMMSG =
             link("sendmmsg", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT));
+    /** It never blocks, so it may hold the collector off and read from the heap. */
+    private static final MethodHandle SEND = link(
+            "send",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT),
+            Linker.Option.critical(true));
+
     private static final MethodHandle IOCTL = link(
             "ioctl",
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
@@ -54,6 +63,16 @@ final class Libc {
     static int sendmmsg(int fd, long headers, int count) {
         try {
             return (int) SENDMMSG.invokeExact(fd, headers, count, 0);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** How many of the array's first bytes a TCP socket took; none on any error. */
+    static int send(int fd, byte[] bytes, int length) {
+        try {
+            return (int) Math.max(
+                    0, (long) SEND.invokeExact(fd, MemorySegment.ofArray(bytes), (long) length, MSG_DONTWAIT_NOSIGNAL));
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

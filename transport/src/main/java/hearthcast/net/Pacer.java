@@ -1,129 +1,121 @@
 package hearthcast.net;
 
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
-import java.util.List;
+import hearthcast.core.origin.EgressLimiter;
+import java.util.function.LongConsumer;
 
 /**
- * Divides an origin's {@link Budget} among its uploads. It finishes old ones before new ones, so that a backlog makes a
- * few late and not all. It ticks only while it has some. The loop's thread owns it.
+ * Divides the cap among the flows of all an origin's loops, a piece at a time. Thread-safe.
  *
- * <p>Unsent bytes have been paid for, yet leave all together when a partition heals. So their sum stays within the
- * burst. A flow gets a small piece at a time, and the next only when that has left; one reader that stops then holds
- * little. If stopped readers ever hold most of the room, they are aborted.
+ * <p>Bytes that are paid for and have not left, whether in a socket or on their way to it, leave all together when a
+ * partition heals or a thread wakes. So their sum stays within the burst. A flow gets its next piece only when the last
+ * has left, and pieces shrink as more flows hold one, so a reader that stops holds little.
  */
 public final class Pacer {
-    private static final long STUCK_US = 1_000_000;
-    private static final int LEAST_PIECES_PER_BURST = 8;
+    /** The limiter saves up about 10 ms of its rate, so the pacer must come by well within that. */
+    static final int TICK_US = 2_000;
 
-    /** Bytes waiting for their turn. */
-    interface Flow {
-        /** The bytes that are ready now. */
-        long remainingBytes();
+    private static final int LEAST_PIECES = 8;
 
-        /** Bytes already sent that are still waiting in buffers. */
-        long unsentBytes();
+    private final Loop clock;
+    private final EgressLimiter limiter;
+    private final LongConsumer meter;
+    private final Triage waiting = new Triage();
+    private long heldBytes;
+    private int holders;
+    private boolean ticking;
+    private long paidBytes;
 
-        /** Sends the next bytes, at most {@link #remainingBytes}. */
-        void send(int bytes);
+    /** How long the cap would have taken for all that was paid. Waiting that long is no fault of the machine's. */
+    private double paidUs;
 
-        /** The flow is stuck and in the way of others. It has been removed. */
-        void abort();
+    private volatile long lateUs;
+
+    /** @param meter told of all bytes before they are sent, by one thread at a time */
+    public Pacer(Loop clock, EgressLimiter limiter, LongConsumer meter) {
+        this.clock = clock;
+        this.limiter = limiter;
+        this.meter = meter;
     }
 
-    /** Oldest first. */
-    final List<Flow> flows = new ArrayList<>();
-
-    private final IdentityHashMap<Flow, Long> sentAtUs = new IdentityHashMap<>();
-    private final Loop loop;
-    private final Budget budget;
-    private final int tickUs;
-    private Loop.Timer timer = Loop.Timer.NONE;
-    private long dueUs = Long.MAX_VALUE;
-
-    public Pacer(Loop loop, Budget budget, int tickUs) {
-        this.loop = loop;
-        this.budget = budget;
-        this.tickUs = tickUs;
+    public synchronized void setCap(long bytesPerS) {
+        limiter.setCap(bytesPerS, Loop.nowUs());
     }
 
-    /** Adds a flow, which stays until it is removed. It is never called from within this call. */
-    void add(Flow flow) {
-        flows.addLast(flow);
-        resume();
+    public synchronized long paidBytes() {
+        return paidBytes;
     }
 
-    /** Adds a few bytes that should not wait behind a backlog. */
-    void addUrgent(Flow flow) {
-        flows.addFirst(flow);
-        resume();
+    synchronized long bytesPerS() {
+        return limiter.bytesPerS();
     }
 
-    void remove(Flow flow) {
-        flows.remove(flow);
-        sentAtUs.remove(flow);
+    /** How much longer flows have waited here than the cap explains: for late ticks, or for a full line to drain. */
+    long lateUs() {
+        return lateUs;
     }
 
-    /** A flow that had nothing to send has more now. */
-    void resume() {
-        tickIn(0);
-    }
-
-    private void tickIn(long delayUs) {
-        long atUs = Loop.nowUs() + delayUs;
-        if (atUs < dueUs) {
-            dueUs = atUs;
-            timer.cancel();
-            timer = loop.at(atUs, this::tick);
-        }
-    }
-
-    private void tick() {
-        dueUs = Long.MAX_VALUE;
-        timer = Loop.Timer.NONE;
-        long burst = budget.burstBytes();
-        long room = burst;
-        for (Flow flow : flows) {
-            room -= Math.min(burst, flow.unsentBytes());
-        }
-        long piece = Math.max(1, burst / Math.max(LEAST_PIECES_PER_BURST, 2L * flows.size()));
-        if (room < burst / 4) {
-            abortStuck();
-        }
-        serve(piece, room);
-        if (flows.stream().anyMatch(flow -> flow.remainingBytes() > 0)) {
-            tickIn(tickUs);
-        }
-    }
-
-    private void serve(long piece, long room) {
-        // One burst a tick at most, or a machine slower than its cap would never get back to its sockets.
-        long left = budget.burstBytes();
-        for (Flow flow : List.copyOf(flows)) {
-            while (flow.remainingBytes() > 0 && flow.unsentBytes() == 0) {
-                long wanted = Math.min(Math.min(piece, flow.remainingBytes()), Math.min(room, left));
-                long nowUs = Loop.nowUs();
-                long taken = wanted > 0 ? budget.take(wanted, nowUs) : 0;
-                if (taken > 0) {
-                    sentAtUs.put(flow, nowUs);
-                    flow.send((int) taken);
-                    left -= taken;
-                    room -= Math.min(taken, flow.unsentBytes());
-                }
-                if (taken == 0 || taken < wanted) {
-                    return;
-                }
-            }
-        }
-    }
-
-    private void abortStuck() {
+    /** How much of this the flow may send now. If none, it is given a piece later by {@link Turns#onPaid}. */
+    synchronized int take(Flow flow, long wantedBytes) {
+        flow.wantedBytes = wantedBytes;
         long nowUs = Loop.nowUs();
-        for (Flow flow : List.copyOf(flows)) {
-            if (flow.unsentBytes() > 0 && nowUs - sentAtUs.getOrDefault(flow, nowUs) > STUCK_US) {
-                remove(flow);
-                flow.abort();
-            }
+        int piece = waiting.wouldBeFirst(flow) ? pay(flow, nowUs) : 0;
+        if (piece == 0) {
+            waiting.add(flow, nowUs - (long) paidUs);
+            planTick();
         }
+        return piece;
+    }
+
+    /** All but so many of the flow's bytes have left. */
+    synchronized void hold(Flow flow, long bytes) {
+        holders += Long.signum(bytes) - Long.signum(flow.heldBytes);
+        heldBytes += bytes - flow.heldBytes;
+        flow.heldBytes = bytes;
+    }
+
+    synchronized void remove(Flow flow) {
+        waiting.remove(flow);
+        hold(flow, 0);
+    }
+
+    /** Whether unsent bytes take most of the room. */
+    synchronized boolean isClogged() {
+        return heldBytes > limiter.burstBytes() * 3 / 4;
+    }
+
+    private int pay(Flow flow, long nowUs) {
+        long room = limiter.burstBytes() - heldBytes;
+        int piece = (int) Math.min(flow.wantedBytes, Math.max(1, room / Math.max(LEAST_PIECES, 2L * holders)));
+        if (piece > room || !limiter.tryTake(piece, nowUs)) {
+            return 0;
+        }
+        hold(flow, piece);
+        paidBytes += piece;
+        paidUs += piece * 1e6 / (double) limiter.bytesPerS();
+        meter.accept(piece);
+        return piece;
+    }
+
+    private void planTick() {
+        if (!ticking && !waiting.isEmpty()) {
+            ticking = true;
+            clock.after(TICK_US, this::tick);
+        }
+    }
+
+    private synchronized void tick() {
+        long nowUs = Loop.nowUs();
+        while (!waiting.isEmpty()) {
+            Flow flow = waiting.first();
+            int piece = pay(flow, nowUs);
+            if (piece == 0) {
+                break;
+            }
+            waiting.remove(flow);
+            flow.turns.onPaid(flow, piece);
+        }
+        lateUs = waiting.lateUs(nowUs - (long) paidUs);
+        ticking = false;
+        planTick();
     }
 }

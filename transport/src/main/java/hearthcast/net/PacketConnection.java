@@ -1,10 +1,11 @@
 package hearthcast.net;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
@@ -16,20 +17,19 @@ import org.agrona.concurrent.UnsafeBuffer;
  * What both ends of a connection to an origin share: packets, each after its length. A bad peer costs its connection,
  * and a bug stops the loop.
  *
- * <p>Both ends close with a reset. A connection serves one lease, and orderly closes would fill the kernel's table of
- * TIME_WAIT entries at a few thousand leases a second.
+ * <p>Both ends close with a reset, which discards what is unsent and leaves nothing in the kernel's table of TIME_WAIT
+ * entries.
  */
 abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     final Loop loop;
     final Channel channel;
-    private Loop.Timer deadline = Loop.Timer.NONE;
 
     PacketConnection(Loop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
     }
 
-    /** Frames are made here, not in the pipeline, because the pacer has to count every byte before it goes out. */
+    /** Frames are not made in the pipeline, because the pacer has to count every byte before it goes out. */
     static byte[] frame(DirectBuffer packet) {
         byte[] frame = new byte[Short.BYTES + packet.capacity()];
         ByteBuffer.wrap(frame).putShort((short) packet.capacity());
@@ -40,7 +40,10 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The whole buffer should be a packet. It is valid only during the call. */
     abstract void onFrame(DirectBuffer frame);
 
-    /** The connection has ended, for any reason. Called once, and never from within {@link #drop}. */
+    /** The connection is ending, for any reason. Called once, perhaps from within {@link #drop} or {@link #write}. */
+    abstract void onClosing();
+
+    /** Called after that, and never from within another call. */
     abstract void onGone();
 
     final void watch(int longestPacket) {
@@ -49,24 +52,43 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
                         new LengthFieldBasedFrameDecoder(Short.BYTES + longestPacket, 0, Short.BYTES, 0, Short.BYTES),
                         this);
         channel.closeFuture().addListener(_ -> {
-            deadline.cancel();
+            onClosing();
             loop.execute(this::onGone);
         });
     }
 
-    final void write(byte[] bytes, int offset, int length) {
-        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes, offset, length), channel.voidPromise());
+    /** Copies the array's first bytes. Ignored once the connection is gone. */
+    final void write(byte[] bytes, int length) {
+        if (!channel.isActive()) {
+            return;
+        }
+        // Straight from the array, which spares a copy. Netty waits for room for the rest, and finds any error.
+        int sent = channel instanceof UnixChannel unix && queuedBytes() == 0
+                ? Libc.send(unix.fd().intValue(), bytes, length)
+                : 0;
+        if (sent < length) {
+            ByteBuf rest = channel.alloc().ioBuffer(length - sent).writeBytes(bytes, sent, length - sent);
+            var _ = channel.writeAndFlush(rest, channel.voidPromise());
+        }
     }
 
-    final void dropAfter(long delayUs) {
-        deadline.cancel();
-        deadline = channel.isOpen() ? loop.after(delayUs, this::drop) : Loop.Timer.NONE;
+    /** Bytes that were written and have not left this machine. */
+    final long unsentBytes() {
+        return queuedBytes()
+                + (channel.isOpen() && channel instanceof UnixChannel unix
+                        ? Libc.unsentBytes(unix.fd().intValue())
+                        : 0);
     }
 
     final void drop() {
         if (channel.isRegistered()) {
             var _ = channel.close();
         }
+    }
+
+    private long queuedBytes() {
+        ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+        return queued == null || queued.isEmpty() ? 0 : queued.totalPendingWriteBytes();
     }
 
     @Override

@@ -31,8 +31,7 @@ public final class Rate implements Budget {
         return bytesPerS;
     }
 
-    @Override
-    public long burstBytes() {
+    private long burstBytes() {
         return (long) Math.ceil((double) bytesPerS * CATCH_UP_S);
     }
 

@@ -1,182 +1,174 @@
 package hearthcast.net;
 
-import hearthcast.core.transfer.Source;
-import hearthcast.media.SegmentStore;
-import hearthcast.media.Slice;
-import hearthcast.media.UploadBytes;
-import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
-import hearthcast.net.seal.Proof;
 import hearthcast.net.seal.SourceEnd;
-import java.util.function.Consumer;
+import io.netty.channel.Channel;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves an origin's requests: the core admits, the store reads, the pacer sends, and the holder's proof goes back to
- * the core. The loop's thread owns it.
+ * One loop's share of an origin's connections. Each carries one request at a time. The loop's thread owns it.
+ *
+ * <p>When the table is full, the connection that has been idle longest makes room, so idle connections cannot keep
+ * holders out.
  */
-public final class Uploader implements Consumer<Exchange> {
-    /** How long a holder that was turned away has to read the answer and close. */
-    private static final long TURNED_AWAY_PATIENCE_US = 1_000_000;
+final class Uploader {
+    private static final long IDLE_US = OriginDialer.KEEP_US * 3 / 2;
+    private static final long SWEEP_EVERY_US = 1_000_000;
+    private static final int LONGEST_REQUEST_BYTES = 256;
 
-    private static final byte[] EMPTY = {};
+    /** An empty frame. It is not sealed, since whoever could forge it could as well reset the connection. */
+    private static final byte[] REFUSAL = new byte[Short.BYTES];
 
-    private final Loop loop;
-    private final Source source;
-    private final SegmentStore store;
-    private final Pacer pacer;
-    private final int headDivisor;
+    final Turns turns;
+    private final Uploaders all;
+    private final int maxConnections;
+    private final SequencedMap<Holder, Long> idleSinceUs = new LinkedHashMap<>();
+    private int connections;
 
-    /** @param headDivisor 1, unless segments and rates are scaled down: all but content then costs that much less */
-    public Uploader(Loop loop, Source source, SegmentStore store, Pacer pacer, int headDivisor) {
-        this.loop = loop;
-        this.source = source;
-        this.store = store;
-        this.pacer = pacer;
-        this.headDivisor = headDivisor;
+    Uploader(Turns turns, Uploaders all, int maxConnections) {
+        this.turns = turns;
+        this.all = all;
+        this.maxConnections = maxConnections;
+        turns.loop.execute(this::sweep);
     }
 
-    @Override
-    public void accept(Exchange exchange) {
-        SourceEnd keys = exchange.authenticate(source);
-        if (keys == null) {
-            exchange.reset();
+    /** The channel is registered with this loop. */
+    void accept(Channel channel) {
+        if (connections >= maxConnections) {
+            dropIdlest();
+        }
+        if (connections >= maxConnections) {
+            var _ = channel.close();
         } else {
-            new Response(exchange, keys).start();
+            connections++;
+            Holder holder = new Holder(channel);
+            holder.onAnswered();
+            holder.watch(LONGEST_REQUEST_BYTES);
         }
     }
 
-    private final class Response implements Pacer.Flow, UploadBytes.Listener {
-        private final Exchange exchange;
-        private final SourceEnd keys;
-        private Source.@Nullable Upload upload;
-        private @Nullable UploadBytes bytes;
-        private boolean paced;
-        private boolean over;
+    void dropIdlest() {
+        if (!idleSinceUs.isEmpty()) {
+            idleSinceUs.pollFirstEntry().getKey().drop();
+        }
+    }
 
-        private byte[] frame = EMPTY;
-        private int cost;
-        private int paid;
+    private void sweep() {
+        while (!idleSinceUs.isEmpty() && Loop.nowUs() - idleSinceUs.firstEntry().getValue() > IDLE_US) {
+            dropIdlest();
+        }
+        turns.loop.after(SWEEP_EVERY_US, this::sweep);
+    }
 
-        Response(Exchange exchange, SourceEnd keys) {
-            this.exchange = exchange;
-            this.keys = keys;
+    /** One home's connection. */
+    final class Holder extends PacketConnection {
+        private @Nullable Flow answer;
+
+        Holder(Channel channel) {
+            super(turns.loop, channel);
         }
 
-        void start() {
-            SourceEnd.Ask ask = keys.ask();
-            upload = source.open(ask.ticket(), ask.first(), ask.end(), this::cutOff);
-            exchange.onClosed(this::onClosed);
-            if (over) {
+        @Override
+        void onFrame(DirectBuffer frame) {
+            if (answer != null) {
+                turns.poll(answer);
+            }
+            if (answer != null && !answer.isOver()) {
+                drop();
+            } else if (all.turnsAway(turns)) {
+                turnAway();
+            } else {
+                serve(frame);
+            }
+        }
+
+        private void serve(DirectBuffer frame) {
+            Packet packet = Packet.read(frame, frame.capacity());
+            SourceEnd keys = packet == null ? null : SourceEnd.accept(packet, all.source);
+            if (keys == null) {
+                drop();
                 return;
             }
-            if (upload == null) {
-                onMissing();
-            } else {
-                SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
-                bytes = new UploadBytes(reader, ask.end(), loop, this);
-                bytes.start();
+            idleSinceUs.remove(this);
+            Response response = new Response(turns, this, keys, all.headDivisor);
+            answer = response;
+            response.start(all.source, all.store);
+        }
+
+        /** It counts as idle from now, so that a refusal that is never read does not keep the connection. */
+        void turnAway() {
+            onAnswered();
+            answer = new Refusal();
+            turns.offer(answer);
+        }
+
+        void onAnswered() {
+            answer = null;
+            if (channel.isOpen()) {
+                idleSinceUs.putLast(this, Loop.nowUs());
             }
         }
 
         @Override
-        public void onMore() {
-            if (remainingBytes() > 0) {
-                return;
-            }
-            sealNext();
-            if (paced) {
-                pacer.resume();
-            } else {
-                paced = true;
-                pacer.add(this);
-            }
+        void onClosing() {
+            connections--;
+            idleSinceUs.remove(this);
         }
 
         @Override
-        public void onMissing() {
-            endUpload(Proof.NONE);
-            load(keys.lastWord(Kind.REFUSED), 0);
-            pacer.addUrgent(this);
-            loop.after(TURNED_AWAY_PATIENCE_US, this::cutOff);
-        }
-
-        @Override
-        public void onFailed() {
-            abort();
-        }
-
-        @Override
-        public void abort() {
-            cutOff();
-            endUpload(Proof.NONE);
-        }
-
-        @Override
-        public long remainingBytes() {
-            return (long) cost - paid;
-        }
-
-        @Override
-        public long unsentBytes() {
-            return exchange.unsentBytes();
-        }
-
-        @Override
-        public void send(int amount) {
-            int from = sentOfFrame();
-            paid += amount;
-            exchange.send(frame, from, sentOfFrame() - from);
-            if (paid == cost) {
-                sealNext();
+        void onGone() {
+            if (answer != null) {
+                answer.abort();
             }
         }
 
-        private int sentOfFrame() {
-            return (int) ((long) frame.length * paid / cost);
-        }
+        private final class Refusal extends Flow {
+            private int leftBytes = REFUSAL.length;
+            private boolean over;
 
-        private void sealNext() {
-            Slice slice = bytes == null ? null : bytes.take(Packet.MAX_DATA_BYTES);
-            if (bytes != null && slice != null) {
-                load(keys.data(slice, false), slice.isManifest() ? 0 : slice.length());
-                bytes.releaseBefore(slice.endPosition());
+            Refusal() {
+                super(Uploader.this.turns);
             }
-        }
 
-        private void load(DirectBuffer packet, int contentBytes) {
-            frame = PacketConnection.frame(packet);
-            cost = contentBytes + Math.ceilDiv(frame.length - contentBytes, headDivisor);
-            paid = 0;
-        }
-
-        private void onClosed(Proof proof) {
-            stop();
-            endUpload(proof);
-        }
-
-        private void cutOff() {
-            if (!over) {
-                stop();
-                exchange.reset();
+            @Override
+            boolean isRefusal() {
+                return true;
             }
-        }
 
-        private void stop() {
-            over = true;
-            paid = cost;
-            if (bytes != null) {
-                bytes.close();
+            @Override
+            long readyBytes() {
+                return leftBytes;
             }
-            pacer.remove(this);
-        }
 
-        private void endUpload(Proof proof) {
-            Source.Upload open = upload;
-            upload = null;
-            if (open != null) {
-                open.end(proof.bytes(), proof.proof());
+            @Override
+            void send(int bytes) {
+                leftBytes -= bytes;
+                write(REFUSAL, bytes);
+            }
+
+            @Override
+            long unsentBytes() {
+                return Holder.this.unsentBytes();
+            }
+
+            @Override
+            void onCaughtUp() {
+                over = true;
+            }
+
+            @Override
+            void abort() {
+                over = true;
+                drop();
+                turns.remove(this);
+            }
+
+            @Override
+            boolean isOver() {
+                return over;
             }
         }
     }

@@ -3,6 +3,9 @@ package hearthcast.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Node;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.transfer.Source;
 import io.netty.channel.epoll.Epoll;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -36,7 +39,21 @@ class BusyLoopTest {
         List<Socket> holders = new ArrayList<>();
         CompletableFuture<Boolean> allWaiting = new CompletableFuture<>();
         try (Loop loop = new Loop("test", failures::add, epoll && Epoll.isAvailable());
-                Endpoint source = Endpoint.bind(loop, Addresses.LOOPBACK, WAITING, _ -> seenAt.add(progress))) {
+                Endpoint source = Endpoint.bind(loop, Addresses.LOOPBACK)) {
+            Source refusing = new Source() {
+                @Override
+                public Secret secret(Ticket presented) {
+                    seenAt.add(progress);
+                    return null;
+                }
+
+                @Override
+                public Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
+                    return null;
+                }
+            };
+            Pacer pacer = new Pacer(loop, new EgressLimiter(0, 0), _ -> {});
+            source.serve(new Uploaders(List.of(loop), refusing, (_, done) -> done.accept(null), pacer, WAITING, 1));
             try {
                 loop.execute(() -> {
                     allWaiting.join();

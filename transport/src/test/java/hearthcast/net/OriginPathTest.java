@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.Address;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transfer.End;
-import hearthcast.net.seal.Proof;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -30,37 +29,79 @@ class OriginPathTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aSegmentArrivesAndItsProofGoesBack(boolean epoll) throws Exception {
+    void aSegmentArrivesAndItsUploadEndsUnasked(boolean epoll) throws Exception {
         try (Rig rig = serving(epoll, FAST)) {
             Rig.Fetch fetch = rig.fetch(KEY, 0, 32);
             assertThat(fetch.end()).isEqualTo(End.COMPLETE);
             assertThat(rig.loop.call(fetch.assembly()::segment).content()).isEqualTo(SEGMENT.content());
-            assertThat(rig.proofs).isEmpty();
-
-            rig.loop.run(() -> fetch.transfer().close(2_000_000, -5));
-            assertThat(Rig.next(rig.proofs)).isEqualTo(new Proof(2_000_000, -5));
+            Rig.next(rig.ended);
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aProofGetsThroughWhileTheSourceIsStillSending(boolean epoll) throws Exception {
+    void aHolderThatHasEnoughStopsTheSourceAndDoesNotKeepTheConnection(boolean epoll) throws Exception {
         try (Rig rig = serving(epoll, 1_000_000)) {
             Rig.Fetch fetch = rig.fetch(KEY, 3, 32);
             rig.loop.run(() -> fetch.transfer().shorten(5));
             assertThat(fetch.end()).isEqualTo(End.COMPLETE);
             rig.loop.run(() -> fetch.transfer().close(fetch.transfer().verifiedBytes(), 9));
-            assertThat(Rig.next(rig.proofs)).isEqualTo(new Proof(125_000, 9));
+            Rig.next(rig.ended);
+            assertThat(rig.loop.call(fetch.transfer()::verifiedBytes)).isEqualTo(125_000);
+            assertThat(keepsConnection(rig)).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneConnectionCarriesTransfersAndRefusalsInTurn(boolean epoll) throws Exception {
+        try (Rig rig = serving(epoll, FAST)) {
+            assertThat(rig.fetch(KEY, 0, 1).end()).isEqualTo(End.COMPLETE);
+            rig.endpoint.close();
+            for (int chunk = 1; chunk < 32; chunk++) {
+                rig.admits = chunk % 3 != 0;
+                Rig.Fetch fetch = rig.fetch(KEY, chunk, 32);
+                assertThat(fetch.end()).isEqualTo(rig.admits ? End.COMPLETE : End.TURNED_AWAY);
+                rig.loop.run(() -> fetch.transfer().close(1, 1));
+            }
         }
     }
 
     @Test
-    void aHolderThatLeavesWithoutProofFreesTheSlot() throws Exception {
+    void aKeptConnectionThatTheOriginHasDroppedIsReplacedUnnoticed() throws Exception {
+        try (Rig rig = serving(true, FAST)) {
+            assertThat(rig.fetch(KEY, 0, 1).end()).isEqualTo(End.COMPLETE);
+            Rig.next(rig.ended);
+            Uploader uploader = rig.uploaders.uploaders.getFirst();
+            // The holder's thread is kept from hearing of the reset until it has asked.
+            Rig.Fetch fetch = rig.loop.call(() -> {
+                uploader.turns.loop.run(uploader::dropIdlest);
+                assertThat(keepsConnection(rig)).isTrue();
+                return rig.fetch(KEY, 0, 32);
+            });
+            assertThat(fetch.end()).isEqualTo(End.COMPLETE);
+        }
+    }
+
+    @Test
+    void aSecondRequestBeforeTheFirstIsAnsweredCostsTheConnection() throws Exception {
+        try (Rig rig = serving(true, SLOW);
+                Socket socket = rig.connect()) {
+            socket.getOutputStream().write(Rig.request(KEY));
+            socket.getOutputStream().write(Rig.request(KEY));
+            assertThat(bytesUntilClosed(socket)).isLessThan(SEGMENT.content().length);
+            Rig.next(rig.ended);
+            assertThat(rig.cutOffs).hasSize(1);
+        }
+    }
+
+    @Test
+    void aHolderThatLeavesFreesTheSlot() throws Exception {
         try (Rig rig = serving(true, SLOW)) {
             Rig.Fetch fetch = rig.fetch(KEY, 0, 32);
             Rig.next(rig.cutOffs);
             rig.loop.run(() -> fetch.transfer().close(0, 0));
-            assertThat(Rig.next(rig.proofs)).isEqualTo(Proof.NONE);
+            Rig.next(rig.ended);
             assertThat(fetch.ended()).isNotDone();
         }
     }
@@ -73,14 +114,15 @@ class OriginPathTest {
             assertThat(cut.end()).isEqualTo(End.BROKEN);
 
             assertThat(rig.fetch(KEY + 1, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
-            assertThat(Rig.next(rig.proofs)).isEqualTo(Proof.NONE);
+            Rig.next(rig.ended);
 
             rig.admits = false;
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
 
             rig.endpoint.close();
+            rig.senders.forEach(Loop::close);
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.BROKEN);
-            assertThat(rig.proofs).isEmpty();
+            assertThat(rig.ended).isEmpty();
         }
     }
 
@@ -123,14 +165,25 @@ class OriginPathTest {
             String port = ":%04X ".formatted(Address.port(rig.endpoint.address()));
             long before = timeWaits(port);
             for (int i = 0; i < 50; i++) {
-                Rig.Fetch fetch = rig.fetch(KEY, 0, 1);
+                // Every other connection is ended by the holder, in mid-transfer, and the rest by the origin.
+                int end = i % 2 == 0 ? 1 : 32;
+                Rig.Fetch fetch = rig.loop.call(() -> {
+                    Rig.Fetch begun = rig.fetch(KEY, 0, end);
+                    begun.transfer().shorten(1);
+                    begun.ended().thenRun(() -> begun.transfer().close(1, 1));
+                    return begun;
+                });
                 assertThat(fetch.end()).isEqualTo(End.COMPLETE);
-                int proven = i % 2;
-                rig.loop.run(() -> fetch.transfer().close(proven, 1));
-                Rig.next(rig.proofs);
+                Rig.next(rig.ended);
+                Uploader uploader = rig.uploaders.uploaders.getFirst();
+                uploader.turns.loop.run(uploader::dropIdlest);
             }
             assertThat(timeWaits(port)).isLessThanOrEqualTo(before);
         }
+    }
+
+    private static boolean keepsConnection(Rig rig) {
+        return rig.loop.call(() -> rig.dialer.keeps(rig.endpoint.address()));
     }
 
     private static long timeWaits(String port) throws IOException {

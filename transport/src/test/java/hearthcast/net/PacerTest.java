@@ -4,7 +4,6 @@ import static hearthcast.media.TestSegments.segment;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Transfer.End;
 import hearthcast.media.Manifest;
 import hearthcast.media.TestSegments;
@@ -30,7 +29,7 @@ class PacerTest {
     @Test
     void theOriginFinishesOldTransfersFirstAndStaysUnderItsCapInEverySecond() throws Exception {
         List<Sent> egress = new CopyOnWriteArrayList<>();
-        try (Rig rig = origin(bytes -> egress.add(new Sent(Loop.nowUs(), bytes)))) {
+        try (Rig rig = origin(3, bytes -> egress.add(new Sent(Loop.nowUs(), bytes)))) {
             rig.segments.put(KEY, segment(KEY, 1_000_000));
             List<Rig.Fetch> fetches = new ArrayList<>();
             for (int i = 0; i < 3; i++) {
@@ -59,7 +58,7 @@ class PacerTest {
     void everyByteThatLeavesIsCountedAndNoneIsInTheClear() throws Exception {
         LongAdder counted = new LongAdder();
         ByteArrayOutputStream heard = new ByteArrayOutputStream();
-        try (Rig rig = origin(counted::add);
+        try (Rig rig = origin(1, counted::add);
                 Socket holder = rig.connect()) {
             rig.segments.put(
                     KEY, TestSegments.SIGNER.sign(KEY, "film".repeat(25_000).getBytes(ISO_8859_1)));
@@ -78,17 +77,18 @@ class PacerTest {
     @EnabledOnOs(OS.LINUX)
     void readersThatStopHoldAtMostTheBurstAndDoNotBlockOthers() throws Exception {
         List<Socket> stopped = new ArrayList<>();
-        try (Rig rig = origin(_ -> {})) {
+        try (Rig rig = origin(1, _ -> {})) {
             rig.segments.put(KEY, segment(KEY, 1_000_000));
             for (int i = 0; i < Rig.MAX_CONNECTIONS - 1; i++) {
                 stopped.add(rig.connect());
                 stopped.getLast().getOutputStream().write(Rig.request(KEY));
             }
             Rig.Fetch healthy = rig.fetch(KEY, 0, 32);
+            Turns turns = rig.uploaders.uploaders.getFirst().turns;
             long mostUnsent = 0;
             while (!healthy.ended().isDone()) {
-                long unsent = rig.loop.call(() -> rig.pacer.flows.stream()
-                        .mapToLong(Pacer.Flow::unsentBytes)
+                long unsent = turns.loop.call(() -> turns.drainingSinceUs.keySet().stream()
+                        .mapToLong(Flow::unsentBytes)
                         .sum());
                 mostUnsent = Math.max(mostUnsent, unsent);
                 Thread.sleep(2);
@@ -102,8 +102,7 @@ class PacerTest {
         }
     }
 
-    private static Rig origin(LongConsumer meter) {
-        Budget cap = new CapBudget(new EgressLimiter(CAP, Loop.nowUs()));
-        return new Rig(true, loop -> new Pacer(loop, cap.metered(meter), 2_000));
+    private static Rig origin(int loops, LongConsumer meter) {
+        return new Rig(true, loops, Rig.MAX_CONNECTIONS, CAP, meter);
     }
 }

@@ -5,14 +5,15 @@ import static hearthcast.media.TestSegments.ticket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.media.SegmentStore;
 import hearthcast.media.TestSegments;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.seal.HolderEnd;
-import hearthcast.net.seal.Proof;
 import hearthcast.net.seal.Salts;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -24,11 +25,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** An origin that admits everyone, and a holder, on one loop with real sockets between them. */
-final class Rig implements Source, AutoCloseable {
+/** An origin that admits everyone, and a holder, with real sockets between them. */
+final class Rig implements Source, SegmentStore, AutoCloseable {
     static final int MAX_CONNECTIONS = 16;
     static final int PATIENCE_S = 20;
 
@@ -41,21 +46,28 @@ final class Rig implements Source, AutoCloseable {
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     final Map<Long, Segment> segments = new ConcurrentHashMap<>();
     final BlockingQueue<Runnable> cutOffs = new LinkedBlockingQueue<>();
-    final BlockingQueue<Proof> proofs = new LinkedBlockingQueue<>();
+    final BlockingQueue<Ticket> ended = new LinkedBlockingQueue<>();
     final Loop loop;
-    final Pacer pacer;
+    final List<Loop> senders;
+    final Uploaders uploaders;
     final Endpoint endpoint;
+    final OriginDialer dialer;
     volatile boolean admits = true;
+    volatile SegmentStore.Backlog backlog = SegmentStore.Backlog.NONE;
 
-    Rig(boolean epoll, Function<Loop, Pacer> pacing) {
-        loop = new Loop("rig", failures::add, epoll && Epoll.isAvailable());
-        pacer = pacing.apply(loop);
-        Uploader uploader = new Uploader(loop, this, (key, done) -> done.accept(segments.get(key)), pacer, 1);
-        endpoint = Endpoint.bind(loop, Addresses.LOOPBACK, MAX_CONNECTIONS, uploader);
+    Rig(boolean epoll, int senders, int maxConnections, long capBytesPerS, LongConsumer meter) {
+        Supplier<Loop> loops = () -> new Loop("rig", failures::add, epoll && Epoll.isAvailable());
+        loop = loops.get();
+        this.senders = Stream.generate(loops).limit(senders).toList();
+        Pacer pacer = new Pacer(loop, new EgressLimiter(capBytesPerS, Loop.nowUs()), meter);
+        uploaders = new Uploaders(this.senders, this, this, pacer, maxConnections, 1);
+        endpoint = Endpoint.bind(loop, Addresses.LOOPBACK);
+        endpoint.serve(uploaders);
+        dialer = new OriginDialer(loop, new Semaphore(maxConnections));
     }
 
     static Rig atRate(boolean epoll, long bytesPerS) {
-        return new Rig(epoll, loop -> new Pacer(loop, new Rate(bytesPerS), 2_000));
+        return new Rig(epoll, 1, MAX_CONNECTIONS, bytesPerS, _ -> {});
     }
 
     static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
@@ -75,15 +87,25 @@ final class Rig implements Source, AutoCloseable {
             return null;
         }
         cutOffs.add(cutOff);
-        return (bytes, proof) -> proofs.add(new Proof(bytes, proof));
+        return (_, _) -> ended.add(ticket);
+    }
+
+    @Override
+    public void read(long key, Consumer<Segment> done) {
+        done.accept(segments.get(key));
+    }
+
+    @Override
+    public Backlog backlog() {
+        return backlog;
     }
 
     Fetch fetch(long key, int first, int end) {
         return loop.call(() -> {
-            Assembly assembly = new VerifyingTransport(new OriginDialer(loop), VERIFIER).assemble(key);
-            CompletableFuture<Transfer.End> ended = new CompletableFuture<>();
-            Transfer transfer = assembly.fetch(endpoint.address(), ticket(key), first, end, ended::complete);
-            return new Fetch(assembly, transfer, ended);
+            Assembly assembly = new VerifyingTransport(dialer, VERIFIER).assemble(key);
+            CompletableFuture<Transfer.End> over = new CompletableFuture<>();
+            Transfer transfer = assembly.fetch(endpoint.address(), ticket(key), first, end, over::complete);
+            return new Fetch(assembly, transfer, over);
         });
     }
 
@@ -103,6 +125,7 @@ final class Rig implements Source, AutoCloseable {
     @Override
     public void close() {
         endpoint.close();
+        senders.forEach(Loop::close);
         loop.close();
         assertThat(failures).isEmpty();
     }

@@ -24,11 +24,9 @@ import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.TokenCache;
 import hearthcast.harness.world.ViewerDriver;
 import hearthcast.harness.world.World;
-import hearthcast.media.Dialer;
 import hearthcast.net.Addresses;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
-import hearthcast.net.OriginDialer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +62,6 @@ final class Lane implements ViewerDriver.Stage {
     private final int[] homes;
     private final Loop loop;
     private final DelayLine timers;
-    private final Dialer origins;
     private final DatagramSocket socket;
     private final Recorder recorder;
     private final LeaseLog leases;
@@ -86,7 +83,6 @@ final class Lane implements ViewerDriver.Stage {
         world = rig.world();
         loop = new Loop("lane-" + number);
         timers = new DelayLine(loop);
-        origins = new OriginDialer(loop);
         recorder = CsvRecorder.buffered(rig.dir().out(), plan.label("lane" + number), plan.run(world));
         leases = new LeaseLog(recorder);
         directory = new Listing(
@@ -235,10 +231,6 @@ final class Lane implements ViewerDriver.Stage {
 
     DatagramPaths paths() {
         return fleet.paths();
-    }
-
-    Dialer origins() {
-        return origins;
     }
 
     Recorder recorder() {

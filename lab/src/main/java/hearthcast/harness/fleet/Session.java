@@ -19,11 +19,13 @@ import hearthcast.media.SegmentStore;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
+import hearthcast.net.OriginDialer;
 import hearthcast.net.Rate;
 import hearthcast.net.peer.PeerPath;
 import hearthcast.net.peer.Supply;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class Session implements Node {
     /** About what a frozen process's socket buffer holds. */
     private static final int FROZEN_DATAGRAMS = 256;
+
+    /** For all homes of a process, which has 20,000 descriptors and must leave each home one for a transfer. */
+    private static final Semaphore IDLE_CONNECTIONS = new Semaphore(7_000);
 
     private final Lane lane;
     private final int home;
@@ -48,6 +53,8 @@ final class Session implements Node {
     private final Home core;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>(1);
     private final PeerPath path;
+    private @Nullable OriginDialer origins;
+    private int originsRebinds;
     private boolean frozen;
     private boolean over;
 
@@ -89,6 +96,15 @@ final class Session implements Node {
 
     Dialer peers() {
         return path;
+    }
+
+    /** Kept connections do not survive the router's rebinding. */
+    OriginDialer origins() {
+        if (origins == null || originsRebinds != rebinds()) {
+            origins = new OriginDialer(lane.loop(), IDLE_CONNECTIONS);
+            originsRebinds = rebinds();
+        }
+        return origins;
     }
 
     long sendingTakesUs(int bytes) {

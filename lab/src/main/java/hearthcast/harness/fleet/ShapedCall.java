@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One transfer's path, seen from its holder, behind the world's bottlenecks.
  *
- * <p>A box's packets meet distance and loss on the {@link HomeWire}. An origin's connection is real, so its two round
+ * <p>A box's packets meet distance and loss on the {@link HomeWire}. An origin's connection is real, so its round
  * trips are taken here, before dialling; and while the holder is frozen or cut off, everything in either direction
  * waits in order, as it would in TCP's buffers.
  */
@@ -49,10 +49,12 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         if (!lane.isOpenForTransfers()) {
             return;
         }
-        Dialer dialer = isCentral ? lane.origins() : session.peers();
+        Dialer dialer = isCentral ? session.origins() : session.peers();
         Runnable connect = () -> connect(path -> dialer.dial(address, ticket, first, end, path));
         if (isCentral) {
-            lane.timers().after(2L * rttUs + (lane.paths().loses() ? LOST_SYN_US : 0), () -> inTurn(connect));
+            long handshakeUs =
+                    session.origins().keeps(address) ? 0 : rttUs + (lane.paths().loses() ? LOST_SYN_US : 0);
+            lane.timers().after(handshakeUs + rttUs, () -> inTurn(connect));
         } else {
             connect.run();
         }

@@ -24,11 +24,11 @@ final class Gcm {
         }
     }
 
-    /** Puts the encrypted body after the packet's clear part, and returns the packet's length. */
-    int seal(SecretKey key, int number, byte[] packet, int clearBytes, ByteBuffer body) {
+    /** Encrypts in place what follows the clear part of the packet at {@code at}, and returns its length with the tag. */
+    int seal(SecretKey key, int number, byte[] into, int at, int clearBytes, int bodyBytes) {
         try {
-            begin(Cipher.ENCRYPT_MODE, key, number, packet, clearBytes);
-            return clearBytes + cipher.doFinal(body.array(), 0, body.position(), packet, clearBytes);
+            begin(Cipher.ENCRYPT_MODE, key, number, into, at, clearBytes);
+            return clearBytes + cipher.doFinal(into, at + clearBytes, bodyBytes, into, at + clearBytes);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
@@ -37,7 +37,7 @@ final class Gcm {
     /** False if the packet was not sealed under this key. */
     boolean open(SecretKey key, int number, ByteBuffer packet, int clearBytes, ByteBuffer body) {
         try {
-            begin(Cipher.DECRYPT_MODE, key, number, packet.array(), clearBytes);
+            begin(Cipher.DECRYPT_MODE, key, number, packet.array(), 0, clearBytes);
             body.clear().limit(cipher.doFinal(packet.array(), clearBytes, packet.limit() - clearBytes, body.array()));
             return true;
         } catch (AEADBadTagException forged) {
@@ -47,10 +47,10 @@ final class Gcm {
         }
     }
 
-    private void begin(int mode, SecretKey key, int number, byte[] packet, int clearBytes)
+    private void begin(int mode, SecretKey key, int number, byte[] packet, int at, int clearBytes)
             throws GeneralSecurityException {
         nonce.putInt(NONCE_BYTES - Integer.BYTES, number);
         cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.array()));
-        cipher.updateAAD(packet, 0, clearBytes);
+        cipher.updateAAD(packet, at, clearBytes);
     }
 }

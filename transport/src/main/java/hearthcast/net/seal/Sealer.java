@@ -17,8 +17,6 @@ final class Sealer {
 
     private static final class Scratch {
         final byte[] bytes = new byte[Packet.MAX_BYTES];
-        final ByteBuffer packet = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        final ByteBuffer body = ByteBuffer.allocate(Packet.MAX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         final UnsafeBuffer view = new UnsafeBuffer(0, 0);
         final Gcm gcm = new Gcm();
     }
@@ -56,10 +54,17 @@ final class Sealer {
     /** The whole buffer is the packet, valid until the thread seals another. */
     DirectBuffer seal(Kind kind, long saltOrToken, Consumer<ByteBuffer> body) {
         Scratch scratch = SCRATCH.get();
+        scratch.view.wrap(scratch.bytes, 0, seal(kind, saltOrToken, body, scratch.bytes, 0));
+        return scratch.view;
+    }
+
+    /** Puts the packet at {@code at}, and returns its length. */
+    int seal(Kind kind, long saltOrToken, Consumer<ByteBuffer> body, byte[] into, int at) {
         int number = next;
         next = Math.incrementExact(next);
-        ByteBuffer packet = scratch.packet
-                .clear()
+        ByteBuffer packet = ByteBuffer.wrap(into)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .position(at)
                 .putLong(~(kind.isFromHolder() ? ticket.box() : ticket.holder()))
                 .putLong(transfer)
                 .put((byte) (Packet.FIRST_CODE + kind.ordinal()))
@@ -68,9 +73,8 @@ final class Sealer {
         if (kind == Kind.OPEN) {
             packet.put(ticket.toBytes());
         }
-        body.accept(scratch.body.clear());
-        int length = scratch.gcm.seal(key, number, scratch.bytes, packet.position(), scratch.body);
-        scratch.view.wrap(scratch.bytes, 0, length);
-        return scratch.view;
+        int bodyAt = packet.position();
+        body.accept(packet);
+        return SCRATCH.get().gcm.seal(key, number, into, at, bodyAt - at, packet.position() - bodyAt);
     }
 }

@@ -81,10 +81,16 @@ public final class SourceEnd {
     }
 
     public DirectBuffer data(Slice slice, boolean endsBurst) {
-        return sealer.seal(
-                endsBurst ? Kind.LAST_DATA : Kind.DATA,
-                sealer.salt(),
-                body -> body.putInt(slice.position()).put(slice.bytes(), slice.offset(), slice.length()));
+        return sealer.seal(endsBurst ? Kind.LAST_DATA : Kind.DATA, sealer.salt(), body -> put(slice, body));
+    }
+
+    /** Puts the packet at {@code at}, and returns its length. */
+    public int data(Slice slice, boolean isLast, byte[] into, int at) {
+        return sealer.seal(isLast ? Kind.LAST_DATA : Kind.DATA, sealer.salt(), body -> put(slice, body), into, at);
+    }
+
+    private static void put(Slice slice, ByteBuffer body) {
+        body.putInt(slice.position()).put(slice.bytes(), slice.offset(), slice.length());
     }
 
     public DirectBuffer parity(Consumer<ByteBuffer> body) {

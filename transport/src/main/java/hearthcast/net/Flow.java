@@ -1,0 +1,42 @@
+package hearthcast.net;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** An origin's answer to one request, as its {@link Turns} and the {@link Pacer} see it. Its loop's thread owns it. */
+abstract class Flow {
+    private static final AtomicLong ARRIVALS = new AtomicLong();
+
+    /** Rises with each request, on whichever loop. */
+    final long arrival = ARRIVALS.getAndIncrement();
+
+    final Turns turns;
+
+    /** What it has drawn from the cap and not yet seen leave. The pacer's lock guards this and the next. */
+    long heldBytes;
+
+    long wantedBytes;
+
+    Flow(Turns turns) {
+        this.turns = turns;
+    }
+
+    /** Never changes. */
+    abstract boolean isRefusal();
+
+    /** What it would cost to send all that is ready now. */
+    abstract long readyBytes();
+
+    /** Sends the next bytes, at most {@link #readyBytes}. */
+    abstract void send(int bytes);
+
+    /** Bytes already sent that are still waiting in buffers. */
+    abstract long unsentBytes();
+
+    /** All that was ready has left. */
+    abstract void onCaughtUp();
+
+    /** Ends the flow and its connection. Harmless if it is over. */
+    abstract void abort();
+
+    abstract boolean isOver();
+}

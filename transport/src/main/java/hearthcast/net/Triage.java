@@ -1,0 +1,66 @@
+package hearthcast.net;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+
+/**
+ * Who is served first and who is turned away, at an origin that cannot keep up. An instance is one queue, for a core or
+ * for the cap. What the cap itself cannot carry in time is refused by {@link hearthcast.core.origin.Origin#open}.
+ */
+final class Triage {
+    /** Old transfers are finished before new ones, so that a backlog makes a few late and not all. */
+    private static final Comparator<Flow> ORDER =
+            Comparator.comparing((Flow flow) -> !flow.isRefusal()).thenComparingLong(flow -> flow.arrival);
+
+    /** At three times overload the last one let in waits three times this, well short of a viewer's patience. */
+    private static final long MOST_LATE_US = 150_000;
+
+    /** A shorter queue is soon served, and only waits because the thread or the disk has stood still. */
+    private static final int LEAST_QUEUE = 32;
+
+    private final NavigableSet<Flow> inOrder = new TreeSet<>(ORDER);
+    private final SequencedMap<Flow, Long> sinceUs = new LinkedHashMap<>();
+
+    /** Asked of each request before anything is spent on it, even on authenticating it. */
+    static boolean turnsAway(long lateUs) {
+        return lateUs > MOST_LATE_US;
+    }
+
+    /** How late a queue of this length is, whose oldest has waited so long. */
+    static long lateUs(int waiting, long waitedUs) {
+        return waiting < LEAST_QUEUE ? 0 : waitedUs;
+    }
+
+    long lateUs(long nowUs) {
+        return isEmpty()
+                ? 0
+                : lateUs(sinceUs.size(), nowUs - sinceUs.firstEntry().getValue());
+    }
+
+    void add(Flow flow, long nowUs) {
+        if (sinceUs.putIfAbsent(flow, nowUs) == null) {
+            inOrder.add(flow);
+        }
+    }
+
+    void remove(Flow flow) {
+        if (sinceUs.remove(flow) != null) {
+            inOrder.remove(flow);
+        }
+    }
+
+    boolean isEmpty() {
+        return inOrder.isEmpty();
+    }
+
+    Flow first() {
+        return inOrder.first();
+    }
+
+    boolean wouldBeFirst(Flow flow) {
+        return isEmpty() || ORDER.compare(flow, first()) < 0;
+    }
+}
