@@ -53,7 +53,7 @@ public final class Tls {
     }
 
     /** Checks servers and shows no certificate of its own. */
-    static Tls anonymous(List<byte[]> authorities) {
+    public static Tls anonymous(List<byte[]> authorities) {
         try {
             return of(emptyStore(), authorities);
         } catch (GeneralSecurityException | IOException e) {

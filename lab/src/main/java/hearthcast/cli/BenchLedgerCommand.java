@@ -2,18 +2,12 @@ package hearthcast.cli;
 
 import static hearthcast.cli.BenchCommand.checkRange;
 
-import hearthcast.BadInput;
 import hearthcast.cluster.ClusterDir;
-import hearthcast.cluster.Json;
 import hearthcast.harness.bench.ledger.LedgerBench;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,19 +58,12 @@ final class BenchLedgerCommand implements Callable<Integer> {
         checkRange("--seconds", seconds, 1, Integer.MAX_VALUE);
         checkRange("--threads", threads, 1, MOST_THREADS);
         checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, Integer.MAX_VALUE);
-        if (!Files.isDirectory(dir)) {
-            throw new BadInput("--dir " + dir + " is not a folder");
-        }
         LedgerBench.Settings settings = new LedgerBench.Settings(boxes, Duration.ofSeconds(seconds), threads, rate);
-        Consumer<String> progress = command.commandLine().getErr()::println;
-        try {
-            Map<String, Object> result = cluster == null
-                    ? LedgerBench.onNewCluster(dir, settings, progress)
-                    : LedgerBench.on(ClusterDir.open(cluster), settings, progress);
-            command.commandLine().getOut().println(Json.MAPPER.writeValueAsString(result));
-            return Objects.equals(result.get("wrong"), 0L) ? 0 : 1;
-        } catch (IOException e) {
-            throw new BadInput("the benchmark cannot go on: " + e, e);
-        }
+        return BenchCommand.run(
+                command,
+                dir,
+                progress -> cluster == null
+                        ? LedgerBench.onNewCluster(dir, settings, progress)
+                        : LedgerBench.on(ClusterDir.open(cluster), settings, progress));
     }
 }

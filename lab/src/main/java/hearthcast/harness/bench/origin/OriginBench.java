@@ -1,0 +1,169 @@
+package hearthcast.harness.bench.origin;
+
+import hearthcast.bootstrap.NewCluster;
+import hearthcast.cluster.ClusterBuilder;
+import hearthcast.cluster.ClusterSpec;
+import hearthcast.cluster.Role;
+import hearthcast.cluster.Server;
+import hearthcast.control.ControlClient;
+import hearthcast.core.catalog.Region;
+import hearthcast.harness.bench.BenchCluster;
+import hearthcast.media.Signer;
+import hearthcast.process.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Measures an origin with default settings: what a transfer costs beside nginx, or how it bears overload. */
+public final class OriginBench {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final double STEP = 1.15;
+
+    /** Above any machine's rate, and yet near enough for the shards to be told within a second. */
+    private static final long NO_CAP_BYTES_PER_S = 50_000_000_000L;
+
+    /** With an {@code overload} of 0 it is compared with nginx. Otherwise it has no cap, and the search starts at {@code perS}. */
+    public record Settings(
+            int cores,
+            int perS,
+            long capBytesPerS,
+            int segmentBytes,
+            int files,
+            int homes,
+            int seconds,
+            int overload) {}
+
+    private final Settings settings;
+    private final Consumer<String> progress;
+    private final Cores cores;
+    private final Film film;
+    private final BenchCluster local;
+    private final Path segments;
+    private final Desk desk;
+    private final Homes homes;
+    private final Map<String, Object> result = new LinkedHashMap<>();
+    private long wrong;
+
+    private OriginBench(Resources resources, Path under, Settings settings, Consumer<String> progress)
+            throws IOException {
+        this.settings = settings;
+        this.progress = progress;
+        cores = new Cores(settings.cores);
+        resources.add(cores::release);
+        film = new Film(settings.files, settings.segmentBytes);
+        ClusterSpec spec = new ClusterBuilder(ClusterBuilder.freePorts())
+                .region(BenchCluster.REGION, 1, 1, Region.UNLIMITED)
+                .capBytesPerS(settings.overload == 0 ? settings.capBytesPerS : NO_CAP_BYTES_PER_S)
+                .build();
+        local = resources.add(new BenchCluster(under, dir -> NewCluster.init(dir, spec), ClusterBuilder.LOOPBACK));
+        Server origin = local.servers(Role.ORIGIN).getFirst();
+        segments = local.cluster().dataDir(origin).resolve("segments").toAbsolutePath();
+        film.write(segments, Signer.of(local.cluster().manifestSigningKey()));
+        cores.moveToLoad();
+        local.start(Role.CONTROL);
+        try (ControlClient control = new ControlClient(local.cluster(), PATIENCE)) {
+            control.load(List.of(film.title()));
+        }
+        cores.moveToServers();
+        local.start(Role.ORIGIN);
+        cores.moveToLoad();
+        long shard = local.servers(Role.SCHEDULER).getFirst().shardAddress(0);
+        desk = resources.add(new Desk(local.cluster().initialKeyring(), shard, origin.address()));
+        local.await("the origin to lend", PATIENCE, desk::isLending);
+        homes = resources.add(new Homes(film, desk, origin.address(), settings.homes, cores.forLoad()));
+    }
+
+    public static Map<String, Object> run(Path under, Settings settings, Consumer<String> progress) throws IOException {
+        try (Resources resources = new Resources()) {
+            OriginBench bench = new OriginBench(resources, under, settings, progress);
+            bench.ofOrigin("just started", bench.drawn(settings.perS, settings.seconds));
+            bench.ofOrigin("warming up", bench.drawn(settings.perS, settings.seconds));
+            if (settings.overload == 0) {
+                bench.compare();
+            } else {
+                bench.overload();
+            }
+            bench.result.put("cores", settings.cores);
+            bench.result.put("wrong", bench.wrong);
+            return bench.result;
+        }
+    }
+
+    private void compare() throws IOException {
+        Trial steady = ofOrigin("origin", drawn(settings.perS, settings.seconds));
+        report("", steady);
+        Trial cold = ofOrigin(
+                "each file once", new Trial(settings.perS / 2.0, film.drawn(), request -> film.drawn() + request));
+        result.put("cold_transfers_per_cpu_s", cold.perCpuS());
+        Trial full = ofOrigin("at the cap", drawn((double) settings.capBytesPerS / film.fileBytes(), settings.seconds));
+        result.put("at_cap_mbps", full.inTimePerS() * film.fileBytes() / 125_000);
+        Path program = NginxRival.find();
+        if (program == null) {
+            progress.accept("nginx is not installed, so there is nothing to compare with");
+            return;
+        }
+        local.process(local.servers(Role.ORIGIN).getFirst()).kill();
+        cores.moveToServers();
+        try (NginxRival nginx =
+                new NginxRival(program, film, segments.resolveSibling("nginx"), segments, settings.cores)) {
+            cores.moveToLoad();
+            local.await("nginx to listen", PATIENCE, nginx::isListening);
+            nginx.connect(settings.homes);
+            note(
+                    "warming up",
+                    nginx.offer(drawn(settings.perS, settings.seconds)).await(nginx::cpuTime));
+            report(
+                    "nginx_",
+                    note(
+                            "nginx",
+                            nginx.offer(drawn(settings.perS, settings.seconds)).await(nginx::cpuTime)));
+        }
+    }
+
+    /** The best rate is the most that was finished in time at any rate offered, up to one that it could not hold. */
+    private void overload() {
+        long best = 1;
+        for (double perS = settings.perS; ; perS *= STEP) {
+            Trial trial = ofOrigin("searching", drawn(perS, Math.ceilDiv(settings.seconds, 3)));
+            best = Math.max(best, trial.inTimePerS());
+            if ((double) trial.inTimePerS() * STEP < perS) {
+                break;
+            }
+        }
+        desk.lentBytesPerS();
+        Trial over = ofOrigin("overloaded", drawn((double) best * settings.overload, settings.seconds));
+        result.put("best_transfers_per_s", best);
+        result.put("offered_per_s", Math.round(over.perS));
+        report("", over);
+        result.put("share_of_best", Math.round(100.0 * (double) over.inTimePerS() / (double) best) / 100.0);
+        result.put("refused", over.refusedUs.getTotalCount());
+        result.put("refused_p99_ms", Trial.ms(over.refusedUs, 99));
+        result.put("lent_transfers_per_s", Math.round(desk.lentBytesPerS() / film.fileBytes()));
+    }
+
+    private Trial drawn(double perS, int seconds) {
+        return new Trial(perS, (int) Math.ceil(perS * seconds), _ -> film.draw());
+    }
+
+    private Trial ofOrigin(String label, Trial trial) {
+        return note(label, homes.offer(trial).await(() -> local.cpuTime(Role.ORIGIN)));
+    }
+
+    private Trial note(String label, Trial trial) {
+        wrong += trial.wrong.sum();
+        progress.accept(label + ": " + trial);
+        return trial;
+    }
+
+    private void report(String prefix, Trial trial) {
+        result.put(prefix + "transfers_per_s", trial.inTimePerS());
+        result.put(prefix + "transfers_per_cpu_s", trial.perCpuS());
+        result.put(prefix + "p50_ms", Trial.ms(trial.doneUs, 50));
+        result.put(prefix + "p99_ms", Trial.ms(trial.doneUs, 99));
+        result.put(prefix + "lost", trial.lost());
+    }
+}
