@@ -1,6 +1,6 @@
 package hearthcast.net;
 
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,7 +16,7 @@ final class Turns {
     private static final long STUCK_US = 1_000_000;
 
     final Loop loop;
-    final Map<Flow, Long> drainingSinceUs = new IdentityHashMap<>();
+    final Map<Flow, Long> drainingSinceUs = new LinkedHashMap<>();
     private final Pacer pacer;
     private final Triage ready = new Triage();
     private boolean turning;

@@ -170,7 +170,7 @@ class OriginPathTest {
                 Rig.Fetch fetch = rig.loop.call(() -> {
                     Rig.Fetch begun = rig.fetch(KEY, 0, end);
                     begun.transfer().shorten(1);
-                    begun.ended().thenRun(() -> begun.transfer().close(1, 1));
+                    var _ = begun.ended().thenRun(() -> begun.transfer().close(1, 1));
                     return begun;
                 });
                 assertThat(fetch.end()).isEqualTo(End.COMPLETE);

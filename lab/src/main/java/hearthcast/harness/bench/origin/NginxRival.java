@@ -31,21 +31,6 @@ final class NginxRival implements AutoCloseable {
     private static final int READ_BYTES = 16 << 10;
     private static final int PATIENCE_MS = 10_000;
 
-    private static final String CONFIG = """
-            daemon off; user %s; pid nginx.pid; worker_processes %d; worker_rlimit_nofile 16384;
-            events { worker_connections 8192; }
-            http {
-              access_log off; keepalive_requests 1000000000; keepalive_timeout 600s;
-              client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-              open_file_cache max=8192 inactive=600s; open_file_cache_valid 600s;
-              output_buffers 1 256k; ssl_buffer_size 256k;
-              server {
-                listen 127.0.0.1:%d ssl reuseport backlog=4096; root "%s";
-                ssl_protocols TLSv1.3; ssl_certificate cert.pem; ssl_certificate_key key.pem;
-              }
-            }
-            """;
-
     private final Film film;
     private final Path folder;
     private final int port = FreePorts.take(1).getFirst();
@@ -56,8 +41,19 @@ final class NginxRival implements AutoCloseable {
         this.film = film;
         this.folder = Files.createDirectories(folder);
         Files.writeString(
-                folder.resolve("nginx.conf"),
-                CONFIG.formatted(System.getProperty("user.name"), workers, port, segments));
+                folder.resolve("nginx.conf"), """
+            daemon off; user %s; pid nginx.pid; worker_processes %d; worker_rlimit_nofile 16384;
+            events { worker_connections 8192; }
+            http {
+              access_log off; keepalive_requests 1000000000; keepalive_timeout 600s;
+              client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+              open_file_cache max=8192 inactive=600s; open_file_cache_valid 600s;
+              server {
+                listen 127.0.0.1:%d ssl reuseport backlog=4096; root "%s";
+                ssl_protocols TLSv1.3; ssl_certificate cert.pem; ssl_certificate_key key.pem;
+              }
+            }
+            """.formatted(System.getProperty("user.name"), workers, port, segments));
         start("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=bench -keyout key.pem -out cert.pem".split(" "))
                 .onExit()
                 .join();
