@@ -185,6 +185,32 @@ class LedgerClusterTest {
     }
 
     @Test
+    void aReplayAfterARestoreOnSeparateHostsAndABackupOfThatRestoreArePaidExactlyOnce() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String first = dir.resolve("first").toString();
+        ledger("backup", first);
+        credit(ANN, 1);
+        ledger("close", "2027-01");
+        Path elsewhere = Files.move(cluster.payoutsDir(), dir.resolve("payouts"));
+
+        restoreOnEachHost(first);
+        credit(ANN, 1);
+        credit(ANN, 2);
+        String second = dir.resolve("second").toString();
+        ledger("backup", second);
+        restoreOnEachHost(second);
+        credit(ANN, 3);
+        assertThat(refusal("reconcile", "--paid", "2027-01")).contains("--closed-after-backup");
+
+        Files.move(elsewhere, cluster.payoutsDir());
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
+    }
+
+    @Test
     void whatVersion020StoredOpensWholeAndItsReceiptsOutlastTheirKeysRetirement() throws Exception {
         ClusterDir made =
                 NewCluster.init(dir.resolve("cluster"), TestCluster.builder().build());
@@ -233,6 +259,12 @@ class LedgerClusterTest {
         assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
         assertThat(refusal("export", "--period", "2027-01")).contains("2027-01.zip is missing");
         assertThat(refusal("reconcile", "--paid", "2027-04")).contains("no restore is waiting");
+    }
+
+    private void restoreOnEachHost(String backup) throws IOException {
+        stopLedger();
+        cluster.spec().ledgers().forEach(server -> ledger("restore", backup, "--index", "" + server.index()));
+        startLedger();
     }
 
     private void assertOldPeriods() throws IOException {

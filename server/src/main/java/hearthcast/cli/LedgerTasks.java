@@ -3,6 +3,7 @@ package hearthcast.cli;
 import hearthcast.BadInput;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.ledger.LedgerClient;
@@ -132,12 +133,25 @@ final class LedgerTasks {
         @Option(names = "--nothing-paid", description = "No period was paid after the backup.")
         boolean nothingPaid;
 
+        @Option(
+                names = "--closed-after-backup",
+                paramLabel = "yes|no",
+                description = "Whether any of them was closed after the backup was taken. It says when it needs this.")
+        @Nullable
+        String closedAfter;
+
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
             if (paid.isEmpty() != nothingPaid) {
                 throw new BadInput("give either --paid NAME or --nothing-paid");
             }
-            List<String> learned = payouts(ledger).reconcile(paid);
+            Doubt.Carried carried = switch (closedAfter) {
+                case null -> Doubt.Carried.UNKNOWN;
+                case "yes" -> Doubt.Carried.PAID;
+                case "no" -> Doubt.Carried.UNPAID;
+                default -> throw new BadInput("--closed-after-backup takes yes or no");
+            };
+            List<String> learned = payouts(ledger).reconcile(paid, carried);
             out.println(
                     learned.isEmpty()
                             ? "The open period is unchanged, and the next close pays all of it."

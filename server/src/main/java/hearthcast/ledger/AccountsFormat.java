@@ -2,11 +2,13 @@ package hearthcast.ledger;
 
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,20 +17,19 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the {@link Periods}, the
- * credit in doubt, a count, then each {@link Account}'s words and its older marks after their count, little-endian.
- * Version 2 has no older marks. Version 1 also has only the closed periods' names and times, and no words for copies.
- * Whoever stores the stream adds a checksum.
+ * {@link Doubt}, a count, then blocks of encoded {@link Records}, each after its length. Version 2 has no notes, and only
+ * the records' words. Version 1 also has only the closed periods' names and times, and no words for copies. Whoever stores
+ * the stream adds a checksum.
  */
 final class AccountsFormat {
     private static final int MAGIC = 0x48434c41; // HCLA
     private static final int VERSION = 3;
     private static final int READ_ACCOUNTS = 1_024;
-    private static final int BLOCK_BYTES = 1 << 17;
 
     private AccountsFormat() {}
 
@@ -47,42 +48,63 @@ final class AccountsFormat {
             out.writeUTF(name);
         }
         out.writeBoolean(view.periods().inDoubt());
-        BalanceStream.write(view.doubtful(), out);
+        writeDoubt(view.doubt(), out);
         out.writeInt(view.size());
-        ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
-            for (int record = 0; record < chunk.size(); record++) {
-                byte[] marks = chunk.olderMarks[record];
-                if (block.remaining() < Account.WORDS * Long.BYTES + Character.BYTES + marks.length) {
-                    out.write(block.array(), 0, block.position());
-                    block.clear();
-                }
-                for (int word = 0; word < Account.WORDS; word++) {
-                    block.putLong(chunk.words[record * Account.WORDS + word]);
-                }
-                block.putChar((char) marks.length).put(marks);
-            }
+            byte[] block = chunk.encode();
+            out.writeInt(block.length);
+            out.write(block);
         }
-        out.write(block.array(), 0, block.position());
     }
 
     /** An empty stream is the ledger of a group that has just been founded. */
     static Accounts read(InputStream stream) throws IOException {
-        return read(stream, Accounts::restore);
-    }
-
-    /** If these accounts know a period that {@code earlier} does not, tells it which leases they had credited. */
-    static Accounts passOnLeases(InputStream stream, Accounts earlier) throws IOException {
-        Periods known = earlier.periods();
-        read(stream, (later, chunk) -> {
-            if (later.periods().hasMoreThan(known)) {
-                earlier.rememberLeases(chunk);
-            }
+        return read(stream, (accounts, chunk) -> {
+            accounts.restore(chunk);
+            return true;
         });
-        return earlier;
     }
 
-    private static Accounts read(InputStream stream, BiConsumer<Accounts, Records> chunks) throws IOException {
+    /** Hands on the records for as long as they are wanted, if they know a period that {@code known} lacks. */
+    static Periods readIfLater(InputStream stream, Periods known, Predicate<Records> chunks) throws IOException {
+        return read(stream, (later, chunk) -> later.periods().hasMoreThan(known) && chunks.test(chunk))
+                .periods();
+    }
+
+    private static void writeDoubt(Doubt doubt, DataOutputStream out) throws IOException {
+        List<Doubt.Note> notes = doubt.notes();
+        BalanceStream.write(doubt.open(), out);
+        out.writeByte(doubt.limit().ordinal());
+        BalanceStream.write(notes.stream().map(Doubt.Note::credit).toList(), out);
+        for (Doubt.Note note : notes) {
+            out.writeLong(note.term());
+            out.writeByte(note.depth());
+            out.writeInt(note.number());
+            out.writeBoolean(note.ofRun());
+            out.writeBoolean(note.isCarried());
+        }
+    }
+
+    private static Doubt readDoubt(DataInputStream in, int version) throws IOException {
+        List<Earned> open = new ArrayList<>();
+        if (version > 1) {
+            BalanceStream.read(in, open::add);
+        }
+        if (version < 3) {
+            return new Doubt(open, Doubt.Limit.FORGOTTEN, List.of());
+        }
+        Doubt.Limit limit = Doubt.Limit.values()[in.readByte()];
+        List<Earned> credits = new ArrayList<>();
+        BalanceStream.read(in, credits::add);
+        List<Doubt.Note> notes = new ArrayList<>();
+        for (Earned credit : credits) {
+            notes.add(new Doubt.Note(
+                    credit, in.readLong(), in.readByte(), in.readInt(), in.readBoolean(), in.readBoolean()));
+        }
+        return new Doubt(open, limit, notes);
+    }
+
+    private static Accounts read(InputStream stream, BiPredicate<Accounts, Records> chunks) throws IOException {
         DataInputStream in = new DataInputStream(stream);
         byte[] magic = in.readNBytes(Integer.BYTES);
         if (magic.length == 0) {
@@ -95,13 +117,11 @@ final class AccountsFormat {
         if (version < 1 || version > VERSION) {
             throw new IOException("the accounts have format version " + version + "; this program reads " + VERSION);
         }
-        Periods periods = readPeriods(in, version);
-        List<Earned> doubtful = new ArrayList<>();
-        if (version > 1) {
-            BalanceStream.read(in, doubtful::add);
+        Accounts accounts = new Accounts(readPeriods(in, version), readDoubt(in, version));
+        for (int left = in.readInt(); left > 0; ) {
+            Records chunk = version < 3 ? readFixed(in, version, Math.min(left, READ_ACCOUNTS)) : readBlock(in);
+            left = chunks.test(accounts, chunk) ? left - chunk.size() : 0;
         }
-        Accounts accounts = new Accounts(periods, doubtful);
-        readAccounts(in, version, chunk -> chunks.accept(accounts, chunk));
         return accounts;
     }
 
@@ -117,23 +137,25 @@ final class AccountsFormat {
         return new Periods(closed, forgotten, version > 1 && in.readBoolean());
     }
 
-    private static void readAccounts(DataInputStream in, int version, Consumer<Records> chunks) throws IOException {
-        int words = version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES;
-        ByteBuffer stored = ByteBuffer.allocate(words * Long.BYTES + (version > 2 ? Character.BYTES : 0))
-                .order(ByteOrder.LITTLE_ENDIAN);
-        LongBuffer storedWords = stored.asLongBuffer();
-        for (int left = in.readInt(); left > 0; left -= READ_ACCOUNTS) {
-            Records chunk = new Records(Math.min(left, READ_ACCOUNTS));
-            for (int record = 0; record < chunk.size(); record++) {
-                in.readFully(stored.array());
-                storedWords.get(0, chunk.words, record * Account.WORDS, words);
-                int marks = version > 2 ? stored.getChar(words * Long.BYTES) : 0;
-                if (marks > 0) {
-                    chunk.olderMarks[record] = new byte[marks];
-                    in.readFully(chunk.olderMarks[record]);
-                }
-            }
-            chunks.accept(chunk);
+    private static Records readBlock(DataInputStream in) throws IOException {
+        int length = in.readInt();
+        byte[] block = in.readNBytes(length);
+        if (block.length < length) {
+            throw new EOFException();
         }
+        return Records.decode(ByteBuffer.wrap(block));
+    }
+
+    private static Records readFixed(DataInputStream in, int version, int size) throws IOException {
+        int words = version > 1 ? Account.WORDS : Account.WORDS_WITHOUT_COPIES;
+        byte[] bytes = new byte[size * words * Long.BYTES];
+        in.readFully(bytes);
+        LongBuffer stored =
+                ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+        Records chunk = new Records(size);
+        for (int record = 0; record < size; record++) {
+            stored.get(chunk.words, record * Account.WORDS, words);
+        }
+        return chunk;
     }
 }

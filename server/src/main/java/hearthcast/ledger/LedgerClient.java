@@ -3,10 +3,13 @@ package hearthcast.ledger;
 import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.cluster.Json;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Records;
 import hearthcast.replica.Health;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -111,8 +114,19 @@ public final class LedgerClient implements AutoCloseable {
         groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
     }
 
-    void reconcile(int group, List<String> paid) throws IOException {
-        groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.RECONCILE, paid, Periods.class));
+    /** False if the group is still in doubt, and has to be told more of its carried credit. */
+    boolean reconcile(int group, List<String> paid, Doubt.Carried carried) throws IOException {
+        String path = LedgerRoutes.RECONCILE + "?carried=" + carried;
+        return !groups.get(group)
+                .call(leader -> admin.post(leader, path, paid, Periods.class))
+                .inDoubt();
+    }
+
+    /** False once the group has no use for more. */
+    boolean rememberPaid(int group, Records closed) throws IOException {
+        byte[] answer =
+                groups.get(group).call(leader -> admin.send(leader, "POST", LedgerRoutes.REMEMBER, closed.encode()));
+        return Json.MAPPER.readValue(answer, Boolean.class);
     }
 
     Archive.Source payout(String name, List<Integer> from) {

@@ -7,12 +7,16 @@ import hearthcast.admin.Reply;
 import hearthcast.admin.Request;
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Entry;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Records;
 import hearthcast.replica.Replica;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,9 +33,11 @@ final class LedgerRoutes {
     static final String PERIODS = "/ledger/v2/periods";
     static final String CLOSE = "/ledger/v2/close";
     static final String RECONCILE = "/ledger/v2/reconcile";
+    static final String REMEMBER = "/ledger/v3/remember";
     static final String BACKUP = "/ledger/v1/backup";
     static final String SNAPSHOT = "/ledger/v1/snapshot";
 
+    private static final String WAITING = "receipts wait on their boxes, because " + Payouts.IN_DOUBT;
     private static final Pattern PERIOD_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     private final Replica replica;
@@ -49,6 +55,8 @@ final class LedgerRoutes {
         admin.route("GET", PERIODS, Access.ADMIN, _ -> Reply.json(read(Accounts::periods)));
         admin.route("POST", CLOSE, Access.ADMIN, this::close);
         admin.route("POST", RECONCILE, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::reconcile);
+        admin.route("POST", REMEMBER, Access.ADMIN, Replica.MAX_COMMAND_BYTES / 2, this::remember);
+        admin.health("restore", () -> accounts.with(Accounts::awaitsReconciling) ? WAITING : null);
         admin.route("GET", BACKUP, Access.ADMIN, _ -> backup());
         admin.route("POST", SNAPSHOT, Access.ADMIN, _ -> snapshot());
     }
@@ -105,8 +113,23 @@ final class LedgerRoutes {
         List<String> paid = Arrays.stream(request.json(String[].class))
                 .map(LedgerRoutes::checkedName)
                 .toList();
-        await(replica.submit(Entry.reconciling(paid)));
+        String said = request.optional("carried");
+        Doubt.Carried carried = Arrays.stream(Doubt.Carried.values())
+                .filter(each -> each.name().equals(said))
+                .findAny()
+                .orElse(Doubt.Carried.UNKNOWN);
+        await(replica.submit(Entry.reconciling(paid, carried)));
         return Reply.json(read(Accounts::periods));
+    }
+
+    /** Answers whether more records would be of use. */
+    private Reply remember(Request request) throws IOException {
+        try {
+            await(replica.submit(Entry.remembering(Records.decode(ByteBuffer.wrap(request.body())))));
+        } catch (BufferUnderflowException e) {
+            throw new BadInput("the body is not a series of accounts", e);
+        }
+        return Reply.json(accounts.with(Accounts::takesNotes));
     }
 
     private static Function<Account, Earned> kept(Periods periods, String name) {

@@ -29,6 +29,11 @@ final class PayoutFiles {
         return folder.resolve("latest.backup");
     }
 
+    /** Reads the whole of it, to be sure that it is sound. */
+    boolean hasBackupOf(int group) {
+        return Files.exists(backup()) && Archive.BACKUP.verify(backup()).contains(group);
+    }
+
     boolean has(String name) {
         return Files.exists(file(name));
     }

@@ -2,9 +2,11 @@ package hearthcast.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.cluster.ClusterDir;
+import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +24,10 @@ public final class Payouts {
     static final String IN_DOUBT =
             "the ledger was restored, and cannot know what was paid after its backup: run `hearthcast"
                     + " ledger reconcile` with --paid NAME for each period paid since, or with --nothing-paid";
+
+    private static final String TWICE_RESTORED =
+            "the backup was taken while an earlier restore was unreconciled, and holds credit that was earned between the"
+                    + " two: add --closed-after-backup yes if any of these periods was closed after it was taken, or no";
 
     private final LedgerClient ledger;
     private final PayoutFiles files;
@@ -66,14 +72,18 @@ public final class Payouts {
         for (int group = 0; group < groups.size(); group++) {
             List<String> forgotten = groups.get(group).inDoubt() ? forgottenFiles(groups, group) : List.of();
             if (!forgotten.isEmpty()) {
-                ledger.reconcile(group, forgotten);
+                ledger.reconcile(group, forgotten, passOnLeases(group, groups.get(group), forgotten));
             }
         }
         return ledger.periods();
     }
 
-    /** Takes the operator's word for what was paid after a backup. Returns the periods that the ledger learned of. */
-    public List<String> reconcile(List<String> paid) throws IOException {
+    /**
+     * Takes the operator's word for what was paid after a backup. Returns the periods that the ledger learned of.
+     *
+     * @param carried counts only where the saved periods do not tell
+     */
+    public List<String> reconcile(List<String> paid, Doubt.Carried carried) throws IOException {
         paid.forEach(LedgerRoutes::checkedName);
         List<Periods> groups = ledger.periods();
         for (String name : paid) {
@@ -93,7 +103,10 @@ public final class Payouts {
                         .forEach(forgotten::add);
             }
             if (periods.inDoubt() || forgotten.stream().anyMatch(paid::contains)) {
-                ledger.reconcile(group, forgotten);
+                if (!ledger.reconcile(group, forgotten, passOnLeases(group, periods, forgotten))
+                        && !ledger.reconcile(group, forgotten, carried)) {
+                    throw new BadInput(TWICE_RESTORED);
+                }
                 learned.addAll(forgotten);
             }
         }
@@ -124,6 +137,24 @@ public final class Payouts {
     public boolean isExportable(List<Periods> groups, String name) {
         return files.has(name)
                 || (unclosed(groups, name).isEmpty() && source(groups, name).isPresent());
+    }
+
+    /** Tells a restored group which leases the latest close had paid, if that is one of those that it has forgotten. */
+    private Doubt.Carried passOnLeases(int group, Periods periods, List<String> forgotten) {
+        if (!periods.inDoubt() || forgotten.isEmpty() || !files.hasBackupOf(group)) {
+            return Doubt.Carried.UNKNOWN;
+        }
+        Periods latest = Archive.BACKUP.read(
+                files.backup(),
+                group,
+                entry -> AccountsFormat.readIfLater(entry, periods, chunk -> {
+                    try {
+                        return ledger.rememberPaid(group, chunk);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }));
+        return forgotten.stream().allMatch(latest::knows) ? Doubt.Carried.CHECKED : Doubt.Carried.UNKNOWN;
     }
 
     /** Closes the period in the groups that it spans, and saves it if they still hold it. */

@@ -47,6 +47,7 @@ public final class Restore {
         }
         checkStopped(cluster, dataDirs.keySet());
         // Only when all are restored here, since replicas must start alike and other hosts may lack the file.
+        // Otherwise the file reaches them through the log, when they are reconciled.
         Path latest = new PayoutFiles(cluster).backup();
         boolean isAllHere = dataDirs.size() >= ClusterSpec.REPLICAS;
         List<Integer> paidGroups = isAllHere && Files.exists(latest) ? Archive.BACKUP.verify(latest) : List.of();
@@ -54,10 +55,17 @@ public final class Restore {
             int group = group(replica);
             Accounts accounts =
                     groups.contains(group) ? Archive.BACKUP.read(backup, group, AccountsFormat::read) : new Accounts();
+            accounts.doubted(paidGroups.contains(group));
             if (paidGroups.contains(group)) {
-                Archive.BACKUP.read(latest, group, later -> AccountsFormat.passOnLeases(later, accounts));
+                Archive.BACKUP.read(
+                        latest,
+                        group,
+                        later -> AccountsFormat.readIfLater(later, accounts.periods(), chunk -> {
+                            accounts.rememberPaid(chunk);
+                            return true;
+                        }));
             }
-            return new SharedAccounts(accounts.doubted());
+            return new SharedAccounts(accounts);
         });
     }
 

@@ -1,7 +1,7 @@
 package hearthcast.ledger;
 
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Scan;
@@ -98,8 +98,8 @@ final class SharedAccounts implements StateMachine {
             return scan.periods();
         }
 
-        List<Earned> doubtful() {
-            return scan.doubtful();
+        Doubt doubt() {
+            return scan.doubt();
         }
 
         Records next() throws IOException {

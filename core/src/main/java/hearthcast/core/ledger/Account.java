@@ -30,7 +30,9 @@ public final class Account {
     enum Outcome {
         FRESH,
         REPEAT,
-        TOO_OLD
+        TOO_OLD,
+        /** See {@link Doubt.Limit#WAIT}. */
+        NOT_NOW
     }
 
     private final Credited credited = new Credited();
@@ -92,7 +94,7 @@ public final class Account {
         if (isAccount()) {
             System.arraycopy(other.words, other.at + CREDITED, words, at + CREDITED, Credited.WORDS);
             words[at + CREDITED_TOPS] = other.words[other.at + CREDITED_TOPS];
-            records.olderMarks[record] = other.records.olderMarks[other.record];
+            records.olderMarks[record] = other.records.copyOfMarks(other.record);
         } else {
             System.arraycopy(other.words, other.at, words, at, WORDS);
         }

@@ -81,8 +81,11 @@ final class AccountTable {
         return account.wrap(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS);
     }
 
-    Account.Outcome rememberBlind(int slot, long term, int number, boolean ofRun) {
-        return blindStarts.remember(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS, term, number, ofRun);
+    /** In an account, or in a record of {@link BlindStarts} if the term is of one. */
+    Account.Outcome remember(int slot, long term, int depth, int number, boolean ofRun) {
+        return TermIds.isBlind(term)
+                ? blindStarts.remember(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS, term, number, ofRun)
+                : at(slot).credited().remember(term, depth, number, ofRun);
     }
 
     void copyOut(int slot, Records to, int record) {

@@ -15,20 +15,18 @@ public final class Accounts {
     private final int[] slots = new int[Entry.MAX_CLAIMS];
     private Periods periods;
 
-    /** While the periods are in doubt: the open one as the backup had it. Any period closed after the backup paid all of it. */
-    private List<Earned> doubtful;
-
+    private Doubt doubt;
     private long receipts;
     private long bytes;
 
     public Accounts() {
-        this(Periods.NONE, List.of());
+        this(Periods.NONE, Doubt.none());
     }
 
     /** Starts from a {@link Scan}; hand each of its chunks to {@link #restore}. */
-    public Accounts(Periods periods, List<Earned> doubtful) {
+    public Accounts(Periods periods, Doubt doubt) {
         this.periods = periods;
-        this.doubtful = List.copyOf(doubtful);
+        this.doubt = doubt;
     }
 
     public void restore(Records chunk) {
@@ -43,23 +41,48 @@ public final class Accounts {
         }
     }
 
-    /** For accounts from a backup: takes a later state's memory of leases, so that none that it paid is credited again. */
-    public void rememberLeases(Records laterChunk) {
-        Account later = new Account();
-        for (int record = 0; record < laterChunk.size(); record++) {
-            later.wrap(laterChunk, record);
-            table.at(table.findOrOpen(later.box())).rememberAs(later);
-        }
-    }
-
-    /** For accounts from a backup. No period closes until an {@link Entry#reconciling} entry says what was paid since. */
-    public Accounts doubted() {
-        periods = periods.doubted();
-        doubtful = accounts()
+    /**
+     * For accounts from a backup. No period closes until an {@link Entry#reconciling} entry says what was paid since.
+     *
+     * @param knowsPaidLeases whether {@link #rememberPaid} is about to be given the latest close, if there was a later one
+     */
+    public Accounts doubted(boolean knowsPaidLeases) {
+        Doubt.Limit limit = knowsPaidLeases ? Doubt.Limit.FORGET : Doubt.Limit.WAIT;
+        List<Earned> open = accounts()
                 .map(account -> account.in(periods.open()))
                 .filter(earned -> earned.receipts() > 0)
                 .toList();
+        doubt = periods.inDoubt() ? doubt.carriedOver(open, limit) : new Doubt(open, limit, List.of());
+        periods = periods.doubted();
         return this;
+    }
+
+    /**
+     * While in doubt, takes the memory of leases from the accounts as a forgotten close left them. What that close paid is
+     * not credited again, and if it has been already, it leaves the open period.
+     */
+    public void rememberPaid(Records closed) {
+        Account theirs = new Account();
+        for (int record = 0; doubt.takesNotes() && record < closed.size(); record++) {
+            long key = theirs.wrap(closed, record).box();
+            List<Doubt.Note> notes = doubt.of(key);
+            if (notes.isEmpty() || notes.getFirst().term() != Doubt.Note.NO_TERM) {
+                int slot = table.findOrOpen(key);
+                beforeChange(slot);
+                table.at(slot).rememberAs(theirs);
+                doubt.keepOnly(key, unpaid(slot, notes));
+            }
+        }
+    }
+
+    /** Whether {@link #rememberPaid} has any use. */
+    public boolean takesNotes() {
+        return doubt.takesNotes();
+    }
+
+    /** Whether it credits nothing more until it is reconciled. */
+    public boolean awaitsReconciling() {
+        return doubt.isFull();
     }
 
     /** Applies a committed entry and returns the result that {@link CreditLog.Completion#onCommitted} expects. */
@@ -70,21 +93,26 @@ public final class Accounts {
             periods = periods.close(entry.closing);
         }
         if (entry.paid != null) {
-            reconcile(entry.paid);
+            reconcile(entry.paid, entry.carried);
         }
+        if (entry.closed != null) {
+            rememberPaid(entry.closed);
+        }
+        boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
         byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
         for (int run = 0, claim = 0; run < entry.runs; run++) {
             beforeChange(slots[run]);
             for (; claim < entry.ends[run]; claim++) {
-                result[claim] = (byte) credit(run, claim).ordinal();
+                result[claim] = (byte) (waits ? Account.Outcome.NOT_NOW : credit(run, claim)).ordinal();
             }
         }
         ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
         for (int recall = 0; recall < entry.recalls; recall++) {
             int slot = table.find(entry.recalled[recall]);
-            highestTerms.putLong(
-                    slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm());
+            long highest =
+                    slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm();
+            highestTerms.putLong(highest + (periods.inDoubt() ? TermIds.RESTORE_LEAP : 0));
         }
         return result;
     }
@@ -102,7 +130,7 @@ public final class Accounts {
     }
 
     public Scan scan() {
-        Scan scan = new Scan(table, periods, doubtful);
+        Scan scan = new Scan(table, periods, doubt.copy());
         scans.add(scan);
         return scan;
     }
@@ -125,35 +153,64 @@ public final class Accounts {
 
     private Account.Outcome credit(int run, int claim) {
         long term = entry.terms[run];
-        Account.Outcome outcome;
+        int slot = slots[run];
         if (TermIds.isBlind(term)) {
-            int slot = table.findOrOpen(BlindStarts.key(entry.boxes[run]));
+            slot = table.findOrOpen(BlindStarts.key(entry.boxes[run]));
             beforeChange(slot);
-            outcome = table.rememberBlind(slot, term, entry.number(claim), entry.isOfRun(claim));
-        } else {
-            outcome = table.at(slots[run])
-                    .credited()
-                    .remember(term, entry.depths[run], entry.number(claim), entry.isOfRun(claim));
         }
+        int number = entry.number(claim);
+        Account.Outcome outcome = table.remember(slot, term, entry.depths[run], number, entry.isOfRun(claim));
         if (outcome == Account.Outcome.FRESH) {
-            table.at(slots[run]).credit(entry.bytes(claim), entry.isCopy(claim), periods.open());
+            int earned = entry.bytes(claim);
+            table.at(slots[run]).credit(earned, entry.isCopy(claim), periods.open());
             receipts++;
-            bytes += entry.bytes(claim);
+            bytes += earned;
+            if (doubt.takesNotes()) {
+                Earned credit = new Earned(entry.boxes[run], 1, earned, entry.isCopy(claim) ? earned : 0);
+                doubt.add(new Doubt.Note(credit, term, entry.depths[run], number, entry.isOfRun(claim), false));
+            }
         }
         return outcome;
     }
 
-    /** A group that is told of a period that it has forgotten, without being in doubt, was rolled back by other means. */
-    private void reconcile(List<String> paid) {
-        if (!paid.stream().allMatch(periods::knows)) {
-            for (Earned earned : periods.inDoubt() ? doubtful : doubted().doubtful) {
-                int slot = table.find(earned.box());
-                beforeChange(slot);
-                table.at(slot).markPaid(earned);
+    /** Has a record remember the notes' leases. Those that it does already were paid. */
+    private List<Doubt.Note> unpaid(int slot, List<Doubt.Note> notes) {
+        List<Doubt.Note> unpaid = new ArrayList<>();
+        for (Doubt.Note note : notes) {
+            if (table.remember(slot, note.term(), note.depth(), note.number(), note.ofRun()) == Account.Outcome.FRESH) {
+                unpaid.add(note);
+            } else {
+                markPaid(note.credit());
             }
         }
+        return unpaid;
+    }
+
+    /**
+     * Changes nothing unless it is told enough. A group that is told of a period that it has forgotten, without being in
+     * doubt, was rolled back by other means.
+     */
+    private void reconcile(List<String> paid, Doubt.Carried carried) {
+        if (!paid.stream().allMatch(periods::knows)) {
+            if (!periods.inDoubt()) {
+                doubted(false);
+            }
+            if (!doubt.isSettledBy(carried)) {
+                return;
+            }
+            doubt.open().forEach(this::markPaid);
+            doubt.notes().stream()
+                    .filter(note -> note.isCarried() && carried == Doubt.Carried.PAID)
+                    .forEach(note -> markPaid(note.credit()));
+        }
         periods = periods.reconciled(paid);
-        doubtful = List.of();
+        doubt = Doubt.none();
+    }
+
+    private void markPaid(Earned credit) {
+        int slot = table.find(credit.box());
+        beforeChange(slot);
+        table.at(slot).markPaid(credit);
     }
 
     private void beforeChange(int slot) {

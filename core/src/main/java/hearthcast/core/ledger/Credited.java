@@ -57,7 +57,7 @@ final class Credited {
             if (term > highestTerm()) {
                 setSingles(0, term, Run.grant(number), 0);
                 setSingles(1, 0, HOLDS_RUNS, 0);
-                olderMarks[record] = marks(Depth.grants(depth) - GRANTS);
+                olderMarks[record] = Records.marks(Depth.grants(depth) - GRANTS);
             } else if (term < highestTerm() || !holdsRuns) {
                 return Outcome.TOO_OLD;
             }
@@ -100,7 +100,7 @@ final class Credited {
         int step = grant - top;
         byte[] before = olderMarks[record];
         int length = Math.min(Depth.grants(depth) - GRANTS, before.length + step);
-        byte[] after = length == before.length ? before : marks(length);
+        byte[] after = length == before.length ? before : Records.marks(length);
         if (step < length) {
             System.arraycopy(before, 0, after, step, length - step);
         }
@@ -115,10 +115,6 @@ final class Credited {
             words[markWord(later)] &= ~(MARK_MASK << markShift(later));
         }
         Halves.set(words, topHalf, grant);
-    }
-
-    private static byte[] marks(int length) {
-        return length == 0 ? Records.NO_MARKS : new byte[length];
     }
 
     /** The top grants' marks form a ring in all words but the first. */

@@ -5,4 +5,8 @@ public record Earned(long box, long receipts, long bytes, long copyBytes) {
     public Balance balance() {
         return new Balance(box, receipts, bytes);
     }
+
+    Earned less(Earned part) {
+        return new Earned(box, receipts - part.receipts, bytes - part.bytes, copyBytes - part.copyBytes);
+    }
 }

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  *            The top bit of the number marks a lease of a granted run, and that of the bytes a copy.
  *            The top bit of the box says that a {@link Depth}, u8, comes before the count.
  * CLOSE      atMs i64, groups i32 (not in version 1), then the period's name in UTF-8
- * RECONCILE  the names of the periods that were paid, in UTF-8 with a space between them
+ * RECONCILE  {@link Doubt.Carried} u8 (from version 3), then the names of the periods that were paid, in UTF-8 with a
+ *            space between them
+ * REMEMBER   encoded {@link Records}, as a forgotten close left them
  * </pre>
  *
  * Claims with neither mark nor a blind term are written as version 1, and those without a depth as version 2, so that replicas can be upgraded one at a time.
@@ -32,6 +34,7 @@ public final class Entry {
     private static final byte CLAIMS = 1;
     private static final byte CLOSE = 2;
     private static final byte RECONCILE = 3;
+    private static final byte REMEMBER = 4;
     private static final int MARK = Integer.MIN_VALUE;
     private static final int HEADER_BYTES = 2;
     private static final int RUN_BYTES = 2 * Long.BYTES + 2;
@@ -62,12 +65,23 @@ public final class Entry {
     }
 
     /** The entry that tells a restored group which periods were closed and paid. Those that it knows count for nothing. */
-    public static byte[] reconciling(List<String> paid) {
+    public static byte[] reconciling(List<String> paid, Doubt.Carried carried) {
         byte[] names = String.join(" ", paid).getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(HEADER_BYTES + names.length)
-                .put(SECOND_VERSION)
+        return ByteBuffer.allocate(HEADER_BYTES + 1 + names.length)
+                .put(VERSION)
                 .put(RECONCILE)
+                .put((byte) carried.ordinal())
                 .put(names)
+                .array();
+    }
+
+    /** The entry for {@link Accounts#rememberPaid}. */
+    public static byte[] remembering(Records closed) {
+        byte[] encoded = closed.encode();
+        return ByteBuffer.allocate(HEADER_BYTES + encoded.length)
+                .put(VERSION)
+                .put(REMEMBER)
+                .put(encoded)
                 .array();
     }
 
@@ -127,6 +141,11 @@ public final class Entry {
         @Nullable
         List<String> paid;
 
+        Doubt.Carried carried = Doubt.Carried.UNKNOWN;
+
+        @Nullable
+        Records closed;
+
         int number(int claim) {
             return numbers[claim] & ~MARK;
         }
@@ -147,17 +166,22 @@ public final class Entry {
             ByteBuffer in = entry.slice();
             byte version = in.get();
             byte kind = in.get();
-            if (version < FIRST_VERSION || version > VERSION || kind < CLAIMS || kind > RECONCILE) {
+            if (version < FIRST_VERSION || version > VERSION || kind < CLAIMS || kind > REMEMBER) {
                 throw new IllegalStateException("the ledger's log holds an entry of version " + version + ", kind "
                         + kind + "; upgrade this replica");
             }
             closing = null;
             paid = null;
+            closed = null;
             if (kind == CLOSE) {
                 long atMs = in.getLong();
                 int groups = version == FIRST_VERSION ? 0 : in.getInt();
                 closing = new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups);
+            } else if (kind == REMEMBER) {
+                closed = Records.decode(in);
+                in.position(in.limit());
             } else if (kind == RECONCILE) {
+                carried = version < VERSION ? Doubt.Carried.UNKNOWN : Doubt.Carried.values()[in.get()];
                 paid = in.hasRemaining()
                         ? List.of(StandardCharsets.UTF_8.decode(in).toString().split(" "))
                         : List.of();

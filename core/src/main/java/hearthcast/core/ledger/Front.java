@@ -257,17 +257,21 @@ public final class Front implements Node {
         for (Waiting.Batch batch : waiting.batches) {
             SettledEncoder.VerdictsEncoder verdicts =
                     outbound.begin(settled).batch(batch.id()).verdictsCount(batch.receipts());
-            boolean isDecided = true;
+            FrontCounter undecided = null;
             for (int i = 0; i < batch.receipts(); i++) {
                 Verdict fault = waiting.verdicts.get(receipt++);
                 if (fault == UNDECIDED) {
-                    isDecided = false;
-                    continue;
+                    undecided = FrontCounter.KEYS_BEHIND;
+                } else if (fault != null) {
+                    verdicts.next().verdict(counted(fault));
+                } else if (OUTCOMES[result[claim++]] == Account.Outcome.NOT_NOW) {
+                    undecided = FrontCounter.SHED;
+                } else {
+                    verdicts.next().verdict(verdict(OUTCOMES[result[claim - 1]]));
                 }
-                verdicts.next().verdict(fault == null ? verdict(OUTCOMES[result[claim++]]) : counted(fault));
             }
-            if (!isDecided) {
-                turnAway(batch, FrontCounter.KEYS_BEHIND);
+            if (undecided != null) {
+                turnAway(batch, undecided);
             } else if (mac.useHomeKey(keyring, batch.epoch(), batch.box())) {
                 outbound.send(env, batch.from(), settled, batch.box(), batch.epoch(), mac);
                 counters.increment(FrontCounter.SETTLED);

@@ -3,7 +3,6 @@ package hearthcast.core.ledger;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * The accounts as they stood at one point in the log, read a little at a time while crediting goes on.
@@ -19,7 +18,7 @@ public final class Scan {
 
     private final AccountTable table;
     private final Periods periods;
-    private final List<Earned> doubtful;
+    private final Doubt doubt;
     private final int size;
     private final BitSet copied;
     private final Deque<Records> ready = new ArrayDeque<>();
@@ -27,10 +26,10 @@ public final class Scan {
     private int filled;
     private int cursor;
 
-    Scan(AccountTable table, Periods periods, List<Earned> doubtful) {
+    Scan(AccountTable table, Periods periods, Doubt doubt) {
         this.table = table;
         this.periods = periods;
-        this.doubtful = doubtful;
+        this.doubt = doubt;
         this.size = table.size();
         this.copied = new BitSet(size);
     }
@@ -44,8 +43,8 @@ public final class Scan {
         return periods;
     }
 
-    public List<Earned> doubtful() {
-        return doubtful;
+    public Doubt doubt() {
+        return doubt;
     }
 
     /** Some more accounts, in no particular order; empty at the end. */

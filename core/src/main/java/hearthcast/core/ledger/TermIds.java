@@ -24,6 +24,9 @@ public final class TermIds {
     /** A start's first ordinary id leaps two or three of these, to clear ids that are still on their way to the ledger. */
     private static final long LEAP = 1L << 32;
 
+    /** A restored ledger answers so much higher, to clear the thousands of starts that it may have forgotten. */
+    static final long RESTORE_LEAP = LEAP << 12;
+
     /** The year 2100, which leaves a range for many more starts. */
     private static final long LATEST_CALENDAR_MS = 4_102_444_800_000L;
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD -> {}
+                case TOO_OLD, NOT_NOW -> {}
             }
         }
         assertThat(accounts.receipts()).isEqualTo(credited.size());
@@ -51,7 +52,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD -> {}
+                case TOO_OLD, NOT_NOW -> {}
             }
             if (step == 500) {
                 accounts = copy(accounts);
@@ -68,14 +69,14 @@ class AccountsTest {
             Accounts accounts = new Accounts();
             close(accounts, "old");
             claim(accounts, 1, 1, 0);
-            claim(accounts.doubted(), 1, 1, 1);
+            claim(accounts.doubted(false), 1, 1, 1);
             accounts = copy(accounts);
             close(accounts, "next");
             assertThat(accounts.periods().knows("next")).isFalse();
 
-            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid)));
+            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid, Doubt.Carried.UNKNOWN)));
             claim(accounts, 1, 1, 2);
-            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid)));
+            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid, Doubt.Carried.UNKNOWN)));
             for (String name : paid) {
                 close(accounts, name);
             }
@@ -86,6 +87,93 @@ class AccountsTest {
                             .in(accounts.periods().find("next")))
                     .isEqualTo(new Earned(1, owed, 100 * owed, 100 * owed));
             assertThat(accounts.receipts()).isEqualTo(3);
+        }
+    }
+
+    /** Each restore is of the latest backup, and the box replays what any earlier ledger had credited. */
+    @Property(tries = 300, seed = "10")
+    void noLeaseIsPaidTwiceAndNoneThatIsKeptGoesUnpaidThroughRestoresOfRestores(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long term = random.nextBoolean() ? 7 : 1L << 62 | 1L << 20;
+        Accounts accounts = new Accounts();
+        Accounts saved = copy(accounts);
+        Accounts latestClose = copy(accounts);
+        Set<Integer> open = new HashSet<>();
+        Set<Integer> openInBackup = Set.of();
+        Set<Integer> paid = new HashSet<>();
+        List<String> names = new ArrayList<>();
+        for (int step = 0, leases = 0; step < 60; step++) {
+            switch (random.nextInt(6)) {
+                case 0 -> {
+                    saved = copy(accounts);
+                    openInBackup = Set.copyOf(open);
+                }
+                case 1 -> {
+                    boolean readsPayouts = random.nextBoolean();
+                    accounts = copy(saved).doubted(readsPayouts);
+                    open = new HashSet<>(openInBackup);
+                    if (readsPayouts) {
+                        teach(accounts, latestClose);
+                    }
+                }
+                case 2 -> {
+                    teach(accounts, latestClose);
+                    accounts.apply(ByteBuffer.wrap(Entry.reconciling(names, Doubt.Carried.CHECKED)));
+                    names.add("p" + step);
+                    close(accounts, names.getLast());
+                    latestClose = copy(accounts);
+                    open.removeAll(paid);
+                    assertThat(receiptsIn(accounts, names.getLast())).isEqualTo(open.size());
+                    paid.addAll(open);
+                    open.clear();
+                }
+                default -> {
+                    int lease = random.nextBoolean() || paid.isEmpty() ? leases++ : random.nextInt(leases);
+                    if ((lease == leases - 1 || paid.contains(lease))
+                            && claim(accounts, 1, term, Run.number(0, lease), true) == Outcome.FRESH) {
+                        open.add(lease);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void creditBetweenTwoRestoresIsNeitherPaidNorWrittenOffOnAGuess() {
+        for (boolean hadNotes : List.of(true, false)) {
+            for (Doubt.Carried word : List.of(Doubt.Carried.PAID, Doubt.Carried.UNPAID)) {
+                Accounts first = new Accounts();
+                claim(first, 1, 1, 0);
+                claim(first.doubted(false), 1, 1, 1);
+                Scan scan = first.scan();
+                Doubt ofVersion2 = new Doubt(scan.doubt().open(), Doubt.Limit.FORGOTTEN, List.of());
+                Accounts second = new Accounts(scan.periods(), hadNotes ? scan.doubt() : ofVersion2);
+                second.restore(scan.next());
+                claim(second.doubted(false), 1, 1, 2);
+
+                Doubt.Carried tooLittle = hadNotes ? Doubt.Carried.UNKNOWN : Doubt.Carried.CHECKED;
+                second.apply(ByteBuffer.wrap(Entry.reconciling(List.of("lost"), tooLittle)));
+                assertThat(second.periods().inDoubt()).isTrue();
+                second.apply(ByteBuffer.wrap(Entry.reconciling(List.of("lost"), word)));
+                close(second, "next");
+                assertThat(receiptsIn(second, "next")).isEqualTo(word == Doubt.Carried.PAID ? 1 : 2);
+            }
+        }
+    }
+
+    @Test
+    void aRestoredLedgerThatCannotNoteMoreLeasesLetsThemWaitUnlessItKnowsWhichWerePaid() {
+        for (boolean knows : List.of(true, false)) {
+            Accounts accounts = new Accounts().doubted(knows);
+            for (int number = 0; number < Doubt.MAX_NOTES; number++) {
+                entry.claim(1, 1, 0, number, 100, false, false);
+                if ((number + 1) % Entry.MAX_CLAIMS == 0) {
+                    accounts.apply(ByteBuffer.wrap(entry.take()));
+                }
+            }
+            assertThat(claim(accounts, 2, 1, 0)).isEqualTo(knows ? Outcome.FRESH : Outcome.NOT_NOW);
+            accounts.apply(ByteBuffer.wrap(Entry.reconciling(List.of(), Doubt.Carried.UNKNOWN)));
+            assertThat(claim(accounts, 2, 1, 0)).isEqualTo(knows ? Outcome.REPEAT : Outcome.FRESH);
         }
     }
 
@@ -180,7 +268,7 @@ class AccountsTest {
         }
         Set<Balance> before = balances(accounts);
         Scan scan = accounts.scan();
-        Accounts copy = new Accounts(scan.periods(), scan.doubtful());
+        Accounts copy = new Accounts(scan.periods(), scan.doubt());
         int number = 1;
         for (Records chunk = scan.next(); chunk.size() > 0; chunk = scan.next()) {
             copy.restore(chunk);
@@ -244,9 +332,25 @@ class AccountsTest {
         accounts.apply(ByteBuffer.wrap(Entry.closing(new Periods.Closed(name, 0, 1))));
     }
 
+    private static void teach(Accounts accounts, Accounts latestClose) {
+        if (latestClose.periods().hasMoreThan(accounts.periods())) {
+            accounts.apply(ByteBuffer.wrap(Entry.remembering(latestClose.scan().next())));
+        }
+    }
+
+    private static long receiptsIn(Accounts accounts, String period) {
+        Records all = accounts.scan().next();
+        return IntStream.range(0, all.size())
+                .mapToObj(record -> new Account().wrap(all, record))
+                .filter(Account::isAccount)
+                .mapToLong(
+                        account -> account.in(accounts.periods().find(period)).receipts())
+                .sum();
+    }
+
     private static Accounts copy(Accounts accounts) {
         Scan scan = accounts.scan();
-        Accounts copy = new Accounts(scan.periods(), scan.doubtful());
+        Accounts copy = new Accounts(scan.periods(), scan.doubt());
         copy.restore(scan.next());
         return copy;
     }

@@ -145,6 +145,25 @@ class RunCreditTest {
     }
 
     @Test
+    void aBoxThatStartsAfreshUnderARestoredLedgerIsNotTakenForAReplay() {
+        LedgerWorld forgotten = new LedgerWorld(2);
+        Box before = forgotten.new Box(10);
+        for (int starts = 0; starts < 3; starts++) {
+            before.restart();
+            forgotten.run(12 * SECOND);
+            before.lend(0);
+            forgotten.run(40 * SECOND);
+        }
+        world.accounts.doubted(false);
+        world.run(12 * SECOND);
+        box.lend(0);
+        world.run(40 * SECOND);
+        world.accounts.rememberPaid(forgotten.accounts.scan().next());
+        assertThat(new Account().wrap(world.accounts.scan().next(), 0).in(0).receipts())
+                .isOne();
+    }
+
+    @Test
     void aReceiptOfALaterFormWaitsOnTheBox() {
         box.outbox.add(proven(1, 0, 123, 1_000, Receipt.OF_RUN + 1));
         world.run(600 * SECOND);
