@@ -9,6 +9,7 @@ import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;
 import hearthcast.role.DiskThreads;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration FAILURE_HOLDS = Duration.ofSeconds(1);
+
+    /** After this a request starts a search of its own, so that one slow answer does not hold up everyone's. */
+    private static final Duration SHARED_FOR = Duration.ofSeconds(5);
 
     private final OriginStore store;
     private final SourceCache cache;
@@ -127,6 +131,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
         }
         if (room.tryAcquire()) {
             Thread.startVirtualThread(() -> runSearch(key, result));
+            forgetAfter(SHARED_FOR, key, result);
         } else {
             searches.remove(key);
             result.complete(Optional.empty());
@@ -141,9 +146,15 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
             LOG.warn("cannot keep segment {}: {}", SegmentKey.format(key), e.getMessage());
         } finally {
             room.release();
-            long holdMs = result.complete(Optional.empty()) ? FAILURE_HOLDS.toMillis() : 0;
-            CompletableFuture.delayedExecutor(holdMs, TimeUnit.MILLISECONDS).execute(() -> searches.remove(key));
+            forgetAfter(result.complete(Optional.empty()) ? FAILURE_HOLDS : Duration.ZERO, key, result);
         }
+    }
+
+    /** It keeps no hold on the search, which would keep a segment in memory. */
+    private void forgetAfter(Duration wait, long key, CompletableFuture<Optional<Segment>> search) {
+        WeakReference<Object> own = new WeakReference<>(search);
+        CompletableFuture.delayedExecutor(wait.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> searches.remove(key, own.get()));
     }
 
     /** Tells of the segment before it stores it, so that neither a slow disk nor a full one holds the viewer up. */

@@ -9,7 +9,9 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import hearthcast.directory.Listing;
 import hearthcast.source.HttpSource;
+import hearthcast.source.HttpSource.Patience;
 import hearthcast.source.SourceAccess;
+import hearthcast.source.Urls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Sources {
     private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
-    private static final Duration STALL = Duration.ofSeconds(5);
+    private static final Patience PATIENCE = new Patience(Duration.ofSeconds(5), Integer.MAX_VALUE, 1);
     private static final Duration RETRY_EVERY = Duration.ofSeconds(5);
 
     /** Every read may be billed, so few are made without a viewer. */
@@ -45,7 +47,7 @@ final class Sources {
         private static final long serialVersionUID = 1;
 
         Changed(Link link) {
-            super(HttpSource.shown(link.location().url()) + " has changed since it was published");
+            super(Urls.shown(link.location().url()) + " has changed since it was published");
         }
     }
 
@@ -153,7 +155,8 @@ final class Sources {
                     .read(
                             link.location().url(),
                             link.location().offset(),
-                            link.claim().size());
+                            link.claim().size(),
+                            HttpSource.ANY_SIZE);
             readBytes.add(content.length);
             if (!link.claim().matches(content)) {
                 throw new Changed(link);
@@ -178,7 +181,7 @@ final class Sources {
         if (clients.size() > MOST_CLIENTS) {
             clients.clear();
         }
-        return clients.computeIfAbsent(access, _ -> new HttpSource(access, STALL));
+        return clients.computeIfAbsent(access, _ -> new HttpSource(access, PATIENCE));
     }
 
     private static <T> T any(List<T> some) {

@@ -2,6 +2,8 @@ package hearthcast.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -19,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authorities PEM certificates to trust in place of the system's, or empty
  */
-public record SourceAccess(List<Host> hosts, List<Header> headers, String authorities) {
-    public static final SourceAccess NONE = new SourceAccess(List.of(), List.of(), "");
+public record SourceAccess(
+        List<Host> hosts,
+        List<Header> headers,
+        String authorities,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Session session) {
+    public static final SourceAccess NONE = new SourceAccess(List.of(), List.of(), "", new Session());
 
     private static final int ANY_PORT = -1;
     private static final int HTTP_PORT = 80;
@@ -40,9 +46,41 @@ public record SourceAccess(List<Host> hosts, List<Header> headers, String author
     }
 
     public record Header(Host host, String name, String value) {
+        boolean isCookie() {
+            return name.equalsIgnoreCase("Cookie");
+        }
+
         @Override
         public String toString() {
             return name + " for " + host;
+        }
+    }
+
+    /**
+     * What the publisher learnt from the source, and origins need in order to read it too.
+     *
+     * @param entrances the manifests that set the cookies, and may renew them
+     * @param mirrors groups of places that hold the same files
+     */
+    public record Session(List<Cookies.Cookie> cookies, List<URI> entrances, List<List<String>> mirrors) {
+        public Session() {
+            this(List.of(), List.of(), List.of());
+        }
+
+        /** Without the cookies that would hide those of these headers. */
+        private Session yieldingTo(List<Header> headers) {
+            return new Session(
+                    cookies.stream()
+                            .filter(old ->
+                                    headers.stream().noneMatch(one -> one.isCookie() && old.isFor(one.host.name)))
+                            .toList(),
+                    entrances,
+                    mirrors);
+        }
+
+        @Override
+        public String toString() {
+            return cookies.toString();
         }
     }
 
@@ -73,7 +111,7 @@ public record SourceAccess(List<Host> hosts, List<Header> headers, String author
                 .flatMap(some -> some)
                 .distinct()
                 .toList();
-        return new SourceAccess(hosts, parsed, authorities);
+        return new SourceAccess(hosts, parsed, authorities, new Session());
     }
 
     /** With these headers in place of any of the same name and host. Null if none of them is for a host that it allows. */
@@ -89,7 +127,11 @@ public record SourceAccess(List<Host> hosts, List<Header> headers, String author
                         .noneMatch(header -> header.host.equals(old.host) && header.name.equalsIgnoreCase(old.name)));
         return applied.isEmpty()
                 ? null
-                : new SourceAccess(hosts, Stream.concat(kept, applied.stream()).toList(), authorities);
+                : new SourceAccess(
+                        hosts,
+                        Stream.concat(kept, applied.stream()).toList(),
+                        authorities,
+                        session.yieldingTo(applied));
     }
 
     public boolean allows(URI uri) {

@@ -24,7 +24,7 @@ import org.w3c.dom.Element;
 final class DashPackage {
     private final PackageFiles files;
     private final Mpd mpd;
-    private final Locator locator;
+    private final List<String> notices = new ArrayList<>();
     private final List<Reference> others = new ArrayList<>();
     private boolean renamed;
     private int segments;
@@ -32,8 +32,11 @@ final class DashPackage {
 
     private DashPackage(PackageFiles files, Reference top, Content content) {
         this.files = files;
-        this.mpd = new Mpd(top.path(), content.bytes());
-        this.locator = files.locator(top, content);
+        this.mpd = new Mpd(
+                top.path(),
+                content.bytes(),
+                files.locator(top, content),
+                new MpdLinks(files, top.path(), notices::add));
     }
 
     static Presentation read(PackageFiles files, Reference top, Content content) {
@@ -55,7 +58,6 @@ final class DashPackage {
         if (renamed) {
             readdress();
         }
-        List<String> notices = new ArrayList<>();
         if (!mpd.isEnded() && segments > 0) {
             notices.add(mpd.path() + " is dynamic. It is published as it stands; --live would follow it.");
             Mpd.makeStatic(mpd.root(), endMs); // It would age until players found nothing in it.
@@ -132,7 +134,7 @@ final class DashPackage {
     }
 
     private Found locate(Representation one, Address address, Kind kind) {
-        Found found = one.locate(locator, address, kind);
+        Found found = one.locate(address, kind);
         renamed |= !found.uri().equals(address.uri());
         return found;
     }

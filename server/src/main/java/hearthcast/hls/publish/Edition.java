@@ -11,6 +11,7 @@ import hearthcast.hls.publish.Reference.Kind;
 import hearthcast.hls.publish.Rendition.Grade;
 import hearthcast.hls.publish.Rendition.Segment;
 import hearthcast.media.Location;
+import hearthcast.source.HttpSource;
 import hearthcast.source.HttpSource.Stat;
 import hearthcast.source.SourceAccess;
 import java.net.URI;
@@ -102,6 +103,9 @@ public final class Edition {
         presentations.forEach(one -> addRenditions(one, !media.isEmpty()));
         others.stream().filter(other -> other.kind() != Kind.KEY).forEach(asset -> claim(asset, Layout.ASSET_TRACK));
         files.values().forEach(this::fillGaps);
+        files.values().stream()
+                .filter(file -> file.reference.url() != null && file.stat.size() == 0)
+                .forEach(file -> notices.add("The source says that " + file.reference.path() + " is empty."));
         Companions.of(source, texts.keySet(), this::holds).forEach((path, companion) -> {
             entries.add(path);
             companion.texts().forEach(texts::putIfAbsent);
@@ -133,7 +137,7 @@ public final class Edition {
 
     /** Null unless some of it is fetched over HTTP. */
     public @Nullable SourceAccess access() {
-        return parts.stream().anyMatch(part -> part.location != null) ? access : null;
+        return parts.stream().anyMatch(part -> part.location != null) ? source.access() : null;
     }
 
     /**
@@ -204,7 +208,7 @@ public final class Edition {
     }
 
     private Presentation readTop(Reference top) {
-        Presentation read = Presentation.read(source, top);
+        Presentation read = source.readTop(top);
         if (read.renditions().stream().allMatch(one -> one.segments().isEmpty())) {
             throw new BadInput(top.path() + " lists no segments");
         }
@@ -332,13 +336,14 @@ public final class Edition {
     private void cut(Reference file, long from, long to, int track, boolean split) {
         long step = split ? FILLER_BYTES : to - from;
         URI url = source.url(file);
+        long size = file.isWhole() ? end(file) : HttpSource.ANY_SIZE;
         for (long at = from; at < to; at += step) {
             long offset = at;
             int length = (int) Math.min(step, to - at);
             int sequence = addPart(
                     track,
                     length,
-                    () -> source.read(file, offset, length),
+                    () -> source.read(file, offset, length, size),
                     url == null ? null : new Location(url, offset));
             piecesOf(file.path()).put(offset, new Piece(offset, length, track, sequence));
         }

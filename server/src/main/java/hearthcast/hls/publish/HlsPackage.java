@@ -1,5 +1,7 @@
 package hearthcast.hls.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hearthcast.BadInput;
 import hearthcast.hls.publish.PackageFiles.Content;
 import hearthcast.hls.publish.Playlist.Item;
@@ -7,10 +9,13 @@ import hearthcast.hls.publish.Reference.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads the playlists of an on-demand package. */
@@ -18,6 +23,11 @@ final class HlsPackage {
     private HlsPackage() {}
 
     static Presentation read(PackageFiles files, Reference top, Content content) {
+        return read(files, top, content, new HashSet<>(Set.of(top.path())));
+    }
+
+    /** {@code seen} are the top playlists that have been read: the first, and those that links led to. */
+    private static Presentation read(PackageFiles files, Reference top, Content content, Set<String> seen) {
         List<String> notices = new ArrayList<>();
         Playlist written = PlaylistReader.read(files, top, content, Map.of());
         List<Item> lacking = written.items().stream()
@@ -42,8 +52,29 @@ final class HlsPackage {
                         + " has no EXT-X-ENDLIST. It is published as it stands; --live would follow it."));
         List<Rendition> renditions = media.stream()
                 .map(playlist -> new Rendition(playlist.segments(), entry.gradeOf(playlist.path())))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (Reference link : media.stream().flatMap(Playlist::references).toList()) {
+            if (link.kind() == Kind.LINK && seen.add(link.path())) {
+                Edition.checkTracks(link.where(), seen.size());
+                Presentation linked = readLinked(files, link, seen);
+                linked.texts().forEach(texts::putIfAbsent);
+                linked.renditions().forEach(one -> renditions.add(new Rendition(one.segments(), null)));
+                others.addAll(linked.others());
+                notices.addAll(linked.notices());
+            }
+        }
         return new Presentation(texts, renditions, others, notices);
+    }
+
+    private static Presentation readLinked(PackageFiles files, Reference link, Set<String> seen) {
+        Content content = files.readManifest(link);
+        if (!new String(content.bytes(), UTF_8).contains("#EXTM3U")) {
+            throw PackageFiles.bad(
+                    link.where(),
+                    link.path() + " is no playlist, and would not be found at the gateway; give its whole URL",
+                    null);
+        }
+        return read(files, link, content, seen);
     }
 
     /** One of the media playlists that a multivariant playlist lists. */

@@ -2,6 +2,7 @@ package hearthcast.hls.publish;
 
 import hearthcast.BadInput;
 import hearthcast.source.SourceAccess;
+import hearthcast.source.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +27,7 @@ public record Input(List<String> manifests, SourceAccess access) {
         if (!manifest.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
             return null;
         }
-        URI url = WebFolder.parse(manifest);
+        URI url = Urls.parse(manifest);
         if (url == null || url.getHost() == null || !url.getScheme().matches("(?i)https?")) {
             throw new BadInput("a playlist's URL must be http:// or https:// and a host's name or address");
         }

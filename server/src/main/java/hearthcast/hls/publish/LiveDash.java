@@ -40,10 +40,9 @@ final class LiveDash implements LiveManifest {
     /** As in HLS, players keep this many segments from the edge, which covers the way through peers. */
     private static final int DELAY_SEGMENTS = 3;
 
-    private record Source(Mpd mpd, Locator locator) {}
-
     private final LiveTitle title;
     private final Watched file;
+    private final MpdLinks links;
     private final Map<String, LiveTrack> tracks = new HashMap<>();
     private final Map<String, LiveTitle.Trouble> troubles = new HashMap<>();
     private final List<LivePeriod> periods = new ArrayList<>();
@@ -51,7 +50,7 @@ final class LiveDash implements LiveManifest {
     /** By representation: where its last segment of this run ends, on the encoder's timeline. */
     private final Map<String, Long> takenUntilMs = new HashMap<>();
 
-    private @Nullable Source source;
+    private @Nullable Mpd source;
     private long playersStartMs = Mpd.UNKNOWN;
     private long encoderStartMs = Mpd.UNKNOWN;
 
@@ -69,6 +68,7 @@ final class LiveDash implements LiveManifest {
     LiveDash(LiveTitle title, Watched file) {
         this.title = title;
         this.file = file;
+        this.links = new MpdLinks(title.source, file.file().path(), title.notices);
     }
 
     @Override
@@ -78,10 +78,10 @@ final class LiveDash implements LiveManifest {
         for (LiveTrack track : tracks.values()) {
             changed |= track.mendGrown(relisted, nowMs);
         }
-        Source current = source;
+        Mpd current = source;
         if (current != null && (relisted || pending)) {
             pending = false;
-            for (Representation one : timed(current.mpd)) {
+            for (Representation one : timed(current)) {
                 Integer taken = troubles.computeIfAbsent(one.key(), _ -> title.new Trouble())
                         .attempt(() -> take(current, one, nowMs));
                 changed |= taken != null && taken > 0;
@@ -107,7 +107,7 @@ final class LiveDash implements LiveManifest {
 
     @Override
     public boolean isEnded() {
-        return source != null && source.mpd.isEnded();
+        return source != null && source.isEnded();
     }
 
     @Override
@@ -126,7 +126,7 @@ final class LiveDash implements LiveManifest {
 
     @Override
     public Map<String, String> render(boolean ended, int listedTracks) {
-        Mpd mpd = Objects.requireNonNull(source).mpd;
+        Mpd mpd = Objects.requireNonNull(source);
         Element root = (Element) mpd.root().cloneNode(true);
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), (long) DELAY_SEGMENTS * segmentMs);
         boolean slides = root.hasAttribute("timeShiftBufferDepth");
@@ -170,7 +170,7 @@ final class LiveDash implements LiveManifest {
         if (text == null) {
             return;
         }
-        Mpd published = new Mpd(path, text.getBytes(UTF_8));
+        Mpd published = new Mpd(path, text.getBytes(UTF_8), new PublishedNames(path), null);
         playersStartMs = published.instantMs("availabilityStartTime");
         renderedMs = published.instantMs("publishTime");
         byPeriod(published).forEach((key, representations) -> {
@@ -209,9 +209,7 @@ final class LiveDash implements LiveManifest {
 
     /** False for a cache's old copy. */
     private boolean onManifest(Content content) {
-        Source read =
-                new Source(new Mpd(file.file().path(), content.bytes()), title.source.locator(file.file(), content));
-        Mpd mpd = read.mpd;
+        Mpd mpd = new Mpd(file.file().path(), content.bytes(), title.source.locator(file.file(), content), links);
         long writtenMs = mpd.instantMs("publishTime");
         if (timed(mpd).isEmpty()) {
             throw PackageFiles.bad("", mpd.path() + " lists no segments", null);
@@ -219,24 +217,24 @@ final class LiveDash implements LiveManifest {
         if (source != null
                 && content.url() != null
                 && writtenMs != Mpd.UNKNOWN
-                && writtenMs < source.mpd.instantMs("publishTime")) {
+                && writtenMs < source.instantMs("publishTime")) {
             return false;
         }
         long startMs = mpd.instantMs("availabilityStartTime");
         List.of("suggestedPresentationDelay", "timeShiftBufferDepth").forEach(name -> mpd.millis(mpd.root(), name, 0));
         if (source == null) {
             encoderStartMs = startMs;
-            if (periods.isEmpty() || !continuesAdopted(read)) {
+            if (periods.isEmpty() || !continuesAdopted(mpd)) {
                 startRun(mpd, startMs);
             }
         } else if ((startMs != Mpd.UNKNOWN && Math.abs(startMs - encoderStartMs) > SAME_START_MS) || isRewound(mpd)) {
             title.notices.accept(mpd.path() + " started over; players will see a new period");
             startRun(mpd, startMs);
         }
-        if (!mpd.isDynamic() && source != null && source.mpd.root().hasAttribute("timeShiftBufferDepth")) {
-            mpd.root().setAttribute("timeShiftBufferDepth", source.mpd.root().getAttribute("timeShiftBufferDepth"));
+        if (!mpd.isDynamic() && source != null && source.root().hasAttribute("timeShiftBufferDepth")) {
+            mpd.root().setAttribute("timeShiftBufferDepth", source.root().getAttribute("timeShiftBufferDepth"));
         }
-        source = read;
+        source = mpd;
         byPeriod(mpd)
                 .forEach((key, representations) -> periods.stream()
                         .filter(period -> key.equals(period.sourceKey))
@@ -280,9 +278,9 @@ final class LiveDash implements LiveManifest {
     }
 
     /** If this encoder wrote the last segments that players got, their period carries on. */
-    private boolean continuesAdopted(Source read) {
+    private boolean continuesAdopted(Mpd read) {
         LivePeriod last = periods.getLast();
-        for (Representation one : timed(read.mpd)) {
+        for (Representation one : timed(read)) {
             Series series = last.series.get(one.key());
             if (series == null) {
                 continue;
@@ -292,7 +290,7 @@ final class LiveDash implements LiveManifest {
             Content content = one.slots(atMs, atMs + 1).stream()
                     .filter(slot -> slot.time() == newest.time())
                     .findFirst()
-                    .map(slot -> series.track.tryRead(reference(read, one, one.address(slot), Kind.SEGMENT)))
+                    .map(slot -> series.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT)))
                     .orElse(null);
             if (content != null && newest.placed().begins(content.bytes())) {
                 last.sourceKey = one.period().key();
@@ -306,8 +304,8 @@ final class LiveDash implements LiveManifest {
     }
 
     /** Returns how many segments it took. */
-    private int take(Source from, Representation one, long nowMs) {
-        List<Slot> slots = untaken(from.mpd, one);
+    private int take(Mpd from, Representation one, long nowMs) {
+        List<Slot> slots = untaken(from, one);
         if (slots.isEmpty()) {
             return 0;
         }
@@ -318,13 +316,13 @@ final class LiveDash implements LiveManifest {
         long first = newRun || next < 0 ? slots.getFirst().number() : next;
         List<Segment> listed = slots.stream()
                 .map(slot -> new Segment(
-                        reference(from, one, one.address(slot), Kind.SEGMENT),
+                        one.reference(one.address(slot), Kind.SEGMENT),
                         one.period().startMs() + one.millisInPeriod(slot.time()),
                         (int) (one.millisInPeriod(slot.end()) - one.millisInPeriod(slot.time())),
                         false))
                 .toList();
         List<Ready> ready =
-                track.look(first, listed, one.isOpenEnded() && from.mpd.isDynamic() ? encoderStartMs : 0, nowMs);
+                track.look(first, listed, one.isOpenEnded() && from.isDynamic() ? encoderStartMs : 0, nowMs);
         pending |= ready.size() < slots.size();
         if (newRun) {
             ready = ready.stream()
@@ -338,12 +336,12 @@ final class LiveDash implements LiveManifest {
         LivePeriod period = periodOf(one);
         Series series = period == null ? null : period.series.get(one.key());
         Placed initialization =
-                series != null || address == null ? null : title.place(reference(from, one, address, Kind.ASSET));
+                series != null || address == null ? null : title.place(one.reference(address, Kind.ASSET));
         track.setGrade(one.grade());
         List<Taken> taken = track.take(ready, newRun);
         period = period != null
                 ? period
-                : openPeriod(from.mpd, one, taken.getFirst().segment.startMs());
+                : openPeriod(from, one, taken.getFirst().segment.startMs());
         series = series != null ? series : period.open(one, track, initialization);
         for (Taken segment : taken) {
             Slot slot = slots.get((int) (segment.number - first));
@@ -411,10 +409,6 @@ final class LiveDash implements LiveManifest {
     private LiveTrack track(Representation one) {
         return tracks.computeIfAbsent(
                 one.key(), key -> new LiveTrack(title, file.file().path() + " " + key));
-    }
-
-    private static Reference reference(Source from, Representation one, Address address, Kind kind) {
-        return one.reference(one.locate(from.locator, address, kind), address, kind);
     }
 
     private static long endMs(Representation one, Slot slot) {

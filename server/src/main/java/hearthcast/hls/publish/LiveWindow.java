@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +64,6 @@ final class LiveWindow {
             List<Line> lines,
             Listed uri,
             Segment segment) {}
-
-    private static final Pattern VERSION = Pattern.compile("[?&]" + Layout.VERSION_PARAMETER + "=([0-9]+)");
 
     private final LiveTitle title;
 
@@ -414,26 +410,11 @@ final class LiveWindow {
             if (uri == null
                     || placed == null
                     || placed.version() == 0
-                    || VERSION.matcher(uri).find()) {
+                    || PublishedNames.VERSION.matcher(uri).find()) {
                 return new Listed(item.line(), placed);
             }
             String version = Layout.VERSION_PARAMETER + "=" + placed.version();
             return new Listed(item.line().withUri(Uris.withQuery(uri, version)), placed);
-        }
-    }
-
-    /** Leads from the URIs of a playlist that has been published to the index's names. */
-    private record PublishedNames(String from) implements Locator {
-        @Override
-        public Found locate(String uri, Reference.Kind kind, boolean ranged) {
-            String path = Objects.requireNonNullElse(Locator.resolve(from, Uris.decode(Uris.path(uri))), "");
-            Matcher version = VERSION.matcher(uri);
-            return new Found(version.find() ? Layout.versioned(path, version.group(1)) : path, null, uri);
-        }
-
-        @Override
-        public @Nullable String elsewhere(String uri) {
-            return Uris.isAbsolute(uri) ? uri : null;
         }
     }
 }

@@ -1,9 +1,12 @@
 package hearthcast.hls.publish;
 
 import hearthcast.hls.Uris;
+import hearthcast.source.Urls;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Says what the URIs in one manifest mean. Whether a file is there is found out when it is read. */
@@ -26,6 +29,26 @@ interface Locator {
     /** How a player reaches a key or other side file that is not the package's. Null if it is the package's. */
     @Nullable
     String elsewhere(String uri);
+
+    /** Where the manifest was fetched, after redirects. Null if it was not. */
+    default @Nullable URI url() {
+        return null;
+    }
+
+    /** How a player reaches at the source what the URI names. That of a local manifest stays as it is. */
+    default String outside(String uri) {
+        URI base = url();
+        if (base == null || (Uris.isAbsolute(uri) && !uri.startsWith("//"))) {
+            return uri;
+        }
+        String joined = Urls.join(Urls.shown(base), uri);
+        return uri.contains("$") ? joined : Objects.toString(Urls.resolve(null, joined), joined);
+    }
+
+    /** Which of these places with the same files gives them their names. They are read from any that answers. */
+    default String chooseMirror(List<String> bases) {
+        return bases.getFirst();
+    }
 
     /** The path that the relative {@code name} means in the manifest at {@code from}, or null if it leads out. */
     static @Nullable String resolve(String from, String name) {

@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.hls.publish.PackageFiles.Content;
+import hearthcast.source.Urls;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.TimeZone;
+import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.DatatypeFactory;
 import javax.xml.datatype.XMLGregorianCalendar;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
 /** A DASH manifest (ISO/IEC 23009-1), read as far as is needed to list its segments. Not thread-safe. */
@@ -33,14 +37,27 @@ final class Mpd {
     private final Element root;
     private final List<Representation> representations = new ArrayList<>();
 
-    Mpd(String path, byte[] bytes) {
+    private final Locator locator;
+    private final @Nullable URI location;
+
+    /** @param links null if it has none that need resolving */
+    Mpd(String path, byte[] bytes, Locator locator, @Nullable MpdLinks links) {
         this.path = path;
+        this.locator = locator;
         this.root = Xml.parse(path, bytes);
         if (!Xml.name(root).equals("MPD")) {
             throw new BadInput(path + " line 1: a playlist must start with #EXTM3U, and a DASH manifest with <MPD>");
         }
+        location = Xml.children(root, "Location").stream()
+                .flatMap(one -> Stream.ofNullable(
+                        Urls.resolve(locator.url(), one.getTextContent().strip())))
+                .findFirst()
+                .orElse(null);
         // They would send players to the source for the next manifest.
         Xml.remove(root, "Location", "PatchLocation", "ContentSteering");
+        if (links != null) {
+            links.resolve(root, locator);
+        }
         List<Element> periods = Xml.children(root, "Period");
         long endMs = 0;
         for (int i = 0; i < periods.size(); i++) {
@@ -53,6 +70,9 @@ final class Mpd {
             endMs = durationMs == UNKNOWN ? UNKNOWN : startMs + durationMs;
             String key = element.hasAttribute("id") ? element.getAttribute("id") : "@" + startMs;
             addRepresentations(new Period(element, key, startMs, durationMs));
+        }
+        if (locator.url() != null) {
+            representations.forEach(one -> one.levels().forEach(UrlQueries::remove));
         }
     }
 
@@ -76,6 +96,16 @@ final class Mpd {
 
     String path() {
         return path;
+    }
+
+    Locator locator() {
+        return locator;
+    }
+
+    /** Where it says that its updates are. */
+    @Nullable
+    URI location() {
+        return location;
     }
 
     Element root() {

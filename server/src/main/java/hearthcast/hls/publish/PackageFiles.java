@@ -1,13 +1,14 @@
 package hearthcast.hls.publish;
 
 import hearthcast.BadInput;
-import hearthcast.hls.Uris;
 import hearthcast.hls.publish.Locator.Found;
 import hearthcast.hls.publish.Reference.Kind;
 import hearthcast.source.HttpSource;
 import hearthcast.source.HttpSource.Body;
 import hearthcast.source.HttpSource.Refused;
 import hearthcast.source.HttpSource.Stat;
+import hearthcast.source.SourceAccess;
+import hearthcast.source.Urls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -41,12 +42,15 @@ final class PackageFiles {
 
     private final @Nullable PackageFolder folder;
     private final WebFolder web;
+    private final boolean live;
+    private final Renewal renewal = new Renewal();
     private final List<Reference> tops = new ArrayList<>();
 
     PackageFiles(Input input, boolean live) {
         URI first = Input.url(input.manifests().getFirst());
         folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
-        web = new WebFolder(first, input.access(), live);
+        web = new WebFolder(first, input.access(), live, renewal);
+        this.live = live;
         input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));
     }
 
@@ -63,7 +67,7 @@ final class PackageFiles {
     /** Whether the failure says only that a file is not there. */
     static boolean isMissing(RuntimeException e) {
         return e.getCause() instanceof NoSuchFileException
-                || (e.getCause() instanceof Refused refused && (refused.status() == 404 || refused.status() == 410));
+                || (e.getCause() instanceof Refused refused && refused.isMissing());
     }
 
     /** One line, whatever a name holds. */
@@ -73,32 +77,27 @@ final class PackageFiles {
     }
 
     Locator locator(Reference manifest, Content content) {
-        return new Locator() {
-            @Override
-            public Found locate(String uri, Kind kind, boolean ranged) {
-                if (folder == null || content.url != null || isUrl(uri)) {
-                    return web.locate(manifest.path(), content.url, uri, kind, ranged);
-                }
-                Found found = folder.locate(manifest.path(), uri);
-                if (found == null) {
-                    throw new BadInput(uri + " leads outside the playlist's folder");
-                }
-                return found;
-            }
+        return new PackageLocator(folder, web, manifest.path(), content.url);
+    }
 
-            @Override
-            public @Nullable String elsewhere(String uri) {
-                if (Uris.isAbsolute(uri)) {
-                    Found named = folder == null || isUrl(uri) ? null : folder.locate(manifest.path(), uri);
-                    return named != null && folder != null && folder.exists(named) ? null : uri;
-                }
-                if (content.url == null) {
-                    return null;
-                }
-                URI url = WebFolder.absolute(content.url, uri);
-                return web.ownPath(manifest.path(), content.url, url) == null ? url.toString() : null;
-            }
-        };
+    boolean isLive() {
+        return live;
+    }
+
+    boolean allows(@Nullable URI url) {
+        return web.allows(url);
+    }
+
+    /** With what the source has told so far. */
+    SourceAccess access() {
+        return web.access();
+    }
+
+    /** Reads an on-demand top manifest, and again whenever the URLs in it may have expired. */
+    Presentation readTop(Reference top) {
+        Presentation read = Presentation.read(this, top);
+        renewal.add(read, () -> Presentation.read(this, top));
+        return read;
     }
 
     /** Of the whole file. */
@@ -108,12 +107,17 @@ final class PackageFiles {
     }
 
     byte[] read(Reference file, long offset, int length) {
+        return read(file, offset, length, HttpSource.ANY_SIZE);
+    }
+
+    /** Refused if the source now gives the file another size: one of its answers was not the file. */
+    byte[] read(Reference file, long offset, int length, long size) {
         URI url = file.url();
         return guarded(
                 file,
                 () -> url == null
                         ? local().read(file.path(), offset, length)
-                        : web.request(url, (http, asked) -> http.read(asked, offset, length)));
+                        : web.request(url, (http, asked) -> http.read(asked, offset, length, size)));
     }
 
     /** Text that is other once the file has been touched or has moved. */
@@ -128,7 +132,9 @@ final class PackageFiles {
             return new Content(read(file, file.offset(), (int) file.length()), new Stat(file.length(), "", 0), remote);
         }
         if (remote != null && file.isWhole()) {
-            Body body = guarded(file, () -> web.request(remote, (http, url) -> http.whole(url, maxBytes)));
+            Body body = guarded(
+                    file,
+                    () -> web.request(remote, (http, url) -> http.whole(url, maxBytes, file.kind() == Kind.PLAYLIST)));
             return new Content(body.bytes(), body.stat(), body.url());
         }
         Stat stat = stat(file);
@@ -140,12 +146,16 @@ final class PackageFiles {
     }
 
     Content readManifest(Reference manifest) {
-        return read(manifest, MAX_MANIFEST_BYTES);
+        Content content = read(manifest, MAX_MANIFEST_BYTES);
+        if (manifest.path().equals(tops.getFirst().path())) {
+            web.onTopReached(content.url);
+        }
+        return content;
     }
 
     /** A key's bytes, wherever they were written. */
     byte[] readKey(Reference key) {
-        byte[] embedded = key.embedded();
+        byte[] embedded = key.url() == null ? key.embedded() : fetchKey(key, key.url());
         long size = embedded != null ? embedded.length : stat(key).size();
         if (size == 0 || size > MAX_KEY_BYTES) {
             throw bad(key.where(), key.path() + " is no key: it has " + size + " bytes", null);
@@ -165,12 +175,24 @@ final class PackageFiles {
     /** The URL as it is requested, or null for a local file. */
     @Nullable
     URI url(Reference file) {
-        return file.url() == null ? null : web.withToken(file.url());
+        return file.url() == null ? null : web.asRequested(file.url());
+    }
+
+    private byte[] fetchKey(Reference key, URI url) {
+        Content content = read(key, 1 << 20);
+        if (content.url != null && !Keys.isSameFile(renewal.current(url), content.url)) {
+            throw bad(
+                    key.where(),
+                    key.path() + " redirects to " + Urls.shown(content.url)
+                            + ", which may be a key server; name that in the playlist, so that players ask it",
+                    null);
+        }
+        return content.bytes;
     }
 
     private Reference top(String manifest) {
         if (Input.url(manifest) != null) {
-            Found found = web.locate("", null, manifest, Kind.PLAYLIST, false);
+            Found found = web.locate("", null, manifest, false);
             return Reference.whole(Kind.PLAYLIST, found.path(), found.url(), "");
         }
         if (folder == null) {
@@ -192,7 +214,7 @@ final class PackageFiles {
                     ? bad(file.path(), "no such file", e)
                     : bad(file.where(), "no such file: " + file.path() + hint, e);
         } catch (Refused e) {
-            String hint = e.status() == 401 || e.status() == 403 ? "; --header sends credentials" : "";
+            String hint = e.isDenial() ? "; --header sends credentials" : "";
             throw bad(file.where(), e.getMessage() + hint, e);
         } catch (BadInput e) {
             throw bad(file.where(), String.valueOf(e.getMessage()), e);
@@ -207,9 +229,5 @@ final class PackageFiles {
             };
             throw bad(file.where(), "cannot read " + file.path() + ": " + cause, e);
         }
-    }
-
-    private static boolean isUrl(String uri) {
-        return uri.startsWith("//") || Uris.path(uri).contains("://");
     }
 }

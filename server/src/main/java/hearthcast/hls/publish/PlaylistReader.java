@@ -14,10 +14,13 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,12 @@ final class PlaylistReader {
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})(?:\\s*@\\s*([0-9]{1,15}))?");
     private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\\+?([0-9]{1,18})");
     private static final Pattern NUMBER = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][-+]?[0-9]+)?");
+    private static final Pattern LINK =
+            Pattern.compile("(?<=[:,])(\\s*(?:[A-Z0-9-]*-URI|URI|X-ASSET-LIST)=\")([^\"]+)");
+
+    /** Before a variable's name, it marks the value that the playlist's own URL gave, which is not the player's. */
+    private static final String FROM_URL = "?";
+
     private static final int MAX_SECONDS = 1_000_000;
     private static final int MAX_EXPANDED_CHARS = 1 << 16;
 
@@ -42,6 +51,8 @@ final class PlaylistReader {
     private final Map<String, String> variables = new HashMap<>();
     private final List<Item> items = new ArrayList<>();
 
+    private List<Line> lines = List.of();
+    private @Nullable Set<String> tokens;
     private @Nullable Line described;
     private @Nullable Line range;
     private boolean gap;
@@ -84,7 +95,7 @@ final class PlaylistReader {
             long number = (text.split("\0", 2)[0] + ".").lines().count();
             throw new BadInput(path + " line " + number + ": not UTF-8 text, which a playlist must be");
         }
-        List<Line> lines = Line.split(text.replaceFirst("^\uFEFF", "").stripTrailing()).stream()
+        lines = Line.split(text.replaceFirst("^\uFEFF", "").stripTrailing()).stream()
                 .dropWhile(line -> line.text().isBlank())
                 .toList();
         if (lines.isEmpty() || !lines.getFirst().tag().startsWith("EXTM3U")) {
@@ -99,7 +110,20 @@ final class PlaylistReader {
                 throw bad(line, "a playlist cannot list both segments and other playlists");
             }
         }
+        if (locator.url() != null) {
+            items.removeAll(items.stream().filter(this::isSpentDefinition).toList());
+        }
         return new Playlist(path, items, variables);
+    }
+
+    /** Variables are where some CDNs put their tokens. */
+    private boolean isSpentDefinition(Item item) {
+        if (!item.line().tag().equals("EXT-X-DEFINE")) {
+            return false;
+        }
+        String use = "{$"
+                + Objects.toString(item.line().attribute("NAME"), item.line().attribute("QUERYPARAM")) + "}";
+        return items.stream().noneMatch(other -> other.line().text().contains(use));
     }
 
     private static boolean isLowLatency(Line line) {
@@ -119,7 +143,9 @@ final class PlaylistReader {
             case "EXT-X-STREAM-INF" -> described = line;
             case "EXT-X-BYTERANGE" -> range = line;
             case "EXT-X-GAP" -> gap = true;
-            case "EXT-X-DEFINE" -> define(line);
+            case "EXT-X-DEFINE" -> {
+                return plain(define(line));
+            }
             case "EXT-X-SKIP" -> throw bad(line, "this is a delta update; publish the whole playlist");
             case "EXT-X-MEDIA" -> {
                 boolean quotesClosed = line.text().chars().filter(c -> c == '"').count() % 2 == 0;
@@ -138,9 +164,35 @@ final class PlaylistReader {
             case "EXT-X-SESSION-DATA", "EXT-X-CONTENT-STEERING" -> {
                 return line.uri() == null ? plain(line) : ownOrElsewhere(line, Kind.ASSET);
             }
-            default -> {}
+            default -> {
+                return line.tag().isEmpty() ? plain(line) : withLinks(line);
+            }
         }
         return plain(line);
+    }
+
+    /** A fetched playlist's links lead back to its source, which may choose an ad for each viewer. A local ad is published. */
+    private Item withLinks(Line line) {
+        Matcher link = LINK.matcher(line.text());
+        if (locator.url() != null) {
+            return plain(new Line(
+                    line.number(),
+                    link.replaceAll(found -> Matcher.quoteReplacement(
+                            found.group(1) + locator.outside(expand(line, found.group(2), ""))))));
+        }
+        String uri = line.tag().equals("EXT-X-DATERANGE") && link.find() ? expand(line, link.group(2), "") : null;
+        if (uri == null || Uris.isAbsolute(uri)) {
+            return plain(line);
+        }
+        Found found = locate(line, uri, Kind.LINK);
+        String text = line.text().substring(0, link.start(2))
+                + found.uri()
+                + line.text().substring(link.end(2));
+        return new Item(
+                new Line(line.number(), text),
+                Reference.whole(Kind.LINK, found.path(), null, where(line)),
+                null,
+                false);
     }
 
     private Item onUri(Line line) {
@@ -219,27 +271,43 @@ final class PlaylistReader {
 
     private Item ownOrElsewhere(Line line, Kind kind) {
         String uri = uri(line);
-        String elsewhere = locator.elsewhere(uri);
+        boolean keyServer = kind == Kind.KEY && locator.url() != null && !Keys.isFile(uri, tokens());
+        String elsewhere = keyServer ? locator.outside(uri) : locator.elsewhere(uri);
         return elsewhere == null
                 ? own(line, kind, null)
                 : plain(elsewhere.equals(uri) ? line : line.withUri(elsewhere));
     }
 
+    /** The query parameters of the playlist's URL and of its segments. */
+    private Set<String> tokens() {
+        if (tokens == null) {
+            tokens = Stream.concat(
+                            Stream.of(String.valueOf(locator.url())),
+                            lines.stream().filter(Line::isUri).map(Line::text))
+                    .flatMap(uri -> WebFolder.parameters(uri.strip()).keySet().stream())
+                    .collect(Collectors.toSet());
+        }
+        return tokens;
+    }
+
     /** A URI that has to name a file of the package. */
     private Item own(Line line, Kind kind, @Nullable Line tag) {
         sawPlaylists |= kind == Kind.PLAYLIST;
-        String uri = uri(line);
-        Found found;
-        try {
-            found = locator.locate(uri, kind, line.isUri() ? range != null : line.attribute("BYTERANGE") != null);
-        } catch (BadInput e) {
-            throw bad(line, String.valueOf(e.getMessage()));
-        }
+        Found found = locate(line, expand(line, uri(line), FROM_URL), kind);
         return new Item(
                 line.withUri(found.uri()), Reference.whole(kind, found.path(), found.url(), where(line)), tag, false);
     }
 
-    private void define(Line line) {
+    private Found locate(Line line, String uri, Kind kind) {
+        try {
+            return locator.locate(uri, kind, line.isUri() ? range != null : line.attribute("BYTERANGE") != null);
+        } catch (BadInput e) {
+            throw bad(line, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Returns the line for players. A fetched playlist imports nothing, since its parent may lose the definition. */
+    private Line define(Line line) {
         String name = line.attribute("NAME");
         String value = line.attribute("VALUE");
         String imported = line.attribute("IMPORT");
@@ -248,8 +316,19 @@ final class PlaylistReader {
             variables.put(name, value);
         } else if (imported != null && imports.containsKey(imported)) {
             variables.put(imported, imports.get(imported));
+            String fromUrl = imports.get(FROM_URL + imported);
+            if (fromUrl != null) {
+                variables.put(FROM_URL + imported, fromUrl);
+            }
+            if (locator.url() != null) {
+                String own = fromUrl != null ? "QUERYPARAM=\"%s\"" : "NAME=\"%s\",VALUE=\"%s\"";
+                return new Line(line.number(), "#EXT-X-DEFINE:" + own.formatted(imported, imports.get(imported)));
+            }
         } else if (parameter != null) {
-            variables.put(parameter, "{$" + parameter + "}"); // Only the player knows it.
+            variables.put(parameter, "{$" + parameter + "}"); // Each player has its own.
+            String own =
+                    WebFolder.parameters(Objects.toString(locator.url(), "")).get(parameter);
+            variables.put(FROM_URL + parameter, Objects.toString(own, "{$" + parameter + "}"));
         } else {
             throw bad(
                     line,
@@ -257,6 +336,7 @@ final class PlaylistReader {
                             ? "NAME and VALUE are missing"
                             : imported + " is not defined by a multivariant playlist");
         }
+        return line;
     }
 
     /** The line's URI with its variables filled in. */
@@ -265,10 +345,14 @@ final class PlaylistReader {
         if (uri == null) {
             throw bad(line, "URI is missing, or its quotes are not closed");
         }
+        return expand(line, uri, "");
+    }
+
+    private String expand(Line line, String uri, String kind) {
         Matcher variable = VARIABLE.matcher(uri);
         StringBuilder expanded = new StringBuilder();
         while (variable.find()) {
-            String value = variables.get(variable.group(1));
+            String value = variables.get(kind + variable.group(1));
             if (value == null) {
                 throw bad(line, "no EXT-X-DEFINE defines " + variable.group());
             }

@@ -3,6 +3,7 @@ package hearthcast.hls.publish;
 import hearthcast.hls.publish.PackageFiles.Content;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * An on-demand top manifest and all that it leads to, in either format.
@@ -16,5 +17,13 @@ record Presentation(
     static Presentation read(PackageFiles files, Reference top) {
         Content content = files.readManifest(top);
         return Mpd.isMpd(top, content) ? DashPackage.read(files, top, content) : HlsPackage.read(files, top, content);
+    }
+
+    Stream<Reference> references() {
+        return Stream.concat(
+                renditions.stream()
+                        .flatMap(one -> one.segments().stream())
+                        .flatMap(one -> Stream.ofNullable(one.reference())),
+                others.stream());
     }
 }

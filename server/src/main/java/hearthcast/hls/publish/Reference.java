@@ -20,7 +20,9 @@ record Reference(
         PLAYLIST,
         SEGMENT,
         ASSET,
-        KEY
+        KEY,
+        /** A local playlist that another leads on to, such as an ad. */
+        LINK
     }
 
     static Reference whole(Kind kind, String path, @Nullable URI url, String where) {
@@ -33,5 +35,10 @@ record Reference(
 
     boolean isWhole() {
         return length == WHOLE;
+    }
+
+    /** The last step of its path, which is seldom where a token is. */
+    String name() {
+        return path.substring(path.lastIndexOf('/') + 1);
     }
 }

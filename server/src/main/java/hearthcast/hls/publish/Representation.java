@@ -6,7 +6,10 @@ import hearthcast.hls.publish.Locator.Found;
 import hearthcast.hls.publish.Mpd.Period;
 import hearthcast.hls.publish.Reference.Kind;
 import hearthcast.hls.publish.Rendition.Grade;
+import hearthcast.source.Urls;
+import java.net.URI;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -23,6 +26,7 @@ final class Representation {
     /** More than an index has room for. */
     static final int MAX_SEGMENTS = 500_000;
 
+    private static final int MOST_MIRRORS = 8;
     private static final Pattern IDENTIFIER =
             Pattern.compile("\\$(?:(RepresentationID|Number|Bandwidth|Time)(?:%0?([0-9]{1,2})?[diu])?)?\\$");
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})-([0-9]{1,15})");
@@ -60,6 +64,7 @@ final class Representation {
     private final List<Element> addressing;
 
     private final String base;
+    private final String query;
 
     Representation(Mpd mpd, Period period, List<Element> described, int set, String id) {
         this.mpd = mpd;
@@ -73,12 +78,29 @@ final class Representation {
         addressing = all.stream()
                 .filter(one -> Xml.name(one).equals(Xml.name(all.getFirst())))
                 .toList();
-        base = levels().reversed().stream()
-                .flatMap(level -> Xml.children(level, "BaseURL").stream()
-                        .map(url -> url.getTextContent().strip())
-                        .min((a, b) -> Boolean.compare(Uris.isAbsolute(a), Uris.isAbsolute(b)))
-                        .stream())
-                .reduce("", Representation::join);
+        List<String> bases = bases();
+        base = bases.size() == 1 ? bases.getFirst() : mpd.locator().chooseMirror(bases);
+        URI url = mpd.locator().url();
+        query = url == null ? "" : UrlQueries.of(levels(), url);
+    }
+
+    /** Each place where the manifest says that its files are, those in the package first. */
+    private List<String> bases() {
+        List<String> bases = List.of("");
+        for (Element level : levels().reversed()) {
+            List<String> own = Xml.children(level, "BaseURL").stream()
+                    .map(url -> url.getTextContent().strip())
+                    .sorted(Comparator.comparing(Uris::isAbsolute))
+                    .toList();
+            bases = own.isEmpty()
+                    ? bases
+                    : bases.stream()
+                            .flatMap(outer -> own.stream().map(inner -> Urls.join(outer, inner)))
+                            .distinct()
+                            .limit(MOST_MIRRORS)
+                            .toList();
+        }
+        return bases;
     }
 
     Period period() {
@@ -136,7 +158,7 @@ final class Representation {
     @Nullable
     String template() {
         String media = is("SegmentTemplate") ? Xml.attribute(addressing, "media") : null;
-        return media == null ? null : join(base.replace("$", "$$"), media);
+        return media == null ? null : Urls.join(base.replace("$", "$$"), media);
     }
 
     /** Whether the template gives each segment a URL of its own. */
@@ -175,7 +197,7 @@ final class Representation {
     Address initialization() {
         String template = Xml.attribute(addressing, "initialization");
         return template != null
-                ? new Address(join(base, fill(template, 0, 0)), "")
+                ? new Address(Urls.join(base, fill(template, 0, 0)), "")
                 : inherited("Initialization").stream()
                         .map(element -> address(element, "sourceURL", "range"))
                         .findFirst()
@@ -270,12 +292,17 @@ final class Representation {
         return renamed;
     }
 
-    Found locate(Locator locator, Address address, Kind kind) {
+    Found locate(Address address, Kind kind) {
         try {
-            return locator.locate(address.uri, kind, !address.range.isEmpty() || isOneFile());
+            String uri = query.isEmpty() ? address.uri : Uris.withQuery(address.uri, query);
+            return mpd.locator().locate(uri, kind, !address.range.isEmpty() || isOneFile());
         } catch (BadInput e) {
             throw bad(String.valueOf(e.getMessage()));
         }
+    }
+
+    Reference reference(Address address, Kind kind) {
+        return reference(locate(address, kind), address, kind);
     }
 
     Reference reference(Found file, Address address, Kind kind) {
@@ -321,7 +348,7 @@ final class Representation {
 
     Address address(Element element, String url, String range) {
         return new Address(
-                join(base, element.getAttribute(url).strip()),
+                Urls.join(base, element.getAttribute(url).strip()),
                 element.getAttribute(range).strip());
     }
 
@@ -358,19 +385,6 @@ final class Representation {
     private static String padded(long value, @Nullable String width) {
         String digits = Long.toString(value);
         return "0".repeat(width == null ? 0 : Math.max(0, Integer.parseInt(width) - digits.length())) + digits;
-    }
-
-    /** Resolves a URL against a base that may itself be relative. */
-    private static String join(String base, String uri) {
-        if (uri.isEmpty() || Uris.isAbsolute(uri)) {
-            return uri.isEmpty() ? base : uri;
-        }
-        String path = Uris.path(base);
-        String host = path.replaceFirst("^((?:[A-Za-z]+:)?//[^/]*)?.*", "$1");
-        if (uri.startsWith("/") || (!host.isEmpty() && host.equals(path))) {
-            return host + (uri.startsWith("/") ? "" : "/") + uri;
-        }
-        return (uri.startsWith("?") ? path : Locator.folderOf(path)) + uri;
     }
 
     /** Collects runs of equal segments, in time that does not depend on how many are left out. */

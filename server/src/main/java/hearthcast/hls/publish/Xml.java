@@ -67,11 +67,12 @@ final class Xml {
         return element.getTagName().substring(element.getTagName().indexOf(':') + 1);
     }
 
+    /** Those with one of these names, or all if none is given. */
     static List<Element> children(Element parent, String... names) {
         Set<String> wanted = Set.of(names);
         List<Element> found = new ArrayList<>();
         for (Node node = parent.getFirstChild(); node != null; node = node.getNextSibling()) {
-            if (node instanceof Element child && wanted.contains(name(child))) {
+            if (node instanceof Element child && (wanted.isEmpty() || wanted.contains(name(child)))) {
                 found.add(child);
             }
         }
@@ -95,5 +96,17 @@ final class Xml {
                 .map(element -> element.getAttribute(name).strip())
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The attribute of this name, with any prefix or none. */
+    static @Nullable Node attributeNode(Element element, String name) {
+        for (int i = 0; i < element.getAttributes().getLength(); i++) {
+            Node attribute = element.getAttributes().item(i);
+            String full = attribute.getNodeName();
+            if (full.equals(name) || (full.endsWith(":" + name) && !full.startsWith("xmlns:"))) {
+                return attribute;
+            }
+        }
+        return null;
     }
 }

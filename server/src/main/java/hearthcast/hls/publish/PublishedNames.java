@@ -1,0 +1,25 @@
+package hearthcast.hls.publish;
+
+import hearthcast.hls.Layout;
+import hearthcast.hls.Uris;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Leads from the URIs of a playlist that has been published to the index's names. */
+record PublishedNames(String from) implements Locator {
+    static final Pattern VERSION = Pattern.compile("[?&]" + Layout.VERSION_PARAMETER + "=([0-9]+)");
+
+    @Override
+    public Found locate(String uri, Reference.Kind kind, boolean ranged) {
+        String path = Objects.requireNonNullElse(Locator.resolve(from, Uris.decode(Uris.path(uri))), "");
+        Matcher version = VERSION.matcher(uri);
+        return new Found(version.find() ? Layout.versioned(path, version.group(1)) : path, null, uri);
+    }
+
+    @Override
+    public @Nullable String elsewhere(String uri) {
+        return Uris.isAbsolute(uri) ? uri : null;
+    }
+}
