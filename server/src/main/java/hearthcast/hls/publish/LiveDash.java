@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hearthcast.hls.TitleIndex;
 import hearthcast.hls.Uris;
 import hearthcast.hls.publish.LiveFiles.Placed;
-import hearthcast.hls.publish.LivePeriod.Cut;
 import hearthcast.hls.publish.LivePeriod.Series;
 import hearthcast.hls.publish.LiveTrack.Ready;
 import hearthcast.hls.publish.LiveTrack.Taken;
@@ -14,6 +13,8 @@ import hearthcast.hls.publish.Reference.Kind;
 import hearthcast.hls.publish.Rendition.Segment;
 import hearthcast.hls.publish.Representation.Address;
 import hearthcast.hls.publish.Representation.Slot;
+import hearthcast.source.Urls;
+import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,8 @@ import org.w3c.dom.Element;
 final class LiveDash implements LiveManifest {
     /** Packagers that work the start time out afresh for each update get it this close. */
     private static final long SAME_START_MS = 1000;
+
+    private static final long ROUNDING_MS = 2;
 
     /** How far back segments are looked for if only the clock numbers them and the manifest names no depth. */
     private static final long BACKLOG_MS = 3_600_000;
@@ -61,7 +64,15 @@ final class LiveDash implements LiveManifest {
     private long seenUntilMs = Long.MIN_VALUE / 2;
 
     private boolean pending;
+    private boolean toldOfLocation;
     private int segmentMs;
+
+    /** Where the newest listed segment ends, on the encoder's timeline. */
+    private long lastListedMs;
+
+    /** Where the manifest last had news, on the players'. */
+    private long newsMs = Mpd.UNKNOWN;
+
     private String rendered = "";
     private long renderedMs;
 
@@ -73,14 +84,23 @@ final class LiveDash implements LiveManifest {
 
     @Override
     public boolean refresh(long nowMs) {
-        boolean changed = Boolean.TRUE.equals(file.poll(nowMs, this::onManifest));
-        boolean relisted = changed;
+        boolean wasEnded = isEnded();
+        boolean relisted = Boolean.TRUE.equals(file.poll(nowMs, this::onManifest));
+        // Tokens change the text of a manifest that says nothing new.
+        boolean changed = relisted && !(file.isFetched() && wasEnded && isEnded());
+        if (file.isFetched() && file.askedMs() == nowMs) {
+            pace();
+        }
         for (LiveTrack track : tracks.values()) {
             changed |= track.mendGrown(relisted, nowMs);
+            if (track.isDenied()) {
+                file.onDenied();
+            }
         }
         Mpd current = source;
         if (current != null && (relisted || pending)) {
             pending = false;
+            skipBacklog(current);
             for (Representation one : timed(current)) {
                 Integer taken = troubles.computeIfAbsent(one.key(), _ -> title.new Trouble())
                         .attempt(() -> take(current, one, nowMs));
@@ -227,7 +247,7 @@ final class LiveDash implements LiveManifest {
             if (periods.isEmpty() || !continuesAdopted(mpd)) {
                 startRun(mpd, startMs);
             }
-        } else if ((startMs != Mpd.UNKNOWN && Math.abs(startMs - encoderStartMs) > SAME_START_MS) || isRewound(mpd)) {
+        } else if (!keepsTimeline(mpd, startMs) || isRewound(mpd)) {
             title.notices.accept(mpd.path() + " started over; players will see a new period");
             startRun(mpd, startMs);
         }
@@ -235,11 +255,80 @@ final class LiveDash implements LiveManifest {
             mpd.root().setAttribute("timeShiftBufferDepth", source.root().getAttribute("timeShiftBufferDepth"));
         }
         source = mpd;
+        lastListedMs = listedUntilMs(mpd).values().stream().max(Long::compare).orElse(0L);
+        follow(mpd.location());
         byPeriod(mpd)
                 .forEach((key, representations) -> periods.stream()
                         .filter(period -> key.equals(period.sourceKey))
                         .forEach(period -> period.describe(representations)));
         return true;
+    }
+
+    private void follow(@Nullable URI location) {
+        if (location == null || !file.isFetched()) {
+            return;
+        }
+        if (title.source.allows(location)) {
+            file.continueAt(location);
+        } else if (!toldOfLocation) {
+            toldOfLocation = true;
+            title.notices.accept(file.file().path() + " gives its updates at " + Urls.shown(location)
+                    + "; --allow-host lets them be read there");
+        }
+    }
+
+    /** A manifest whose segments only the clock lists has nothing to wait for, so it is read once a segment. */
+    private void pace() {
+        Mpd mpd = source;
+        if (mpd == null || file.problem() != null || segmentMs == 0) {
+            return;
+        }
+        // Each rendition has to have its next segment, apart from those that have stopped or are sparse.
+        long untilMs = listedUntilMs(mpd).values().stream()
+                .filter(endMs -> endMs > lastListedMs - 2L * segmentMs)
+                .min(Long::compare)
+                .orElse(Mpd.UNKNOWN);
+        if (untilMs == Mpd.UNKNOWN) {
+            file.rest(segmentMs);
+        } else if (untilMs + shiftMs != newsMs) {
+            newsMs = untilMs + shiftMs;
+            file.onNews(segmentMs);
+        }
+    }
+
+    /**
+     * A packager may move its start time, and its period's start, offset and id, while its segments keep their media
+     * times. Then its timeline is laid over the players' anew. A restart, too, brings the same media times again, but
+     * later by as long as the run has lasted.
+     */
+    private boolean keepsTimeline(Mpd mpd, long startMs) {
+        long laterMs = startMs == Mpd.UNKNOWN ? 0 : startMs - encoderStartMs;
+        LivePeriod last = periods.isEmpty() ? null : periods.getLast();
+        if (last == null || last.sourceKey == null) {
+            return Math.abs(laterMs) <= SAME_START_MS;
+        }
+        boolean sameKey = byPeriod(mpd).containsKey(last.sourceKey);
+        for (Representation one : timed(mpd)) {
+            Series series = last.series.get(one.key());
+            Slot slot = series == null || (sameKey && !one.period().key().equals(last.sourceKey))
+                    ? null
+                    : newestIn(one, series);
+            if (series == null || slot == null) {
+                continue;
+            }
+            long movedMs = startOf(one, series) + shiftMs - last.startMs;
+            if (sameKey && Math.abs(movedMs) <= ROUNDING_MS && Math.abs(laterMs) <= SAME_START_MS) {
+                return true;
+            }
+            if (Math.abs(laterMs + movedMs) < (Math.max(0, last.cutMs) + series.endMs()) / 2
+                    || (sameKey && !one.isOpenEnded() && isNewest(one, slot, series))) {
+                encoderStartMs += laterMs;
+                anchor(last, one, series);
+                return true;
+            }
+            return false;
+        }
+        return Math.abs(laterMs) <= SAME_START_MS;
     }
 
     private void startRun(Mpd mpd, long startMs) {
@@ -266,15 +355,20 @@ final class LiveDash implements LiveManifest {
     }
 
     private boolean isRewound(Mpd mpd) {
-        Map<String, Long> listedUntilMs = new HashMap<>();
+        return listedUntilMs(mpd).entrySet().stream()
+                .anyMatch(one -> one.getValue() + segmentMs / 2 < takenUntilMs.getOrDefault(one.getKey(), 0L));
+    }
+
+    /** By representation, for those whose segments it lists one by one. */
+    private static Map<String, Long> listedUntilMs(Mpd mpd) {
+        Map<String, Long> untilMs = new HashMap<>();
         for (Representation one : timed(mpd)) {
             List<Slot> slots = one.isOpenEnded() ? List.of() : one.slots(Integer.MIN_VALUE, 0);
             if (!slots.isEmpty()) {
-                listedUntilMs.merge(one.key(), endMs(one, slots.getLast()), Math::max);
+                untilMs.merge(one.key(), endMs(one, slots.getLast()), Math::max);
             }
         }
-        return listedUntilMs.entrySet().stream()
-                .anyMatch(one -> one.getValue() + segmentMs / 2 < takenUntilMs.getOrDefault(one.getKey(), 0L));
+        return untilMs;
     }
 
     /** If this encoder wrote the last segments that players got, their period carries on. */
@@ -282,25 +376,61 @@ final class LiveDash implements LiveManifest {
         LivePeriod last = periods.getLast();
         for (Representation one : timed(read)) {
             Series series = last.series.get(one.key());
-            if (series == null) {
-                continue;
-            }
-            Cut newest = series.cuts.getLast();
-            long atMs = one.millisInPeriod(newest.time());
-            Content content = one.slots(atMs, atMs + 1).stream()
-                    .filter(slot -> slot.time() == newest.time())
-                    .findFirst()
-                    .map(slot -> series.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT)))
-                    .orElse(null);
-            if (content != null && newest.placed().begins(content.bytes())) {
-                last.sourceKey = one.period().key();
-                last.cutMs = one.millisInPeriod(series.timeOffset);
-                shiftMs = last.startMs - one.period().startMs() - last.cutMs;
+            Slot slot = series == null ? null : newestIn(one, series);
+            if (series != null && slot != null && isNewest(one, slot, series)) {
+                anchor(last, one, series);
                 last.series.forEach((key, each) -> takenUntilMs.put(key, last.startMs + each.endMs() - shiftMs));
                 return true;
             }
         }
         return false;
+    }
+
+    /** Makes the representation's period the source of {@code last}, with each media time where players have it. */
+    private void anchor(LivePeriod last, Representation one, Series series) {
+        long movedMs = startOf(one, series) + shiftMs - last.startMs;
+        periods.forEach(
+                period -> period.sourceKey = one.period().key().equals(period.sourceKey) ? null : period.sourceKey);
+        last.sourceKey = one.period().key();
+        last.cutMs = one.millisInPeriod(series.timeOffset);
+        shiftMs -= movedMs;
+        seenUntilMs += movedMs;
+        takenUntilMs.replaceAll((_, untilMs) -> untilMs + movedMs);
+    }
+
+    /** Where the series' period starts on the encoder's timeline. */
+    private static long startOf(Representation one, Series series) {
+        return one.period().startMs() + one.millisInPeriod(series.timeOffset);
+    }
+
+    /** Its segment with the media time of the newest that players have. */
+    private static @Nullable Slot newestIn(Representation one, Series series) {
+        if (series.cuts.isEmpty()) {
+            return null;
+        }
+        long time = series.cuts.getLast().time();
+        long atMs = one.millisInPeriod(time);
+        return one.slots(atMs, atMs + 1).stream()
+                .filter(slot -> slot.time() == time)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean isNewest(Representation one, Slot slot, Series series) {
+        Content content = series.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT));
+        return content != null && series.cuts.getLast().placed().begins(content.bytes());
+    }
+
+    /** The timeline that players get has a gap there, or starts after it. */
+    private void skipBacklog(Mpd mpd) {
+        long edgeMs = timed(mpd).stream().anyMatch(Representation::isOpenEnded)
+                ? System.currentTimeMillis() - encoderStartMs
+                : lastListedMs;
+        long reachedMs = takenUntilMs.values().stream().max(Long::compare).orElse(Math.max(0, seenUntilMs));
+        if (!mpd.isEnded() && Backlog.isTooLong(edgeMs - reachedMs, takenUntilMs.isEmpty())) {
+            seenUntilMs = edgeMs - Backlog.KEPT_MS;
+            takenUntilMs.clear();
+        }
     }
 
     /** Returns how many segments it took. */
@@ -321,8 +451,8 @@ final class LiveDash implements LiveManifest {
                         (int) (one.millisInPeriod(slot.end()) - one.millisInPeriod(slot.time())),
                         false))
                 .toList();
-        List<Ready> ready =
-                track.look(first, listed, one.isOpenEnded() && from.isDynamic() ? encoderStartMs : 0, nowMs);
+        List<Ready> ready = track.look(
+                first, listed, one.isOpenEnded() && from.isDynamic() ? Math.max(1, encoderStartMs) : 0, nowMs);
         pending |= ready.size() < slots.size();
         if (newRun) {
             ready = ready.stream()

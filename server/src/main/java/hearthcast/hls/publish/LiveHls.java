@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * playlist before writing it, so players are offered the variants that can be played.
  */
 final class LiveHls implements LiveManifest {
+    /** How often a fetched top playlist is read while its rungs are well. Each read may open a session at an ad server. */
+    private static final long TOP_EVERY_MS = 10_000;
+
     private final LiveTitle title;
+    private final Variants variants = new Variants();
     private final Watched top;
     private final boolean sharesTracks;
 
@@ -32,6 +36,7 @@ final class LiveHls implements LiveManifest {
     private List<Placed> sessionFiles = List.of();
     private Map<String, String> adopted = Map.of();
     private String offered = "";
+    private long topDueMs = Long.MIN_VALUE;
 
     /** @param sharesTracks whether the title has another manifest, which may have the same segments */
     LiveHls(LiveTitle title, Watched top, boolean sharesTracks) {
@@ -42,9 +47,7 @@ final class LiveHls implements LiveManifest {
 
     @Override
     public boolean refresh(long nowMs) {
-        boolean relisted = (multivariant != null || media.isEmpty())
-                && top.poll(nowMs, content -> onTop(PlaylistReader.read(title.source, top.file(), content, Map.of())))
-                        != null;
+        boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
         Stream<LivePlaylist> all = media.values().stream();
         Stream<Boolean> changes = top.file().url() == null
@@ -108,6 +111,24 @@ final class LiveHls implements LiveManifest {
     public void adopt(TitleIndex index) {
         adopted = index.playlists();
         offered = adopted.getOrDefault(top.file().path(), "");
+        if (!offered.isEmpty()) {
+            variants.adopt(PublishedNames.read(top.file().path(), offered));
+        }
+    }
+
+    private boolean refreshTop(long nowMs) {
+        if (top.isFetched() && nowMs < topDueMs && listed.stream().allMatch(one -> one.isWell(nowMs))) {
+            return false;
+        }
+        Playlist before = multivariant;
+        Playlist read =
+                top.poll(nowMs, content -> onTop(PlaylistReader.read(title.source, top.file(), content, Map.of())));
+        topDueMs = top.askedMs() + TOP_EVERY_MS;
+        if (read != null && multivariant == null) {
+            top.forget(); // It is the one media playlist, which goes on in the same session.
+        }
+        return read != null
+                && (!top.isFetched() || before == null || !before.text().equals(read.text()));
     }
 
     private Playlist onTop(Playlist read) {
@@ -119,7 +140,8 @@ final class LiveHls implements LiveManifest {
             return read;
         }
         // An I-frame playlist points into segments that are each published whole, a moment apart from it.
-        Playlist playable = read.without(item -> item.line().tag().equals("EXT-X-I-FRAME-STREAM-INF"));
+        Playlist playable =
+                variants.named(read.without(item -> item.line().tag().equals("EXT-X-I-FRAME-STREAM-INF")));
         List<Placed> placed = new ArrayList<>();
         List<Item> lacking = new ArrayList<>();
         for (Item item : playable.items()) {
@@ -137,6 +159,7 @@ final class LiveHls implements LiveManifest {
                 .distinct()
                 .toList();
         media.values().removeIf(one -> !one.isRead() && !one.hasSegments() && !listed.contains(one));
+        variants.forget(path -> !media.containsKey(path));
         sessionFiles = placed;
         multivariant = kept;
         return kept;
@@ -144,7 +167,7 @@ final class LiveHls implements LiveManifest {
 
     private LivePlaylist follow(Reference file, @Nullable Playlist listing) {
         LivePlaylist playlist = media.computeIfAbsent(file.path(), path -> {
-            LivePlaylist fresh = new LivePlaylist(title, file);
+            LivePlaylist fresh = new LivePlaylist(title, listing == null ? top : new Watched(title, file));
             if (adopted.containsKey(path)) {
                 fresh.adopt(Objects.requireNonNull(adopted.get(path)));
             }

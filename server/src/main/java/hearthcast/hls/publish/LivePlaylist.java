@@ -3,11 +3,14 @@ package hearthcast.hls.publish;
 import hearthcast.hls.publish.LiveFiles.Placed;
 import hearthcast.hls.publish.LiveTrack.Ready;
 import hearthcast.hls.publish.LiveTrack.Taken;
+import hearthcast.hls.publish.LiveWindow.Listed;
 import hearthcast.hls.publish.PackageFiles.Content;
+import hearthcast.hls.publish.Reference.Kind;
 import hearthcast.hls.publish.Rendition.Segment;
 import hearthcast.source.HttpSource.Stat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one live media playlist, and decides which of its segments are new and whether its encoder has restarted. */
@@ -19,6 +22,9 @@ final class LivePlaylist {
         BEHIND,
         RESTARTED
     }
+
+    /** A new session lists the last segment that was taken among so many of its newest, if at all. */
+    private static final int NEAR_EDGE = 4;
 
     private final LiveTitle title;
     private final Watched file;
@@ -39,11 +45,21 @@ final class LivePlaylist {
 
     private boolean adopted;
     private boolean shown;
+    private boolean toldOfLinks;
 
-    LivePlaylist(LiveTitle title, Reference reference) {
+    /** The highest number that has been listed in this run. */
+    private long edge = -1;
+
+    /** Whether it comes from another session than the last segment did. */
+    private boolean moved;
+
+    /** Where a new session with numbers of its own carries on, or -1. */
+    private long resumeAt = -1;
+
+    LivePlaylist(LiveTitle title, Watched file) {
         this.title = title;
-        this.file = new Watched(title, reference);
-        this.track = new LiveTrack(title, reference.path());
+        this.file = file;
+        this.track = new LiveTrack(title, file.file().path());
         this.window = new LiveWindow(title);
         this.trouble = title.new Trouble();
     }
@@ -73,6 +89,11 @@ final class LivePlaylist {
         return window.newest() != null;
     }
 
+    /** Otherwise the top playlist may have a better URL for it. */
+    boolean isWell(long nowMs) {
+        return hasSegments() && problem() == null && !track.isDenied() && !file.isStalled(nowMs);
+    }
+
     boolean isEnded() {
         return ended;
     }
@@ -97,17 +118,15 @@ final class LivePlaylist {
 
     /** Tells whether the encoder has written anything. */
     boolean refresh(Map<String, String> imports, long nowMs) {
+        if (track.isDenied()) {
+            file.onDenied();
+        }
         Playlist read = file.poll(nowMs, content -> HlsPackage.readMedia(title.source, file.file(), content, imports));
-        boolean changed = track.mendGrown(read != null, nowMs) || read != null;
+        // Tokens change the text of a playlist that says nothing new.
+        boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
+        changed |= track.mendGrown(changed, nowMs);
         if (read != null) {
-            latest = read;
-            listed = read.segments();
-            listedMs = nowMs;
-            shown = false;
-            first = read.number("EXT-X-MEDIA-SEQUENCE");
-            segmentMs = listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
-            ended = read.isEnded();
-            course = judge();
+            onListing(withoutLinks(read), nowMs);
         }
         if (course == Course.BEHIND
                 && file.problem() == null
@@ -123,17 +142,59 @@ final class LivePlaylist {
                 || changed;
     }
 
-    private boolean take(Playlist source, long nowMs) {
+    private void onListing(Playlist read, long nowMs) {
+        long firstBefore = first;
+        latest = read;
+        listed = read.segments();
+        listedMs = nowMs;
+        shown = false;
+        first = read.number("EXT-X-MEDIA-SEQUENCE");
+        segmentMs = listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
+        ended = read.isEnded();
+        moved |= file.hasMoved();
+        course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
+        resumeAt = course == Course.RESTARTED && moved && !adopted ? findNewest() : -1;
+        long last = first + listed.size() - 1;
+        if (!listed.isEmpty() && (last > edge || (course == Course.RESTARTED && last != edge))) {
+            edge = last;
+            file.onNews(Edition.meanSegmentMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
+        }
+    }
 
+    private static List<Object> outline(@Nullable Playlist playlist) {
+        return playlist == null
+                ? List.of()
+                : List.of(
+                        playlist.number("EXT-X-MEDIA-SEQUENCE"),
+                        playlist.items().size(),
+                        playlist.isEnded());
+    }
+
+    private Playlist withoutLinks(Playlist read) {
+        Playlist kept = read.without(
+                item -> item.reference() != null && item.reference().kind() == Kind.LINK);
+        if (!toldOfLinks && kept.items().size() < read.items().size()) {
+            toldOfLinks = true;
+            title.notices.accept(path() + " links to local ads, which are left out; give their whole URLs");
+        }
+        return kept;
+    }
+
+    private boolean take(Playlist source, long nowMs) {
         boolean restarted = course == Course.RESTARTED;
         // Another publisher's players have seen all but this encoder's newest, as pictures of their own.
         long from = restarted && adopted ? first + listed.size() - 1 : restarted ? first : Math.max(first, next);
+        from = restarted ? Math.max(from, resumeAt) : from;
+        int stale =
+                ended ? 0 : Backlog.stale(listed.subList((int) (from - first), listed.size()), restarted || next < 0);
+        from += stale;
+        restarted |= stale > 0 && next >= 0;
         List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), 0, nowMs);
         boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
         }
-        Map<String, Placed> tags = window.placeTags(source, restarted);
+        Map<Integer, Listed> tags = window.placeTags(source, restarted, from, from + ready.size());
         List<Taken> taken = track.take(ready, restarted);
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
         window.update(source, tags, taken, restarted, next);
@@ -142,11 +203,13 @@ final class LivePlaylist {
         }
         course = Course.CONTINUES;
         adopted &= ready.isEmpty();
+        moved &= ready.isEmpty();
         shown = true;
         return !ready.isEmpty();
     }
 
-    private Course judge() {
+    /** @param steady whether its numbers may be believed without a request, since they have only gone forward */
+    private Course judge(boolean steady, long nowMs) {
         long last = first + listed.size() - 1;
         if (listed.isEmpty()) {
             return hasSegments() ? Course.BEHIND : Course.CONTINUES;
@@ -165,7 +228,11 @@ final class LivePlaylist {
             return Course.BEHIND;
         }
         if (last < next - 1) {
-            return isSame(shared, true) ? Course.BEHIND : Course.RESTARTED;
+            return isSame(shared, !moved) ? Course.BEHIND : Course.RESTARTED;
+        }
+        // An encoder that restarts and reaches the same number has been silent for a while.
+        if (steady && (last < next || (!file.isStalled(nowMs) && looksSame(shared)))) {
+            return Course.CONTINUES;
         }
         // A packager may patch its newest file. An encoder that restarted has written the one before it again too.
         boolean same = isSame(shared, false) || (last >= next && shared > first && isSame(shared - 1, true));
@@ -183,6 +250,17 @@ final class LivePlaylist {
                 && then.path().startsWith(now.path());
     }
 
+    /** A token may be anywhere in a segment's URL, but a new session's segments have to be known by more than their numbers. */
+    private boolean looksSame(long number) {
+        Segment then = Objects.requireNonNull(track.run().get(number)).segment;
+        Segment now = listed.get((int) (number - first));
+        return now.durationMs() == then.durationMs() && (!moved || nameOf(now).equals(nameOf(then)));
+    }
+
+    private static String nameOf(Segment segment) {
+        return segment.reference() == null ? "" : segment.reference().name();
+    }
+
     /** @param untouched whether a file that was written again, with the same bytes, counts as another */
     private boolean isSame(long number, boolean untouched) {
         Taken known = track.run().get(number);
@@ -190,6 +268,12 @@ final class LivePlaylist {
         Reference now = listed.get((int) (number - first)).reference();
         if (known == null || then == null || now == null) {
             return known != null;
+        }
+        if (now.url() != null && !now.path().equals(then.path())) {
+            Content content = known.placed == null ? null : track.tryRead(now);
+            return content == null || known.placed == null
+                    ? now.name().equals(then.name())
+                    : known.placed.begins(content.bytes());
         }
         if (!now.path().equals(then.path()) || now.offset() != then.offset()) {
             return false;
@@ -208,15 +292,23 @@ final class LivePlaylist {
 
     /** If this encoder wrote the last segment that players got, they can carry on without noticing. */
     private Course findAdopted() {
+        long after = findNewest();
+        next = after < 0 ? next : after;
+        return after >= 0 || next == first ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /** The number after that of the last segment that players got, if it is listed, or else -1. */
+    private long findNewest() {
         Placed newest = window.newest();
         for (int i = listed.size() - 1; newest != null && i >= 0; i--) {
             Reference file = listed.get(i).reference();
-            Content content = file != null && window.endsWith(file) ? track.tryRead(file) : null;
+            Content content = file != null && (window.endsWith(file) || (moved && i >= listed.size() - NEAR_EDGE))
+                    ? track.tryRead(file)
+                    : null;
             if (content != null && newest.begins(content.bytes())) {
-                next = first + i + 1;
-                return Course.CONTINUES;
+                return first + i + 1;
             }
         }
-        return next == first ? Course.CONTINUES : Course.RESTARTED;
+        return -1;
     }
 }

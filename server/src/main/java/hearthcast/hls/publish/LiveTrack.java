@@ -29,11 +29,16 @@ final class LiveTrack {
     private static final int REMEMBERED = 32;
     private static final int LOOK_AHEAD = 3;
 
-    /** After a look that led to nothing being taken, unless it only found that a local file is not there yet. */
+    /** After a look that led to nothing being taken, unless it only found that a file is not there yet. */
     private static final long RETRY_MS = 100;
 
     /** A file system's clock is coarser than the manifest's, and HTTP's counts whole seconds. */
     private static final long DATE_ERROR_MS = 1000;
+
+    /** A fetched file costs a request to look at again. A packager that lists them early does so from the start. */
+    private static final int RECHECK_EVERY = 8;
+
+    private static final int RECHECKED_AT_FIRST = 3;
 
     /** A listed segment and its content, or null for a gap. */
     record Ready(long number, Segment segment, @Nullable Content content) {}
@@ -74,6 +79,9 @@ final class LiveTrack {
     private @Nullable Grade grade;
     private long settleMs;
     private long retryMs = Long.MIN_VALUE;
+    private Pace requests = new Pace();
+    private long takenCount;
+    private long recheckedCount;
     private long newestListed = -1;
     private long newestListedMs;
 
@@ -126,8 +134,12 @@ final class LiveTrack {
             // How long those of the first listing have been there is unknown.
             newestListedMs = nowMs - (newestListed < 0 ? listed.getLast().durationMs() : 0);
             newestListed = first + listed.size() - 1;
+            requests = sinceMs == 0 ? new Pace() : requests;
         }
-        if (nowMs < retryMs) {
+        boolean fetched = listed.stream()
+                .limit(1)
+                .anyMatch(one -> one.reference() != null && one.reference().url() != null);
+        if (nowMs < retryMs || (fetched && !requests.ask(nowMs))) {
             return List.of();
         }
         List<Ready> ready = new ArrayList<>();
@@ -146,9 +158,12 @@ final class LiveTrack {
                 break;
             }
             if (content == null && !segment.optional()) {
+                if (fetched && sinceMs != 0 && !ready.isEmpty() && listed.size() - i <= LOOK_AHEAD) {
+                    break;
+                }
                 there = there > i ? there : laterOne(listed, i, sinceMs);
                 if (there < 0
-                        || (trouble.last() instanceof UncheckedIOException
+                        || ((trouble.last() instanceof UncheckedIOException || isDenied())
                                 && isYoung(segment, nowMs + segment.durationMs() / 2))) {
                     break;
                 }
@@ -156,11 +171,21 @@ final class LiveTrack {
             ready.add(new Ready(first + i, segment, content));
             bytes += content == null ? 0 : content.bytes().length;
         }
-        boolean asked = listed.stream()
-                .limit(1)
-                .anyMatch(one -> one.reference() != null && one.reference().url() != null);
-        retryMs = asked || !ready.isEmpty() ? nowMs + RETRY_MS : retryMs;
+        if (!ready.isEmpty()) {
+            retryMs = nowMs + RETRY_MS;
+            // Where only the clock lists them, each is asked for when the last one's lateness says.
+            if (sinceMs != 0 && listed.size() - ready.size() <= LOOK_AHEAD) {
+                requests.onNews(ready.getLast().segment.durationMs());
+            } else {
+                requests.hurry();
+            }
+        }
         return ready;
+    }
+
+    /** Whether the source refused the last segment that it was asked for, as it does when a token has expired. */
+    boolean isDenied() {
+        return PackageFiles.isDenial(trouble.last());
     }
 
     /** @param newRun whether the encoder's numbering starts afresh with these */
@@ -169,6 +194,7 @@ final class LiveTrack {
             return List.of();
         }
         retryMs = Long.MIN_VALUE;
+        takenCount++;
         List<Ready> own = track == Track.NONE ? findTrack(ready) : ready;
         String ladder = grade == null ? name : grade.ladder();
         Placed shared = known(own.getFirst());
@@ -200,7 +226,10 @@ final class LiveTrack {
         for (Taken taken :
                 run.descendingMap().values().stream().limit(relisted ? 2 : 1).toList()) {
             Reference file = taken.segment.reference();
-            if (file != null && taken.placed != null && file.isWhole() && (file.url() == null || relisted)) {
+            if (file != null
+                    && taken.placed != null
+                    && file.isWhole()
+                    && (file.url() == null || (relisted && isWorthARequest()))) {
                 grown |= mend(taken, taken.placed, file, nowMs);
             }
         }
@@ -284,6 +313,13 @@ final class LiveTrack {
     private @Nullable Placed known(Ready ready) {
         Reference file = ready.segment.reference();
         return file == null || ready.content == null ? null : title.files.known(file, ready.content.bytes());
+    }
+
+    private boolean isWorthARequest() {
+        boolean worth =
+                settleMs > 0 || takenCount - recheckedCount >= (takenCount <= RECHECKED_AT_FIRST ? 1 : RECHECK_EVERY);
+        recheckedCount = worth ? takenCount : recheckedCount;
+        return worth;
     }
 
     private boolean mend(Taken taken, Placed placed, Reference file, long nowMs) {

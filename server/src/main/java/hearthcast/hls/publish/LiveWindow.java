@@ -1,6 +1,5 @@
 package hearthcast.hls.publish;
 
-import hearthcast.BadInput;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Line;
 import hearthcast.hls.Uris;
@@ -8,16 +7,13 @@ import hearthcast.hls.publish.LiveFiles.Placed;
 import hearthcast.hls.publish.LiveTrack.Taken;
 import hearthcast.hls.publish.Playlist.Item;
 import hearthcast.hls.publish.Rendition.Segment;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +42,19 @@ final class LiveWindow {
             "EXT-X-SERVER-CONTROL");
 
     /** A line with its final URI, and the bytes behind that. */
-    private record Listed(Line line, @Nullable Placed placed) {}
+    record Listed(Line line, @Nullable Placed placed) {
+        static Listed of(Item item, @Nullable Placed placed) {
+            String uri = item.line().uri();
+            if (uri == null
+                    || placed == null
+                    || placed.version() == 0
+                    || PublishedNames.VERSION.matcher(uri).find()) {
+                return new Listed(item.line(), placed);
+            }
+            String version = Layout.VERSION_PARAMETER + "=" + placed.version();
+            return new Listed(item.line().withUri(Uris.withQuery(uri, version)), placed);
+        }
+    }
 
     /**
      * A segment.
@@ -75,13 +83,14 @@ final class LiveWindow {
     private long targetDurationS;
     private boolean spliced;
 
-    private Map<String, Placed> tags = Map.of();
+    private final LiveTags tags;
 
     /** The encoder's number of the first segment that players get of this run. */
     private long runStart = Long.MAX_VALUE;
 
     LiveWindow(LiveTitle title) {
         this.title = title;
+        this.tags = new LiveTags(title);
     }
 
     /** The newest segment that is no gap. */
@@ -91,29 +100,23 @@ final class LiveWindow {
         return entry == null ? null : entry.uri.placed;
     }
 
-    /** Whether that segment has this name. */
+    /** Whether that segment has this name. A fetched one may have had another token before it. */
     boolean endsWith(Reference file) {
         Entry entry = newestEntry();
         Reference own = entry == null ? null : entry.segment.reference();
+        String path = own == null ? "" : own.path().split("//", 2)[0];
         return own != null
                 && own.offset() == file.offset()
-                && own.path().split("//", 2)[0].equals(file.path());
+                && (file.url() == null ? path.equals(file.path()) : ("/" + path).endsWith("/" + file.name()));
     }
 
-    /** Places the playlist's keys and maps, by line. One that can no longer be read keeps the place that it had. */
-    Map<String, Placed> placeTags(Playlist source, boolean restarted) {
-        Map<String, Placed> placed = new HashMap<>();
-        List<Item> items = source.items().stream()
-                .filter(item -> item.reference() != null && !item.line().isUri())
-                .toList();
-        for (int i = 0; i < items.size(); i++) {
-            Reference file = Objects.requireNonNull(items.get(i).reference());
-            Placed before = restarted ? null : tags.get(items.get(i).line().text());
-            // Only the last key and map can apply to a new segment, under names that the encoder may have reused.
-            boolean settled = before != null && i < items.size() - 2;
-            placed.computeIfAbsent(items.get(i).line().text(), _ -> settled ? before : place(file, before));
-        }
-        return placed;
+    /** Places the keys and maps, by line, of a playlist whose segments {@code from} to {@code until} are about to be taken. */
+    Map<Integer, Listed> placeTags(Playlist source, boolean restarted, long from, long until) {
+        long start = restarted || run.isEmpty() ? from : runStart;
+        return tags.place(source, restarted, start, until, number -> {
+            Entry entry = restarted ? null : inRun(number);
+            return entry == null ? List.of() : entry.state;
+        });
     }
 
     /**
@@ -122,7 +125,7 @@ final class LiveWindow {
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
      */
-    void update(Playlist source, Map<String, Placed> placedTags, List<Taken> taken, boolean restarted, long until) {
+    void update(Playlist source, Map<Integer, Listed> placedTags, List<Taken> taken, boolean restarted, long until) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
         if (restarted) {
@@ -151,15 +154,14 @@ final class LiveWindow {
         run = reading.entries;
         asWritten = reading.all;
         trailer = reading.lines;
-        tags = placedTags;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
     }
 
     /** Starts from the text that another publisher gave players, whose files have been adopted. */
     void adopt(String path, String text) {
-        Playlist published = PlaylistReader.read(new PublishedNames(path), path, text, imported(text));
+        Playlist published = PublishedNames.read(path, text);
         long number = published.number("EXT-X-MEDIA-SEQUENCE");
-        Map<String, Placed> placedTags = new HashMap<>();
+        Map<Integer, Listed> placedTags = new HashMap<>();
         Map<Long, Placed> segments = new HashMap<>();
         for (Item item : published.items()) {
             Reference file = item.reference();
@@ -167,7 +169,7 @@ final class LiveWindow {
             if (item.line().isUri()) {
                 segments.put(number++, placed);
             } else if (placed != null) {
-                placedTags.put(item.line().text(), placed);
+                placedTags.put(item.line().number(), Listed.of(item, placed));
             }
         }
         Reading reading = new Reading(published, placedTags, segments, null, false);
@@ -202,24 +204,6 @@ final class LiveWindow {
             text.append("#EXTM3U\n#EXT-X-TARGETDURATION:%d\n".formatted(Math.ceilDiv(segmentMs, 1000)));
         }
         return ended ? text + "#EXT-X-ENDLIST\n" : text.toString();
-    }
-
-    private Placed place(Reference file, @Nullable Placed before) {
-        try {
-            return title.place(file);
-        } catch (BadInput | UncheckedIOException e) {
-            if (before == null) {
-                throw e;
-            }
-            return before;
-        }
-    }
-
-    /** A published playlist's URIs have their variables filled in, so what it imports no longer matters. */
-    private static Map<String, String> imported(String text) {
-        return Line.split(text).stream()
-                .flatMap(line -> Stream.ofNullable(line.attribute("IMPORT")))
-                .collect(Collectors.toMap(name -> name, _ -> "", (a, _) -> a));
     }
 
     private @Nullable Entry newestEntry() {
@@ -313,7 +297,7 @@ final class LiveWindow {
         private final Map<String, Listed> state = new LinkedHashMap<>();
         private final List<Line> lines = new ArrayList<>();
         private final Playlist source;
-        private final Map<String, Placed> placedTags;
+        private final Map<Integer, Listed> placedTags;
 
         /** By the encoder's number; null for a gap. */
         private final Map<Long, Placed> fresh;
@@ -322,10 +306,11 @@ final class LiveWindow {
         private long sourceSequence;
         private boolean restarted;
         private boolean discontinuous;
+        private Skipped skipped = new Skipped();
 
         Reading(
                 Playlist source,
-                Map<String, Placed> placedTags,
+                Map<Integer, Listed> placedTags,
                 Map<Long, Placed> fresh,
                 @Nullable Entry before,
                 boolean restarted) {
@@ -342,7 +327,7 @@ final class LiveWindow {
                 addSegment(item);
                 return;
             }
-            Listed listed = versioned(item, placedTags.get(item.line().text()));
+            Listed listed = placedTags.getOrDefault(item.line().number(), new Listed(item.line(), null));
             all.add(listed);
             String tag = item.line().tag();
             if (tag.equals(DISCONTINUITY)) {
@@ -350,9 +335,7 @@ final class LiveWindow {
             } else if (tag.equals(KEY) && "NONE".equals(item.line().attribute("METHOD"))) {
                 state.keySet().removeIf(name -> !name.equals(MAP));
             } else if (tag.equals(KEY) || tag.equals(MAP)) {
-                String name = tag.equals(MAP)
-                        ? MAP
-                        : Objects.requireNonNullElse(item.line().attribute("KEYFORMAT"), "identity");
+                String name = LiveTags.role(item.line());
                 state.remove(name);
                 state.put(name, listed);
             } else if (!RENUMBERED.contains(tag) && !HEADER.contains(tag)) {
@@ -371,6 +354,9 @@ final class LiveWindow {
                 }
                 entries.add(entry);
                 all.add(entry.uri);
+                skipped = new Skipped();
+            } else {
+                skipped.add(lines, discontinuous, item.segment().durationMs());
             }
             lines.clear();
             discontinuous = false;
@@ -378,11 +364,14 @@ final class LiveWindow {
         }
 
         private Entry newEntry(Item item) {
-            Listed uri = versioned(item, fresh.get(sourceSequence));
+            Listed uri = Listed.of(item, fresh.get(sourceSequence));
             if (uri.placed == null && !item.gap()) {
                 lines.add(new Line(0, GAP));
             }
-            long earlier = before == null ? source.number("EXT-X-DISCONTINUITY-SEQUENCE") : before.discontinuities;
+            long earlier = before == null
+                    ? source.number("EXT-X-DISCONTINUITY-SEQUENCE") + skipped.discontinuities()
+                    : before.discontinuities;
+            skipped.date(lines);
             before = new Entry(
                     before == null ? sourceSequence : before.sequence + 1,
                     sourceSequence,
@@ -403,18 +392,6 @@ final class LiveWindow {
             boolean leans =
                     line.tag().equals("EXT-X-BYTERANGE") && !line.value().contains("@");
             return leans && reference != null ? new Line(0, line.text().strip() + "@" + reference.offset()) : line;
-        }
-
-        private static Listed versioned(Item item, @Nullable Placed placed) {
-            String uri = item.line().uri();
-            if (uri == null
-                    || placed == null
-                    || placed.version() == 0
-                    || PublishedNames.VERSION.matcher(uri).find()) {
-                return new Listed(item.line(), placed);
-            }
-            String version = Layout.VERSION_PARAMETER + "=" + placed.version();
-            return new Listed(item.line().withUri(Uris.withQuery(uri, version)), placed);
         }
     }
 }

@@ -70,6 +70,10 @@ final class PackageFiles {
                 || (e.getCause() instanceof Refused refused && refused.isMissing());
     }
 
+    static boolean isDenial(@Nullable RuntimeException e) {
+        return e != null && e.getCause() instanceof Refused refused && refused.isDenial();
+    }
+
     /** One line, whatever a name holds. */
     static BadInput bad(String where, String cause, @Nullable Throwable from) {
         String text = ((where.isEmpty() ? "" : where + ": ") + cause).replaceAll("\\R|\\p{Cntrl}", "?");

@@ -1,15 +1,23 @@
 package hearthcast.hls.publish;
 
 import hearthcast.hls.Layout;
+import hearthcast.hls.Line;
 import hearthcast.hls.Uris;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Leads from the URIs of a playlist that has been published to the index's names. */
 record PublishedNames(String from) implements Locator {
     static final Pattern VERSION = Pattern.compile("[?&]" + Layout.VERSION_PARAMETER + "=([0-9]+)");
+
+    static Playlist read(String path, String text) {
+        return PlaylistReader.read(new PublishedNames(path), path, text, imported(text));
+    }
 
     @Override
     public Found locate(String uri, Reference.Kind kind, boolean ranged) {
@@ -21,5 +29,12 @@ record PublishedNames(String from) implements Locator {
     @Override
     public @Nullable String elsewhere(String uri) {
         return Uris.isAbsolute(uri) ? uri : null;
+    }
+
+    /** A published playlist's URIs have their variables filled in, so what it imports no longer matters. */
+    private static Map<String, String> imported(String text) {
+        return Line.split(text).stream()
+                .flatMap(line -> Stream.ofNullable(line.attribute("IMPORT")))
+                .collect(Collectors.toMap(name -> name, _ -> "", (a, _) -> a));
     }
 }

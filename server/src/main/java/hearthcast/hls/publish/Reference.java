@@ -33,6 +33,10 @@ record Reference(
         return new Reference(kind, path, url, from, bytes, null, writtenAt);
     }
 
+    Reference at(URI other) {
+        return new Reference(kind, path, other, offset, length, embedded, where);
+    }
+
     boolean isWhole() {
         return length == WHOLE;
     }

@@ -168,7 +168,8 @@ final class WebFolder {
     private <T> T withAnyToken(URI url, Request<T> request) throws IOException {
         Set<URI> tried = new HashSet<>();
         Refused denial = null;
-        for (Token token : List.of(shared, Token.NONE, Token.AFTER_REDIRECTS, Token.AS_GIVEN)) {
+        for (Token token :
+                List.of(url.equals(top) ? Token.NONE : shared, Token.NONE, Token.AFTER_REDIRECTS, Token.AS_GIVEN)) {
             URI asked = with(token, url);
             try {
                 if (tried.add(asked)) {
