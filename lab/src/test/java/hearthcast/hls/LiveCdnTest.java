@@ -197,6 +197,7 @@ class LiveCdnTest {
 
         assertEachOnceToTheEdge(0, 481);
         assertThat(playlist("m.mpd")).containsOnlyOnce("<Period").doesNotContain("session", "BaseURL");
+        assertThat(notices).singleElement().asString().contains("without its Location");
         assertThat(cdn.asked).hasSizeLessThan(20 + 30 * 2);
     }
 

@@ -63,6 +63,10 @@ final class Answer implements AutoCloseable {
         this.patience = patience;
     }
 
+    static boolean namesMedia(URI url) {
+        return MEDIA_NAME.matcher(url.getPath()).matches();
+    }
+
     URI url() {
         return response.uri();
     }
@@ -139,7 +143,7 @@ final class Answer implements AutoCloseable {
             return false;
         }
         return PAGE.matcher(head).matches()
-                || (MEDIA_NAME.matcher(asked.getPath()).matches()
+                || (namesMedia(asked)
                         ? type.matches(".*(html|json|xml).*") || head.matches("(?s)\\s*(<[?!a-zA-Z]|\\{\\s*\").*")
                         : type.contains("html")
                                 && head.length() != KEY_BYTES

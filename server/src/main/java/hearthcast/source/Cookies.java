@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public final class Cookies {
     private static final int MOST = 256;
 
-    /** @param domain with a leading dot if it goes to the hosts below that too */
+    /** Its domain has a leading dot if it goes to the hosts below that too. */
     public record Cookie(String name, String value, String domain, String path, boolean secure, long expiresMs) {
         boolean isFor(String host) {
             return domain.startsWith(".")

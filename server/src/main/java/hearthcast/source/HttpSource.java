@@ -127,13 +127,16 @@ public final class HttpSource {
         });
     }
 
-    /** @param manifest whether it is worth asking for again when the cookies that it sets expire */
+    /** A {@code manifest} is asked for again when the cookies that it sets expire. */
     public Body whole(URI file, int maxBytes, boolean manifest) throws IOException {
         return request(file, url -> {
             try (Answer answer = client.get(url, null, manifest)) {
                 byte[] bytes = answer.body(url).readNBytes(maxBytes + 1);
                 if (bytes.length > maxBytes) {
                     throw new Refused("it is larger than " + (maxBytes >> 20) + " MiB", 0);
+                }
+                if (bytes.length == 0 && Answer.namesMedia(url)) {
+                    throw new IOException("the answer is empty");
                 }
                 return new Body(answer.url(), bytes, answer.stat(bytes.length));
             }
@@ -177,10 +180,11 @@ public final class HttpSource {
         }
         body.skipNBytes(at - sent.start());
         int length = sent.end() < 0 ? into.remaining() : (int) Math.min(into.remaining(), sent.end() - at);
-        if (body.readNBytes(into.array(), into.position(), length) < length) {
+        byte[] part = body.readNBytes(length);
+        if (part.length < length) {
             throw new IOException("the answer was cut short");
         }
-        into.position(into.position() + length);
+        into.put(part);
     }
 
     private <T> T request(URI url, Mirrors.Request<T> request) throws IOException {

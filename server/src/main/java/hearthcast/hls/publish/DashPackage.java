@@ -55,6 +55,7 @@ final class DashPackage {
             renamed |= one.levels().stream()
                     .anyMatch(level -> Xml.children(level, "BaseURL").size() > 1);
         }
+        mpd.notice().ifPresent(notices::add);
         if (renamed) {
             readdress();
         }

@@ -243,6 +243,7 @@ final class LiveDash implements LiveManifest {
         long startMs = mpd.instantMs("availabilityStartTime");
         List.of("suggestedPresentationDelay", "timeShiftBufferDepth").forEach(name -> mpd.millis(mpd.root(), name, 0));
         if (source == null) {
+            mpd.notice().ifPresent(title.notices);
             encoderStartMs = startMs;
             if (periods.isEmpty() || !continuesAdopted(mpd)) {
                 startRun(mpd, startMs);

@@ -12,7 +12,10 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.GregorianCalendar;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TimeZone;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.DatatypeFactory;
@@ -37,6 +40,7 @@ final class Mpd {
     private final Element root;
     private final List<Representation> representations = new ArrayList<>();
 
+    private final Set<String> waysOut = new TreeSet<>();
     private final Locator locator;
     private final @Nullable URI location;
 
@@ -53,6 +57,9 @@ final class Mpd {
                         Urls.resolve(locator.url(), one.getTextContent().strip())))
                 .findFirst()
                 .orElse(null);
+        Stream.of("Location", "ContentSteering")
+                .filter(name -> !Xml.children(root, name).isEmpty())
+                .forEach(waysOut::add);
         // They would send players to the source for the next manifest.
         Xml.remove(root, "Location", "PatchLocation", "ContentSteering");
         if (links != null) {
@@ -100,6 +107,18 @@ final class Mpd {
 
     Locator locator() {
         return locator;
+    }
+
+    /** Says which of its ways to other servers players do not get, if it has any. */
+    Optional<String> notice() {
+        Set<String> dropped = new TreeSet<>(waysOut);
+        if (representations.stream().anyMatch(Representation::hasOtherHosts)) {
+            dropped.add("BaseURL");
+        }
+        return dropped.isEmpty()
+                ? Optional.empty()
+                : Optional.of(path + " leads players only to the gateway, without its " + String.join(", ", dropped)
+                        + ". `hearthcast set --fallback` gives them a way back to your CDN.");
     }
 
     /** Where it says that its updates are. */

@@ -162,6 +162,9 @@ final class PlaylistReader {
                 return "NONE".equals(line.attribute("METHOD")) ? plain(line) : key(line);
             }
             case "EXT-X-SESSION-DATA", "EXT-X-CONTENT-STEERING" -> {
+                if (locator.url() != null && line.tag().endsWith("STEERING")) {
+                    return withLinks(line); // Its answers change, and name further ones.
+                }
                 return line.uri() == null ? plain(line) : ownOrElsewhere(line, Kind.ASSET);
             }
             default -> {

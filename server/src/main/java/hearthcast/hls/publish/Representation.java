@@ -84,6 +84,10 @@ final class Representation {
         query = url == null ? "" : UrlQueries.of(levels(), url);
     }
 
+    boolean hasOtherHosts() {
+        return bases().stream().anyMatch(Uris::isAbsolute);
+    }
+
     /** Each place where the manifest says that its files are, those in the package first. */
     private List<String> bases() {
         List<String> bases = List.of("");
