@@ -28,7 +28,7 @@ public final class Cdn implements AutoCloseable {
         }
     }
 
-    /** @param dripMs the pause after each byte */
+    /** With {@code dripMs}, it pauses after each byte. */
     public record Reply(int status, String body, List<String> headers, int dripMs) {}
 
     public final List<Ask> asked = new CopyOnWriteArrayList<>();
