@@ -247,9 +247,10 @@ class LiveCdnTest {
     }
 
     private void run(int seconds) throws IOException {
-        for (long untilMs = nowMs + 1000L * seconds; nowMs < untilMs; ) {
-            stream.poll(cluster, nowMs);
-            nowMs += 50;
+        long untilMs = nowMs + 1000L * seconds;
+        for (long atMs = nowMs; atMs <= untilMs; atMs += 50) {
+            nowMs = atMs;
+            stream.poll(cluster, atMs);
         }
     }
 
