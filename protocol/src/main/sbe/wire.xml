@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram: an envelope, one message, an 8-byte MAC, then optional zero padding. See docs/protocols.md. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="2" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -27,14 +27,14 @@
       <ref name="router" type="Router"/>
       <ref name="lan" type="Endpoint"/>
       <ref name="ipv6" type="Endpoint"/>
+      <type name="routerTag" primitiveType="uint16" description="The same for homes behind one home router, or 0."/>
+      <type name="peerPort" primitiveType="uint16" description="The public port that other homes see, or 0 for the one that servers see."/>
     </composite>
     <composite name="Permit" description="A grant, less its box and holder. The grant's key is derived from all of it.">
       <type name="term" primitiveType="int64"/>
       <type name="number" primitiveType="int32"/>
       <type name="epoch" primitiveType="uint8"/>
       <type name="segment" primitiveType="int64"/>
-      <type name="segments" primitiveType="uint8"/>
-      <type name="stripe" primitiveType="int32"/>
       <type name="startByUs" primitiveType="int64"/>
       <type name="lifeUs" primitiveType="int32"/>
       <type name="mint" primitiveType="int64"/>
@@ -50,16 +50,12 @@
       <type name="habit" primitiveType="float"/>
     </composite>
     <enum name="Outcome" encodingType="uint8">
-      <validValue name="UNUSED" description="Nothing is said about the box.">0</validValue>
       <validValue name="DELIVERED">1</validValue>
-      <validValue name="SLOW">2</validValue>
-      <validValue name="SILENT">3</validValue>
-      <validValue name="BROKEN">4</validValue>
-      <validValue name="TURNED_AWAY">5</validValue>
+      <validValue name="SILENT" description="The box had answered, and has stopped.">3</validValue>
       <validValue name="CORRUPT">6</validValue>
       <validValue name="UNREACHABLE" description="The two never connected.">7</validValue>
     </enum>
-    <composite name="Review" description="What became of one grant. It also ends the grant's booking.">
+    <composite name="Review" description="What became of one grant.">
       <type name="box" primitiveType="int64"/>
       <type name="grant" primitiveType="int32"/>
       <type name="mint" primitiveType="int64"/>
@@ -72,38 +68,25 @@
       <validValue name="DRAINING" description="Move to another shard soon.">2</validValue>
       <validValue name="ROLL_CALL" description="Beat at once, to show that you are still there.">3</validValue>
     </enum>
-    <enum name="Purpose" encodingType="uint8">
-      <validValue name="PLAY">0</validValue>
-      <validValue name="STARTUP" description="A person is waiting.">1</validValue>
-      <validValue name="RELAY" description="A relay's own supply.">2</validValue>
-      <validValue name="STOCK" description="A background copy, from boxes.">3</validValue>
-      <validValue name="SEED" description="A background copy that may come from the origin.">4</validValue>
+    <enum name="Stage" encodingType="uint8" description="Where a holder is with a grant's reel.">
+      <validValue name="COMING">0</validValue>
+      <validValue name="PLAYING">1</validValue>
+      <validValue name="LEFT">2</validValue>
     </enum>
-    <enum name="Progress" encodingType="uint8">
-      <validValue name="READY" description="Nothing is asked for. It also serves to punch.">0</validValue>
-      <validValue name="QUEUED">1</validValue>
-      <validValue name="LEASED">2</validValue>
-      <validValue name="REFUSED">3</validValue>
-    </enum>
-    <set name="AskFlags" encodingType="uint16">
-      <choice name="first" description="The first ask for this need, and so a measure of demand.">0</choice>
-      <choice name="central" description="The origin will do.">1</choice>
-      <choice name="flexible" description="The shard may lower the rung to share out a shortage.">2</choice>
-      <choice name="lastResort" description="Any rung is better than none.">3</choice>
-      <choice name="urgent" description="There is no time to ask again later.">4</choice>
-      <choice name="distrust" description="Boxes have failed this segment, so take it from the origin if that can be had.">5</choice>
-      <choice name="crowd" description="The channel's anchor shard is full.">6</choice>
-      <choice name="buffered" description="The viewer reads ahead, so it can wait its turn at a box.">7</choice>
-      <choice name="congested" description="Answers have been late or lost, so shards may be behind with their datagrams.">8</choice>
-      <choice name="nowhereElse" description="No other region is left to try, so a box with no time is better than none.">9</choice>
+    <set name="AskFlags" encodingType="uint8">
+      <choice name="urgent" description="The boxes are needed now.">0</choice>
+      <choice name="forCopy">1</choice>
+      <choice name="fresh" description="The asker's first ask of this shard for these grants' time, and so a measure of the audience.">2</choice>
+      <choice name="first" description="No shard that the asker would rather ask is answering, so this one should enlist relays.">3</choice>
+      <choice name="thin" description="The asker has tried the region's shards, and has too few boxes.">4</choice>
+      <choice name="crowd" description="The channel's anchor shard is full.">5</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
-      <choice name="covered" description="The grants cover all that was needed.">0</choice>
-      <choice name="shortage" description="Most asks find no box here, so asking the other shard is futile.">1</choice>
-      <choice name="crowd" description="This channel has outgrown its anchor shard: ask your own.">2</choice>
-      <choice name="overLimit">3</choice>
-      <choice name="single" description="Boxes are too busy to be booked ahead: ask for each segment when it is needed.">4</choice>
-      <choice name="congested" description="Many askers find this shard behind: hold back.">5</choice>
+      <choice name="more" description="The shard has further boxes to name.">0</choice>
+      <choice name="crowd" description="This channel has outgrown its anchor shard: ask your own.">1</choice>
+      <choice name="overLimit">2</choice>
+      <choice name="young" description="The shard has just started, and its boxes have yet to notice.">3</choice>
+      <choice name="congested" description="The shard is behind with its datagrams.">4</choice>
     </set>
   </types>
 
@@ -139,7 +122,6 @@
     <field name="slots" id="6" type="uint8"/>
     <field name="uplinkBytesPerS" id="7" type="int64"/>
     <field name="cacheBytes" id="8" type="int64"/>
-    <field name="busyShare" id="9" type="float" description="Of its time, taken by runs that this shard has not booked."/>
     <field name="candidates" id="10" type="Candidates"/>
     <field name="habits" id="11" type="Habits"/>
   </sbe:message>
@@ -149,9 +131,14 @@
     <field name="wantsAck" id="3" type="uint8"/>
     <field name="leaving" id="4" type="uint8"/>
     <field name="habits" id="5" type="Habits"/>
-    <field name="newestGrant" id="6" type="int32" description="The highest that the box has heard of in this term, or -1."/>
-    <field name="active" id="7" type="int64" description="Bit n is set if the grant n before that one is in use, or still may be."/>
-    <field name="bytesPerS" id="8" type="float" description="About the fastest that it has lately uploaded, or 0."/>
+    <field name="loadPercent" id="6" type="uint8" description="How much of its slots has been in use in the last seconds."/>
+    <field name="grants" id="7" type="uint16" description="How many it has open."/>
+    <field name="roomBytes" id="8" type="int64" description="For further copies."/>
+    <group name="copies" id="9">
+      <field name="segment" id="10" type="int64" description="The reel's key, on the highest track that is carried."/>
+      <field name="stripe" id="11" type="int32"/>
+      <field name="root" id="12" type="uint8"/>
+    </group>
   </sbe:message>
   <sbe:message name="Ack" id="44" description="The shard's view of a term.">
     <field name="term" id="1" type="int64"/>
@@ -179,6 +166,17 @@
     <field name="displace" id="5" type="uint8" description="Other shelves may be dropped to make room."/>
     <field name="seed" id="6" type="uint8" description="The origin may be asked."/>
   </sbe:message>
+  <sbe:message name="Order" id="54" description="Tells a box to copy a run, or to relay a stripe of a channel.">
+    <field name="term" id="1" type="int64"/>
+    <field name="stampUs" id="2" type="int64"/>
+    <field name="segment" id="3" type="int64" description="The first that is needed, on the track that is wanted besides the lowest."/>
+    <field name="stripe" id="4" type="int32"/>
+    <field name="root" id="5" type="uint8" description="It need not wait for other boxes before it asks the origin."/>
+    <field name="pressing" id="6" type="uint8" description="Viewers are short of it, and not just of spare boxes."/>
+    <field name="neededUs" id="7" type="int32"/>
+    <field name="liveEdge" id="8" type="int32"/>
+    <field name="edgeAgeUs" id="9" type="int32"/>
+  </sbe:message>
   <sbe:message name="Notice" id="47" description="Introduces the holder of a grant, so that the box can punch towards it.">
     <field name="holder" id="1" type="int64"/>
     <field name="permit" id="2" type="Permit"/>
@@ -187,55 +185,52 @@
   </sbe:message>
 
   <!-- Viewer and shard -->
-  <sbe:message name="Ask" id="48" description="Asks for sources of a run. Padded to the size of the largest answer.">
+  <sbe:message name="Ask" id="48" description="Asks for boxes for a pool. It is padded to the size of an answer with as many grants as it wants.">
     <field name="number" id="1" type="int64" description="Rises with every ask of a home."/>
-    <field name="segment" id="2" type="int64" description="The first of the run."/>
-    <field name="whole" id="3" type="int32" description="The chunks that the home wants of each segment: all, or a relay's stripe."/>
-    <field name="unbooked" id="4" type="int32" description="Those that have no source for the run."/>
-    <field name="missing" id="5" type="int32" description="Those of the first segment that must come within slackUs."/>
-    <field name="slackUs" id="6" type="int32"/>
-    <field name="purpose" id="7" type="Purpose"/>
-    <field name="flags" id="8" type="AskFlags"/>
-    <field name="spares" id="9" type="uint8" description="How many further boxes to name, in case some cannot be reached."/>
-    <field name="lineBytesPerS" id="10" type="float" description="The speed of the home's own line, if that is its limit."/>
-    <field name="candidates" id="11" type="Candidates"/>
-    <group name="avoid" id="12">
-      <field name="source" id="13" type="int64" description="A box, or the complement of an origin's place in the directory."/>
+    <field name="segment" id="2" type="int64" description="The first that is needed, on the best track that the asker could use."/>
+    <field name="chunks" id="3" type="int32" description="Those that it wants boxes for. A relay has only its stripe."/>
+    <field name="count" id="4" type="uint8" description="How many boxes it wants for each chunk."/>
+    <field name="connected" id="5" type="uint8" description="How many it has."/>
+    <field name="neededUs" id="6" type="int32"/>
+    <field name="flags" id="7" type="AskFlags"/>
+    <field name="lineBytesPerS" id="8" type="float" description="The most that its line has carried, or 0."/>
+    <field name="candidates" id="9" type="Candidates"/>
+    <group name="avoid" id="10">
+      <field name="source" id="11" type="int64" description="A box, or the complement of an origin's place in the directory."/>
     </group>
-    <group name="reviews" id="14">
-      <field name="review" id="15" type="Review"/>
+    <group name="reviews" id="12">
+      <field name="review" id="13" type="Review"/>
     </group>
   </sbe:message>
-  <sbe:message name="Answer" id="49" description="Grants runs on boxes, a lease on an origin, both or neither.">
+  <sbe:message name="Answer" id="49" description="Grants on boxes, and a pass for an origin.">
     <field name="number" id="1" type="int64"/>
-    <field name="track" id="2" type="uint8" description="Of the grants."/>
-    <field name="advised" id="3" type="uint8" description="The track that this viewer should take while supply stays as it is."/>
-    <field name="flags" id="4" type="AnswerFlags"/>
-    <field name="retryUs" id="5" type="int32"/>
-    <field name="liveEdge" id="6" type="int32" description="The newest published segment, or -1."/>
-    <field name="edgeAgeUs" id="7" type="int32"/>
-    <field name="down" id="8" type="int64" description="Bit n is set if the region's shard n is known to be down."/>
-    <group name="grants" id="9">
-      <field name="box" id="10" type="int64"/>
-      <field name="permit" id="11" type="Permit"/>
-      <field name="key0" id="12" type="int64" description="With key1, the grant's key, encrypted under the holder's."/>
-      <field name="key1" id="13" type="int64"/>
-      <field name="booked" id="14" type="int32" description="The chunks of each segment that the box has time for; 0 for a spare."/>
-      <field name="bytesPerS" id="15" type="float"/>
-      <field name="open" id="16" type="uint8" description="The box needs no punching."/>
-      <field name="address" id="17" type="Endpoint"/>
-      <field name="alternate" id="18" type="Endpoint"/>
+    <field name="flags" id="2" type="AnswerFlags"/>
+    <field name="liveEdge" id="3" type="int32" description="The newest published segment, or -1."/>
+    <field name="edgeAgeUs" id="4" type="int32"/>
+    <field name="down" id="5" type="int64" description="Bit n is set if the region's shard n is known to be down."/>
+    <field name="segment" id="6" type="int64" description="Of every grant."/>
+    <field name="lifeUs" id="7" type="int32" description="Of every grant."/>
+    <group name="grants" id="8">
+      <field name="box" id="9" type="int64"/>
+      <field name="term" id="10" type="int64"/>
+      <field name="number" id="11" type="int32"/>
+      <field name="startByUs" id="12" type="int64"/>
+      <field name="mint" id="13" type="int64"/>
+      <field name="key0" id="14" type="int64" description="With key1, the grant's key, encrypted under the holder's."/>
+      <field name="key1" id="15" type="int64"/>
+      <field name="kilobytesPerS" id="16" type="uint16"/>
+      <field name="shelved" id="17" type="uint8" description="How many rungs, from the lowest, the box is known to have."/>
+      <field name="open" id="18" type="uint8" description="The box needs no punching."/>
+      <field name="address" id="19" type="Endpoint"/>
+      <field name="alternate" id="20" type="Endpoint"/>
     </group>
-    <group name="central" id="19">
-      <field name="origin" id="20" type="uint8" description="Its place in the directory."/>
-      <field name="term" id="21" type="int64"/>
-      <field name="number" id="22" type="int32"/>
-      <field name="expiresUs" id="23" type="int64" description="On the origin's clock."/>
-      <field name="durationUs" id="24" type="int32" description="Counted from when the shard read the ask."/>
-      <field name="chunks" id="25" type="uint8"/>
-      <field name="seal" id="26" type="int64"/>
-      <field name="key0" id="27" type="int64" description="With key1, the lease's secret, encrypted under the holder's key."/>
-      <field name="key1" id="28" type="int64"/>
+    <group name="pass" id="21">
+      <field name="origin" id="22" type="uint8" description="Its place in the directory."/>
+      <field name="standing" id="23" type="int32"/>
+      <field name="expiresUs" id="24" type="int64" description="By the origin's calendar."/>
+      <field name="spareBytesPerS" id="25" type="float" description="How much of the cap is not taken by what cannot wait."/>
+      <field name="key0" id="26" type="int64" description="With key1, the pass's key, encrypted under the holder's."/>
+      <field name="key1" id="27" type="int64"/>
     </group>
   </sbe:message>
   <sbe:message name="Report" id="50" description="A review that cannot wait for the next ask.">
@@ -246,48 +241,54 @@
   </sbe:message>
 
   <!-- Viewer and box. The envelope names the recipient, and the grant's key makes the MAC. -->
-  <sbe:message name="Request" id="52" description="Asks for a lease. It replaces any of a lower number; one for no chunks only connects, or withdraws.">
-    <field name="holder" id="1" type="int64"/>
-    <field name="permit" id="2" type="Permit"/>
-    <field name="number" id="3" type="int32"/>
-    <field name="stampUs" id="4" type="int64" description="On the holder's clock. It rises with every repeat."/>
-    <field name="segment" id="5" type="int64"/>
-    <field name="first" id="6" type="uint8"/>
-    <field name="end" id="7" type="uint8"/>
-    <field name="dueUs" id="8" type="int32" description="How soon the chunks are needed. The box serves the earliest first."/>
-  </sbe:message>
-  <sbe:message name="Status" id="53" description="What has become of a request.">
+  <sbe:message name="Punch" id="55" description="Opens the box's router. A few are all that an address gets on a notice alone.">
     <field name="box" id="1" type="int64"/>
     <field name="term" id="2" type="int64"/>
     <field name="grant" id="3" type="int32"/>
-    <field name="number" id="4" type="int32"/>
-    <field name="progress" id="5" type="Progress"/>
-    <field name="stampUs" id="6" type="int64" description="The request's."/>
-    <field name="heldUs" id="7" type="int32" description="Since the box read that stamp."/>
-    <field name="waitUs" id="8" type="int32" description="If queued, the expected wait; if leased, how long the lease has left."/>
-    <field name="lease" id="9" type="int32"/>
-    <field name="expiresUs" id="10" type="int64" description="On the box's clock."/>
-    <field name="seal" id="11" type="int64"/>
+    <field name="token" id="4" type="int64" description="For the address that this is sent to. Its echo proves that address."/>
+  </sbe:message>
+  <sbe:message name="Greet" id="56" description="Shows a grant, and asks what the box has. Padded to the size of the answer.">
+    <field name="holder" id="1" type="int64"/>
+    <field name="permit" id="2" type="Permit"/>
+    <field name="stampUs" id="3" type="int64" description="On the holder's clock. It rises with every greeting."/>
+    <field name="token" id="4" type="int64"/>
+    <field name="stage" id="5" type="Stage"/>
+    <field name="rungs" id="6" type="int32" description="Those that the holder would like a relay to carry, with bit 0 for the lowest."/>
+    <field name="sequence" id="7" type="int32" description="The segment that the holder is at."/>
+    <field name="shardIsYoung" id="8" type="uint8" description="A shard has just started, so the box should look whether its own knows it."/>
+  </sbe:message>
+  <sbe:message name="Have" id="57" description="What a box has of a grant's reel. It answers a greeting, and goes to a proven address on each change.">
+    <field name="box" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="grant" id="3" type="int32"/>
+    <field name="token" id="4" type="int64"/>
+    <field name="serial" id="5" type="int32" description="Rises within the grant."/>
+    <field name="stampUs" id="6" type="int64" description="The latest greeting's."/>
+    <field name="leases" id="7" type="uint8" description="How many of the grant's are used."/>
+    <field name="stripe" id="8" type="int32" description="The chunks that it carries. None means that the grant is over."/>
+    <field name="viewers" id="9" type="uint8" description="How many are playing this reel from it."/>
+    <field name="first" id="10" type="int32"/>
+    <group name="rungs" id="11" description="From the lowest.">
+      <field name="segments" id="12" type="int32" description="Bit n stands for the segment n after the first."/>
+    </group>
   </sbe:message>
 
   <!-- Shard and origin -->
-  <sbe:message name="Want" id="20" description="A shard asks for a share of the cap.">
+  <sbe:message name="Poll" id="23" description="A shard asks how an origin is doing.">
     <field name="stampUs" id="1" type="int64"/>
-    <field name="bytesPerS" id="2" type="int64"/>
-    <field name="shard" id="3" type="int64" description="Its address in the directory, which is where the answer goes."/>
-    <field name="origin" id="4" type="uint8" sinceVersion="2" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
+    <field name="shard" id="2" type="int64" description="Its address in the directory, which is where the answer goes."/>
+    <field name="origin" id="3" type="uint8" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
   </sbe:message>
-  <sbe:message name="Share" id="21" description="Lends a share of the cap for a short while.">
+  <sbe:message name="Capacity" id="24" description="What an origin can send.">
     <field name="stampUs" id="1" type="int64"/>
-    <field name="term" id="2" type="int64" description="Random for each start of the origin."/>
-    <field name="originClockUs" id="3" type="int64"/>
-    <field name="bytesPerS" id="4" type="int64"/>
-    <field name="backlogUs" id="5" type="int32"/>
-    <field name="capBytesPerS" id="6" type="int64"/>
-    <field name="down" id="7" type="int64" sinceVersion="2" description="Bit n is set if shard n of this one's region has fallen silent."/>
-    <field name="origin" id="8" type="uint8" sinceVersion="2"/>
+    <field name="origin" id="2" type="uint8"/>
+    <field name="wallMs" id="3" type="int64"/>
+    <field name="bytesPerS" id="4" type="int64" description="0 while it takes no viewers."/>
+    <field name="spareBytesPerS" id="5" type="int64"/>
+    <field name="shards" id="6" type="int32" description="How many it hears from."/>
+    <field name="down" id="7" type="int64" description="Bit n is set if shard n of this one's region has fallen silent."/>
   </sbe:message>
-  <sbe:message name="Published" id="22" description="The newest segments of live renditions.">
+  <sbe:message name="Published" id="22" description="The newest segments of live renditions. Shards pass it on to roots.">
     <group name="edges" id="1">
       <field name="segment" id="2" type="int64"/>
     </group>

@@ -2,7 +2,7 @@ package hearthcast.role;
 
 import hearthcast.cluster.MirroredFile;
 import hearthcast.core.Tuning;
-import hearthcast.core.wire.Sizes;
+
 import hearthcast.net.Budget;
 import hearthcast.net.Rate;
 import java.io.IOException;
@@ -33,7 +33,7 @@ final class Allowance implements Budget {
         UNCOUNTED
     }
 
-    static final int NOTICE_S = (Sizes.REQUEST_VALID_US + Tuning.DEFAULT.maxLeaseUs()) / 1_000_000 + 4;
+    static final int NOTICE_S = Tuning.DEFAULT.maxLeaseUs() / 1_000_000 + 6;
 
     private static final Logger LOG = LoggerFactory.getLogger(Allowance.class);
 

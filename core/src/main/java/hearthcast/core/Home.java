@@ -1,5 +1,17 @@
 package hearthcast.core;
 
+import hearthcast.core.Counters;
+import hearthcast.core.Env;
+import hearthcast.core.HomeCounter;
+import hearthcast.core.Node;
+import hearthcast.core.Tuning;
+import hearthcast.core.Witness;
+import hearthcast.core.pool.Asker;
+import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.PunchDecoder;
+
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.BoxAgent;
@@ -16,9 +28,7 @@ import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
-import hearthcast.wire.RequestDecoder;
 import hearthcast.wire.Router;
-import hearthcast.wire.StatusDecoder;
 import hearthcast.wire.WelcomeDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +39,8 @@ public final class Home implements Node, Viewer, Source {
 
     private final HomeLink link;
     private final Reach reach;
-    private final Fetcher fetcher;
+    private final Asker asker;
+private final Fetcher fetcher;
     private final @Nullable BoxAgent box;
 
     /** What a box offers, and what it keeps on disk. */
@@ -47,27 +58,31 @@ public final class Home implements Node, Viewer, Source {
         // Homes often start together, as after a power cut. A box has a lease's length to wait in any case.
         this.reach = new Reach(
                 link, env.random().nextLong(box == null ? tuning.maxLeaseUs() / 8 + 1 : 2L * tuning.maxLeaseUs()));
-        this.fetcher = new Fetcher(link, reach, transport);
+        this.asker = new Asker(link, reach);
+this.fetcher = new Fetcher(link, asker, transport);
         this.box = box == null
                 ? null
                 : new BoxAgent(
-                        link, reach, fetcher, transport, box.offer(), box.cache(), box.history(), box.receipts());
+                        link, reach, asker, transport, box.offer(), box.cache(), box.history(), box.receipts());
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         Inbound inbound = INBOUND.get();
-        if (!inbound.frame(datagram, length) || inbound.home() != link.me().id() || !onMessage(inbound, from)) {
+        // A single byte only opens its sender's router, and arrives where that is near.
+        if (length > 1 && !(inbound.frame(datagram, length) && inbound.home() == link.me().id() && isGenuine(inbound, length, from))) {
             link.counters().increment(HomeCounter.DATAGRAMS_REFUSED);
         }
     }
 
     /** Other homes seal with a grant's key, which the part that they address looks up. Servers seal with this home's. */
-    private boolean onMessage(Inbound inbound, long from) {
-        if (inbound.type() == RequestDecoder.TEMPLATE_ID) {
-            return box != null && inbound.hasBlock(RequestDecoder.BLOCK_LENGTH) && box.onRequest(inbound, from);
-        } else if (inbound.type() == StatusDecoder.TEMPLATE_ID) {
-            return inbound.hasBlock(StatusDecoder.BLOCK_LENGTH) && fetcher.onStatus(inbound, from);
+    private boolean isGenuine(Inbound inbound, int length, long from) {
+        if (inbound.version() != GreetDecoder.SCHEMA_VERSION && inbound.type() >= HelloDecoder.TEMPLATE_ID) {
+            return false;
+        } else if (inbound.type() == GreetDecoder.TEMPLATE_ID) {
+            return box != null && inbound.hasBlock(GreetDecoder.BLOCK_LENGTH) && box.onGreet(inbound, length, from);
+        } else if (inbound.type() == PunchDecoder.TEMPLATE_ID || inbound.type() == HaveDecoder.TEMPLATE_ID) {
+            return onPeerMessage(inbound, from);
         } else if (!inbound.isSealed(link.mac())) {
             return false;
         } else if (inbound.type() == WelcomeDecoder.TEMPLATE_ID) {
@@ -78,7 +93,19 @@ public final class Home implements Node, Viewer, Source {
             }
             return true;
         }
-        return fetcher.onMessage(inbound) || (box != null && box.onMessage(inbound));
+        return asker.onMessage(inbound) || (box != null && box.onMessage(inbound));
+    }
+
+    /** One that is for no pool may have overtaken its answer, or be for a pool just left, so only nonsense counts as refused. */
+    private boolean onPeerMessage(Inbound inbound, long from) {
+        try {
+            if (!fetcher.onPeerMessage(inbound, from) && box != null) {
+                box.onPeerMessage(inbound, from);
+            }
+            return true;
+        } catch (IndexOutOfBoundsException _) {
+            return false;
+        }
     }
 
     @Override
@@ -136,7 +163,7 @@ public final class Home implements Node, Viewer, Source {
 
     /** The newest segment of a live rendition that any answer has mentioned, or -1. */
     public int liveEdge(int rendition) {
-        return fetcher.liveEdge(rendition);
+        return asker.liveEdge(rendition);
     }
 
     /** What the home has learned about its router. From any thread. */

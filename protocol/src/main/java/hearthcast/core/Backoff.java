@@ -6,6 +6,11 @@ import java.util.random.RandomGenerator;
 public final class Backoff {
     private Backoff() {}
 
+    /** The pause, give or take a half. */
+    public static long spread(long pause, RandomGenerator random) {
+        return pause / 2 + random.nextLong(pause + 1);
+    }
+
     /** The first pause doubled so many times, give or take a quarter. It is in whatever unit {@code first} is. */
     public static long jittered(long first, int doublings, RandomGenerator random) {
         long pause = first << doublings;

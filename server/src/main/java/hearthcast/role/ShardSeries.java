@@ -50,7 +50,8 @@ final class ShardSeries {
                 counter("scheduler_roll_calls", "Times that many failures made the shard check on all its boxes.");
             case BOXES_CALLED -> counter("scheduler_boxes_called", "Boxes asked whether they are still there.");
             case FILLS -> counter("scheduler_fills", "Orders to copy a shelf.");
-            case NOW_BOXES -> gauge("scheduler_boxes", "Boxes that are lending.");
+            case ORDERS -> counter("scheduler_orders", "Orders to copy a run or to relay a stripe.");
+case NOW_BOXES -> gauge("scheduler_boxes", "Boxes that are lending.");
             case NOW_BOXES_REACHABLE ->
                 gauge(
                         "scheduler_boxes_reachable",
@@ -66,10 +67,6 @@ final class ShardSeries {
             case NOW_CENTRAL_BYTES_PER_S ->
                 gauge("scheduler_central_bytes_per_second", "This shard's share of the cap.");
             case NOW_SHORTAGE -> gauge("scheduler_shortage", "1 while most asks find no box.");
-            case NOW_WITHHELD_PERMILLE ->
-                gauge(
-                        "scheduler_withheld_permille",
-                        "Thousandths of the viewers' demand that lower rungs are to save.");
             case INTRODUCTIONS_OPEN -> introductions(Router.OPEN);
             case INTRODUCTIONS_RESTRICTED -> introductions(Router.RESTRICTED);
             case INTRODUCTIONS_PORT_RESTRICTED -> introductions(Router.PORT_RESTRICTED);

@@ -18,7 +18,8 @@ public interface Dialer {
         /** The next bytes of the signed manifest, then of the chunks. The buffer is valid only during the call. */
         void onBytes(ByteBuffer body);
 
-        void onTurnedAway();
+        /** @param missing whether the source lacks the segment, and is not just busy */
+void onTurnedAway(boolean missing);
 
         /** The connection failed or closed, perhaps after everything had arrived. */
         void onBroken();
@@ -26,7 +27,4 @@ public interface Dialer {
 
     /** Asks for chunks {@code first} up to, not including, {@code end} of the ticket's segment. */
     Call dial(long address, Ticket ticket, int first, int end, Receiver receiver);
-
-    /** See {@link hearthcast.core.transfer.Transport#onLeased}. */
-    default void onLeased(Ticket ticket, int first, int end) {}
 }

@@ -93,7 +93,8 @@ final class VerifyingAssembly implements Assembly {
         private Dialer.@Nullable Call call;
         private int end;
         private int next;
-        private boolean hasManifest;
+        private boolean started;
+private boolean hasManifest;
         private boolean over;
         private int verifiedBytes;
         private int receivedBytes;
@@ -113,6 +114,11 @@ final class VerifyingAssembly implements Assembly {
 
         @Override
         public void onBytes(ByteBuffer body) {
+if (!over && !started) {
+started = true;
+listener.onStart();
+}
+
             while (!over) {
                 int taken = Math.min(body.remaining(), pieceBytes - filled);
                 body.get(piece, filled, taken);
@@ -146,8 +152,8 @@ final class VerifyingAssembly implements Assembly {
         }
 
         @Override
-        public void onTurnedAway() {
-            finish(End.TURNED_AWAY);
+        public void onTurnedAway(boolean missing) {
+finish(missing ? End.MISSING : End.TURNED_AWAY);
         }
 
         @Override

@@ -10,9 +10,4 @@ public record VerifyingTransport(Dialer dialer, Verifier verifier) implements Tr
     public Assembly assemble(long segment) {
         return new VerifyingAssembly(segment, dialer, verifier);
     }
-
-    @Override
-    public void onLeased(Ticket ticket, int first, int end) {
-        dialer.onLeased(ticket, first, end);
-    }
 }

@@ -5,7 +5,7 @@ import hearthcast.media.Dialer;
 import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
-import hearthcast.net.seal.Salts;
+
 import io.netty.channel.ChannelException;
 import io.netty.channel.socket.SocketChannel;
 import java.nio.ByteBuffer;
@@ -46,7 +46,7 @@ public final class OriginDialer implements Dialer {
 
     @Override
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
-        Download download = new Download(address, new HolderEnd(ticket, first, end, new Salts()), receiver);
+        Download download = new Download(address, new HolderEnd(ticket, first, end), receiver);
         Connection used = keptTo(address);
         if (used == null) {
             download.connect();
@@ -169,9 +169,9 @@ public final class OriginDialer implements Dialer {
                 return;
             }
             current.mayRetry = false;
-            if (frame.capacity() == 0 && current.position == 0) {
+            if (frame.capacity() <= 1 && current.position == 0) {
                 keep(current);
-                listening.onTurnedAway();
+                listening.onTurnedAway(frame.capacity() == 1);
                 return;
             }
             Packet packet = Packet.read(frame, frame.capacity());

@@ -3,6 +3,7 @@ package hearthcast.net;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.SourceEnd;
 import io.netty.channel.Channel;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.agrona.DirectBuffer;
@@ -20,7 +21,10 @@ final class Uploader {
     private static final int LONGEST_REQUEST_BYTES = 256;
 
     /** An empty frame. It is not sealed, since whoever could forge it could as well reset the connection. */
-    private static final byte[] REFUSAL = new byte[Short.BYTES];
+    private static final byte[] BUSY = {0, 0};
+
+/** A frame of one byte. */
+private static final byte[] MISSING = {0, 1, 0};
 
     final Turns turns;
     private final Uploaders all;
@@ -79,7 +83,7 @@ final class Uploader {
             if (answer != null && !answer.isOver()) {
                 drop();
             } else if (all.turnsAway(turns)) {
-                turnAway();
+turnAway(false);
             } else {
                 serve(frame);
             }
@@ -99,9 +103,9 @@ final class Uploader {
         }
 
         /** It counts as idle from now, so that a refusal that is never read does not keep the connection. */
-        void turnAway() {
+        void turnAway(boolean missing) {
             onAnswered();
-            answer = new Refusal();
+            answer = new Refusal(missing ? MISSING : BUSY);
             turns.offer(answer);
         }
 
@@ -126,11 +130,14 @@ final class Uploader {
         }
 
         private final class Refusal extends Flow {
-            private int leftBytes = REFUSAL.length;
+            private final byte[] frame;
+private int leftBytes;
             private boolean over;
 
-            Refusal() {
-                super(Uploader.this.turns);
+            Refusal(byte[] frame) {
+super(Uploader.this.turns);
+this.frame = frame;
+leftBytes = frame.length;
             }
 
             @Override
@@ -145,8 +152,8 @@ final class Uploader {
 
             @Override
             void send(int bytes) {
-                leftBytes -= bytes;
-                write(REFUSAL, bytes);
+                write(Arrays.copyOfRange(frame, frame.length - leftBytes, frame.length), bytes);
+leftBytes -= bytes;
             }
 
             @Override

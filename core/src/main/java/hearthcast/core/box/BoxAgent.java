@@ -1,21 +1,24 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.core.pool.Asker;
+import hearthcast.core.pool.Pools;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.reach.Reach;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transport;
-import hearthcast.core.viewer.Fetcher;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
 import hearthcast.wire.AckDecoder;
+import hearthcast.wire.BeatEncoder;
 import hearthcast.wire.FillDecoder;
 import hearthcast.wire.NoticeDecoder;
-import hearthcast.wire.RequestDecoder;
+import hearthcast.wire.OrderDecoder;
+import hearthcast.wire.PublishedDecoder;
+import hearthcast.wire.Stage;
 import hearthcast.wire.WelcomeDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -25,35 +28,25 @@ public final class BoxAgent implements Source {
     private final Outbox outbox;
     private final Slots slots;
     private final Membership membership;
-    private final Shelves shelves;
-    private final Runs runs;
+    private final Guests guests;
     private final Uploads uploads;
-    private final Relays relays;
-    private final Filler filler;
+    private final Pools pools;
+    private final Stock stock;
     private Offer offer;
-    private long fillTerm;
+    private long orderTerm;
     private long fillStampUs;
 
-    public BoxAgent(
-            HomeLink link,
-            Reach reach,
-            Fetcher fetcher,
-            Transport transport,
-            Offer offer,
-            Cache cache,
-            UptimeHistory history,
-            ReceiptStore receipts) {
+    public BoxAgent(HomeLink link, Reach reach, Asker asker, Transport transport, Offer offer, Cache cache, UptimeHistory history, ReceiptStore receipts) {
         this.link = link;
         this.offer = offer;
+        Wiring wiring = new Wiring();
         outbox = new Outbox(link.env(), link.me(), link.directory(), receipts, link.witness());
         slots = new Slots(offer.slots(), link.tuning().maxLeaseUs(), link.witness(), link.nowUs());
-        runs = new Runs(link, this::term, outbox);
-        membership = new Membership(link, reach, history, outbox.terms(), this::offerNow, runs, slots.openUs());
-        shelves = new Shelves(link, membership, cache, () -> this.offer.cacheBytes());
-        uploads = new Uploads(link, transport, slots, runs, outbox, this::has, offer.uplinkBytesPerS());
-        relays = new Relays(link, fetcher, cache, uploads::serve);
-        filler = new Filler(link, fetcher, shelves, cache);
-        fetcher.relayThrough(membership::shard);
+        guests = new Guests(link, wiring, outbox);
+        membership = new Membership(link, reach, history, outbox.terms(), this::offerNow, wiring, slots.openUs());
+        uploads = new Uploads(link, wiring, slots, guests, outbox);
+        pools = new Pools(link, transport, asker, membership::shard);
+        stock = new Stock(link, pools, membership, cache, () -> this.offer.cacheBytes(), wiring);
     }
 
     public void advertise(Offer next) {
@@ -73,60 +66,48 @@ public final class BoxAgent implements Source {
     }
 
     public void onLost(long segment) {
-        filler.onLost(segment);
-        shelves.onLost(segment);
+        stock.onLost(segment);
     }
 
     public void onWake() {
         uploads.onWake();
-        runs.onWake();
-        relays.onWake();
+        guests.onWake();
         membership.onWake();
         outbox.onWake();
-        filler.onWake();
+        stock.onWake();
     }
 
     public void onWelcome(WelcomeDecoder welcome) {
         membership.onWelcome(welcome);
     }
 
-    /** Takes a framed request whose seal has not been checked, and returns whether it was genuine. */
-    public boolean onRequest(Inbound inbound, long from) {
-        GrantedRun run = runs.onRequest(inbound, inbound.read(new RequestDecoder()), from);
-        if (run == null) {
-            return false;
-        }
-        boolean allowed = offerNow().slots() > 0 && runs.allows(run);
-        if (run.waiting && !(allowed && (run.grant.isRelayed() || has(run)))) {
-            link.counters().increment(HomeCounter.LEASES_NOT_HELD);
-            run.waiting = false;
-        }
-        uploads.onRequest(run);
-        if (allowed && run.grant.isRelayed()) {
-            relays.want(
-                    run.segment,
-                    run.grant.stripe(),
-                    run.waiting ? run.dueUs : link.nowUs() + 2L * link.tuning().maxLeaseUs(),
-                    Run.isForCopy(run.grant.mint()));
-        }
-        return true;
+    /** Takes a framed greeting whose seal has not been checked, and returns whether it was genuine. */
+    public boolean onGreet(Inbound inbound, int length, long from) {
+        return guests.onGreet(inbound, length, from);
+    }
+
+    /** See {@link Pools#onPeerMessage}. */
+    public boolean onPeerMessage(Inbound inbound, long from) {
+        return pools.onPeerMessage(inbound, from);
     }
 
     /** Takes a message from a server, and returns whether it was for the box. */
     public boolean onMessage(Inbound inbound) {
         switch (inbound.type()) {
             case NoticeDecoder.TEMPLATE_ID -> {
-                if (runs.onNotice(inbound.read(new NoticeDecoder()))) {
+                if (guests.onNotice(inbound.read(new NoticeDecoder()))) {
                     membership.onNotice();
                 }
             }
             case AckDecoder.TEMPLATE_ID -> {
                 AckDecoder ack = inbound.read(new AckDecoder());
                 if (membership.onAck(ack)) {
-                    shelves.onDigest(ack.digest());
+                    stock.shelves.onDigest(ack.digest());
                 }
             }
             case FillDecoder.TEMPLATE_ID -> onFill(inbound.read(new FillDecoder()));
+            case OrderDecoder.TEMPLATE_ID -> onOrder(inbound.read(new OrderDecoder()));
+            case PublishedDecoder.TEMPLATE_ID -> inbound.read(new PublishedDecoder()).edges().forEach(edge -> stock.copies.onPublished(edge.segment()));
             default -> {
                 return outbox.onMessage(inbound);
             }
@@ -134,17 +115,26 @@ public final class BoxAgent implements Source {
         return true;
     }
 
-    /** An order counts only in its term, and not after a later one. */
     private void onFill(FillDecoder fill) {
-        if (fill.term() == membership.term() && (fill.term() != fillTerm || fill.stampUs() > fillStampUs)) {
-            fillTerm = fill.term();
-            fillStampUs = fill.stampUs();
-            filler.fill(fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0);
+        if (isNew(fill.term(), fill.stampUs())) {
+            stock.filler.fill(fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0);
         }
     }
 
-    private long term() {
-        return membership.term();
+    private void onOrder(OrderDecoder order) {
+        if (isNew(order.term(), order.stampUs())) {
+            stock.copies.onOrder(order);
+        }
+    }
+
+    /** An order counts only in its term, and not after a later one. */
+    private boolean isNew(long term, long stampUs) {
+        boolean isNew = term == membership.term() && (term != orderTerm || stampUs > fillStampUs);
+        if (isNew) {
+            orderTerm = term;
+            fillStampUs = stampUs;
+        }
+        return isNew;
     }
 
     private Offer offerNow() {
@@ -152,7 +142,82 @@ public final class BoxAgent implements Source {
         return mayServe ? offer : new Offer(0, offer.uplinkBytesPerS(), offer.cacheBytes());
     }
 
-    private boolean has(GrantedRun run) {
-        return run.grant.isRelayed() ? relays.has(run.segment, run.grant.stripe()) : shelves.holds(run.segment);
+    /** What each part needs of the others. */
+    private final class Wiring implements Guests.Host, Uploads.Host, Copies.Listener, Membership.Workload {
+        @Override
+        public long term() {
+            return membership.term();
+        }
+
+        @Override
+        public @Nullable Held held(Reel reel) {
+            return isLending() ? stock.held(reel) : null;
+        }
+
+        @Override
+        public void onGreeted(Guest guest, boolean shardIsYoung) {
+            if (shardIsYoung) {
+                membership.checkSoon();
+            }
+            if (stock.copies.find(guest.reel) instanceof Relay relay) {
+                relay.onWanted(guest.rungs, guest.sequence, link.nowUs());
+            }
+        }
+
+        @Override
+        public void onUnanswered() {
+            membership.onUnanswered();
+        }
+
+        @Override
+        public boolean isLending() {
+            return offerNow().slots() > 0;
+        }
+
+        @Override
+        public int chunks(Reel reel, long segment) {
+            return stock.chunks(reel, segment);
+        }
+
+        @Override
+        public void onUsed(Guest guest, int rung) {
+            Copy copy = stock.copies.find(guest.reel);
+            // Where shelves stand behind them, copies that only feed each other are not in use.
+            if (copy != null && (copy instanceof Relay || !guest.isForCopy() || stock.isBare())) {
+                copy.usedUs = link.nowUs();
+            }
+            if (copy instanceof Relay relay && rung <= relay.reel.top()) {
+                relay.onUsed(rung, link.nowUs());
+            }
+        }
+
+        @Override
+        public void onHeld(Reel reel) {
+            guests.tellAll(reel);
+        }
+
+        @Override
+        public void onListChanged() {
+            membership.beatSoon();
+        }
+
+        @Override
+        public int liked(Reel reel) {
+            int liked = 0;
+            for (Guest guest : guests.all()) {
+                liked |= guest.reel.key() == reel.key() && !guest.isForCopy() && guest.stage != Stage.LEFT ? guest.rungs : 0;
+            }
+            return liked;
+        }
+
+        @Override
+        public boolean hasCopies() {
+            return !stock.copies.isEmpty();
+        }
+
+        @Override
+        public void write(BeatEncoder beat) {
+            stock.copies.write(beat.loadPercent((short) (100 * slots.load(link.nowUs()))).grants(guests.all().size()));
+        }
     }
 }

@@ -1,18 +1,31 @@
 package hearthcast.core.box;
 
+import java.util.List;
+
 import hearthcast.core.transfer.Segment;
 import java.util.Map;
 
 /**
  * A box's segment storage. The core decides what is kept and keeps the total within the offer; no call may block.
- * Segments that no saved shelf covers are temporary, and storage may forget them on a restart.
+ * Segments that no saved shelf or run covers are temporary, and storage may forget them on a restart.
  */
 public interface Cache {
     /** The shelves saved so far, each with its mask of complete cells. Read once, at the start. */
     Map<Integer, Integer> shelves();
 
-    /** Records a shelf's mask, and deletes the segments that no saved shelf covers any more. A mask of 0 drops the shelf. */
+    /** Records a shelf's mask, and deletes the segments that no saved shelf or run covers any more. A mask of 0 drops the shelf. */
     void saveShelf(int shelf, int cells);
+
+    /** The runs saved so far, each by its first segment on one track. Read once, at the start. */
+    default List<Long> runs() {
+        return List.of();
+    }
+
+    /**
+     * Records whether all of a run's segments on one track are to outlast a restart. Segments that are no longer covered
+     * become temporary; the core removes them.
+     */
+    default void saveRun(long firstSegment, boolean kept) {}
 
     void put(long segment, Segment content);
 

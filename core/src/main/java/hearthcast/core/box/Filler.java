@@ -1,113 +1,135 @@
 package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.viewer.Fetcher;
-import hearthcast.core.viewer.Refusal;
-import hearthcast.core.viewer.Requester;
+import hearthcast.core.pool.Pool;
 import hearthcast.core.wire.HomeLink;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the cells that the shard orders, lowest tier first, segment by segment. A cell counts once it is all there. */
-final class Filler implements Requester {
-    private static final int MOST_FAILURES = 2;
-    /** A cell that is partly in is worth waiting longer for. */
-    private static final int MOST_WAITS = 5;
-
-    private static final int COPY_TIME_US = 15_000_000;
-    /** A large segment gets the time that it would take at this speed. */
-    private static final long SLOW_BYTES_PER_S = 150_000;
+final class Filler {
+    /** A segment that makes no progress for this long ends the fill. A cell that is partly in is worth three times that. */
+    private static final long PATIENCE_US = 30_000_000;
 
     private static final long PAUSE_US = 100_000;
 
+    /** The other boxes that have a shelf are tried for this long before an origin is. */
+    private static final long STARVED_US = 8_000_000;
+
     private final HomeLink link;
-    private final Fetcher fetcher;
+    private final Copier copier;
     private final Shelves shelves;
-    private final Cache cache;
+    private final Stock stock;
     private final LongArrayList segments = new LongArrayList(0, -1);
+    private @Nullable Pool pool;
+    private @Nullable Copying download;
     private int shelf = Shelves.NONE;
     private int cellsLeft;
     private int cell;
-    private boolean seed;
     private int stored;
-    private int failures;
-    private boolean spoilt;
-    private boolean paused;
+    private boolean seed;
+    private double heldBytes;
+    private long progressUs;
 
-    Filler(HomeLink link, Fetcher fetcher, Shelves shelves, Cache cache) {
+    Filler(HomeLink link, Copier copier, Shelves shelves, Stock stock) {
         this.link = link;
-        this.fetcher = fetcher;
+        this.copier = copier;
         this.shelves = shelves;
-        this.cache = cache;
+        this.stock = stock;
     }
 
     void fill(int ordered, int cells, boolean displace, boolean fromOrigin) {
         if (shelf != Shelves.NONE) {
             return;
         }
-        cellsLeft = cells & Shelf.cells(ordered, link.directory().catalog()) & ~shelves.cells(ordered);
-        if (!Shelf.isStriped(ordered) && shelves.makeRoom(ordered, cellsLeft, displace)) {
+        Catalog catalog = link.directory().catalog();
+        cellsLeft = cells & Shelf.cells(ordered, catalog) & ~shelves.cells(ordered);
+        if (!Shelf.isStriped(ordered) && shelves.makeRoom(ordered, cellsLeft, displace) && stock.yieldToShelves(Shelf.bytes(ordered, cellsLeft, catalog))) {
             shelf = ordered;
             seed = fromOrigin;
             shelves.setFilling(true);
             nextCell();
+            copier.home.soon();
         } else {
             stop();
         }
     }
 
-    @Override
-    public void onPlayed(long segment, Segment content, int centralBytes) {
-        cache.put(segment, content);
-        link.counters().increment(HomeCounter.COPIES);
-        link.witness().copyStored(segment, content.content().length);
-        failures = 0;
-        stored++;
-        fetchNext();
+    /** The room that the fill in hand will take. */
+    long reservedBytes() {
+        return shelf == Shelves.NONE ? 0 : Shelf.bytes(shelf, cellsLeft | cell, link.directory().catalog());
     }
 
-    @Override
-    public void onRefused(Refusal reason, int retryAfterMs) {
-        link.counters().increment(HomeCounter.COPIES_FAILED);
-        spoilt |= ++failures >= (stored > 0 && reason == Refusal.NO_CAPACITY ? MOST_WAITS : MOST_FAILURES);
-        fetchNext();
+    /** Whether the segment is in, as part of the cell in hand. */
+    boolean has(long segment) {
+        int place = segments.indexOf(segment);
+        return place >= 0 && place < stored;
     }
 
     /** A cell that lost a segment on its way in must not be counted as complete. */
     void onLost(long segment) {
-        spoilt |= shelf != Shelves.NONE && segments.containsLong(segment);
+        if (has(segment)) {
+            stop();
+        }
     }
 
     void onWake() {
-        if (paused) {
-            fetchNext();
+        long now = link.nowUs();
+        Copying open = download;
+        if (open != null && open.isDone()) {
+            download = null;
+            stock.put(open.segment, copier.finish(open));
+            stored++;
+        } else if (open != null) {
+            progressUs = open.heldBytes() > heldBytes ? now : progressUs;
+            heldBytes = open.heldBytes();
+            if (open.isMissing() || now - progressUs > PATIENCE_US * (stored > 0 ? 3 : 1)) {
+                link.counters().increment(HomeCounter.COPIES_FAILED);
+                stop();
+            } else {
+                open.plan(Rank.BACKGROUND, now + PATIENCE_US, seed ? 0 : Times.NEVER);
+                open.pool.setStarved(open.holders() == 0 && now - progressUs > STARVED_US);
+            }
         }
+        while (download == null && shelf != Shelves.NONE && fetchNext(now)) {}
     }
 
-    private void fetchNext() {
-        while (stored < segments.size() && shelves.holds(segments.getLong(stored))) {
-            stored++;
-        }
-        paused = !spoilt && stored < segments.size() && cache.isBusy();
-        if (paused) {
-            link.env().wakeAt(link.nowUs() + PAUSE_US);
-        } else if (spoilt) {
-            for (int at = 0; at < stored; at++) {
-                if (!shelves.holds(segments.getLong(at))) {
-                    cache.remove(segments.getLong(at));
-                }
-            }
-            stop();
-        } else if (stored < segments.size()) {
-            Track track = link.directory().catalog().track(segments.getLong(stored));
-            long timeUs = track == null ? 0 : track.segmentBytes() * 1_000_000L / SLOW_BYTES_PER_S;
-            fetcher.stock(segments.getLong(stored), seed, Math.clamp(timeUs, COPY_TIME_US, 4 * COPY_TIME_US), this);
-        } else {
+    /** Returns false if it has to wait. */
+    private boolean fetchNext(long nowUs) {
+        if (stored == segments.size()) {
             shelves.add(shelf, cell);
             nextCell();
+            return true;
         }
+        long segment = segments.getLong(stored);
+        Reel reel = Reel.of(link.directory().catalog(), segment);
+        if (reel == null) {
+            stop();
+        } else if (stock.has(segment)) {
+            stored++;
+        } else if (stock.isBusy()) {
+            link.env().wakeAt(nowUs + PAUSE_US);
+            return false;
+        } else {
+            if (pool == null || pool.reel.key() != reel.key()) {
+                closePool();
+                pool = copier.home.open(reel, -1);
+                copier.home.soon();
+            }
+            pool.expect(SegmentKey.sequence(segment), nowUs, Times.NEVER);
+            pool.like(1 << reel.rung(segment));
+            download = copier.start(pool, reel.rung(segment), SegmentKey.sequence(segment));
+            download.plan(Rank.BACKGROUND, nowUs + PATIENCE_US, seed ? 0 : Times.NEVER);
+            heldBytes = 0;
+            progressUs = nowUs;
+        }
+        return true;
     }
 
     private void nextCell() {
@@ -119,17 +141,29 @@ final class Filler implements Requester {
         segments.clear();
         Shelf.forEachSegment(shelf, cell, link.directory().catalog(), segments::addLong);
         stored = 0;
-        failures = 0;
-        spoilt = false;
         if (segments.isEmpty()) {
             stop();
-        } else {
-            fetchNext();
         }
     }
 
     private void stop() {
+        if (download != null) {
+            copier.stop(download);
+            download = null;
+        }
+        closePool();
+        while (stored > 0) {
+            stock.release(segments.getLong(--stored));
+        }
+        segments.clear();
         shelf = Shelves.NONE;
         shelves.setFilling(false);
+    }
+
+    private void closePool() {
+        if (pool != null) {
+            copier.home.close(pool);
+            pool = null;
+        }
     }
 }

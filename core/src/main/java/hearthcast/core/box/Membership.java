@@ -41,19 +41,12 @@ public final class Membership {
         MEMBER
     }
 
-    /** What the box is really doing, by which its shard corrects its books. */
+    /** What the box is doing, for its shard. */
     public interface Workload {
-        /** The uplink that the runs at work take. */
-        double busyBytesPerS();
+        boolean hasCopies();
 
-        /** About the fastest that it has lately uploaded, or 0. */
-        double peakBytesPerS();
-
-        /** The highest grant of this term that the box has heard of, or -1. */
-        int newestGrant();
-
-        /** Bit n stands for the grant n before the newest. */
-        long activeGrants();
+        /** Fills in the beat from its load on. */
+        void write(BeatEncoder beat);
     }
 
     private record Welcome(long shard, long stampUs, long cookie, long wallMs, long heardUs) {}
@@ -136,6 +129,22 @@ public final class Membership {
         }
     }
 
+    /** What the box carries has changed. */
+    public void beatSoon() {
+        if (state == State.MEMBER && unanswered == 0) {
+            dueUs = Math.min(dueUs, link.nowUs() + Backoff.spread(2 * RETRY_US, link.env().random()));
+            link.env().wakeAt(dueUs);
+        }
+    }
+
+    /** A viewer says that some shard has just started. It may be this box's. */
+    public void checkSoon() {
+        if (link.nowUs() - heardUs > LEAST_BEAT_US) {
+            checking = true;
+            beatSoon();
+        }
+    }
+
     /** Has the next beat ask for an ack. */
     public void checkAtNextBeat() {
         checking = true;
@@ -211,11 +220,12 @@ public final class Membership {
             // Boxes that joined together would otherwise beat together for good.
             dueUs = now + link.env().random().nextLong(state == State.JOINING ? beatUs / 8 : beatUs * 7 / 8, beatUs);
         }
-        state = State.MEMBER;
-        checking = false;
+        boolean hasNews = state == State.JOINING && workload.hasCopies();
+ state = State.MEMBER;
+ checking = false;
         heardUs = now;
         unanswered = 0;
-        if (ack.standing() == Standing.ROLL_CALL) {
+        if (hasNews || ack.standing() == Standing.ROLL_CALL) {
             send(false, false);
         }
         link.env().wakeAt(Math.min(dueUs, leaveUs));
@@ -282,9 +292,8 @@ public final class Membership {
                 .again((short) (again ? 1 : 0))
                 .slots((short) offer.slots())
                 .uplinkBytesPerS(offer.uplinkBytesPerS())
-                .cacheBytes(offer.cacheBytes())
-                .busyShare((float) (workload.busyBytesPerS() / (double) Math.max(1, offer.uplinkBytesPerS())));
-        reach.write(join.candidates());
+                .cacheBytes(offer.cacheBytes());
+reach.write(join.candidates());
         write(join.habits());
         link.send(shard, join);
         retry(nowUs, unanswered);
@@ -318,12 +327,11 @@ public final class Membership {
                 .term(term)
                 .clockUs(link.nowUs())
                 .wantsAck((short) (wantsAck ? 1 : 0))
-                .bytesPerS((float) workload.peakBytesPerS())
+                
                 .leaving((short) (leaving ? 1 : 0));
-        write(beat.newestGrant(workload.newestGrant())
-                .active(workload.activeGrants())
-                .habits());
-        link.send(shard, beat);
+        write(beat.habits());
+workload.write(beat);
+link.send(shard, beat);
     }
 
     private void write(HabitsEncoder habits) {

@@ -38,15 +38,20 @@ final class Shelves {
         this.cacheBytes = cacheBytes;
         cache.shelves().forEach((shelf, cells) -> {
             cellsByShelf.put((int) shelf, (int) cells);
-            digest += Shelf.digest(shelf, cells);
-        });
+            digest += digest(shelf, cells);
+});
     }
 
     boolean holds(long segment) {
         return Shelf.covers(segment, link.directory().catalog(), cellsByShelf::get);
     }
 
-    int cells(int shelf) {
+    long usedBytes() {
+ followCatalog();
+ return usedBytes;
+ }
+
+ int cells(int shelf) {
         return cellsByShelf.get(shelf);
     }
 
@@ -60,8 +65,8 @@ final class Shelves {
         }
         listedTerm = membership.term();
         listedUs = link.nowUs();
-        int[] shelves = sorted();
-        for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
+        int[] shelves = Arrays.stream(sorted()).filter(shelf -> !Shelf.isStriped(shelf)).toArray();
+for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
             send(
                     at / Sizes.SHELVES_PER_PAGE,
                     Arrays.copyOfRange(shelves, at, Math.min(shelves.length, at + Sizes.SHELVES_PER_PAGE)));
@@ -78,7 +83,7 @@ final class Shelves {
             return false;
         }
         while (usedBytes + extraBytes > roomBytes || cellsByShelf.size() >= Shelf.MAX_PER_BOX) {
-            if (!displace || !evictOtherThan(shelf)) {
+            if (!(displace || stripedBytes() > 0) || !evictOtherThan(shelf)) {
                 return false;
             }
         }
@@ -125,7 +130,7 @@ final class Shelves {
     private void set(int shelf, int cells) {
         int before = cells == 0 ? cellsByShelf.remove(shelf) : cellsByShelf.put(shelf, cells);
         if (before != cells) {
-            digest += Shelf.digest(shelf, cells) - Shelf.digest(shelf, before);
+            digest += digest(shelf, cells) - digest(shelf, before);
             Catalog current = link.directory().catalog();
             usedBytes += Shelf.bytes(shelf, cells, current) - Shelf.bytes(shelf, before, current);
             cache.saveShelf(shelf, cells);
@@ -151,6 +156,19 @@ final class Shelves {
         return current;
     }
 
+    /** Shards know nothing of the old layout. The box plays from it, and fills shelves from it, until it needs the room. */
+    private static long digest(int shelf, int cells) {
+        return Shelf.isStriped(shelf) ? 0 : Shelf.digest(shelf, cells);
+    }
+
+    private long stripedBytes() {
+        long bytes = 0;
+        for (int shelf : cellsByShelf.keySet()) {
+            bytes += Shelf.isStriped(shelf) ? Shelf.bytes(shelf, cells(shelf), link.directory().catalog()) : 0;
+        }
+        return bytes;
+    }
+
     private int[] sorted() {
         return cellsByShelf.keySet().stream()
                 .mapToInt(Integer::intValue)
@@ -166,7 +184,7 @@ final class Shelves {
                 .term(membership.term())
                 .sequence(membership.nextSequence())
                 .page((short) page)
-                .usedBytes(usedBytes)
+                .usedBytes(usedBytes - stripedBytes())
                 .idle((short) (filling ? 0 : 1));
         StockEncoder.ShelvesEncoder group = stock.shelvesCount(shelves.length);
         for (int shelf : shelves) {

@@ -2,39 +2,36 @@ package hearthcast.core.box;
 
 import hearthcast.core.Tuning;
 import hearthcast.core.Witness;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Promise 3: the box alone issues leases, and only here, one for each free slot.
  *
- * <p>A slot is free again when its lease has expired by the box's clock, when its upload has ended, or when its holder has
- * withdrawn the request. The holder counts the same duration from an earlier instant, so it lets go first. A box that has
- * just started cannot know what it leased before, and waits for the longest lease to pass.
+ * <p>A slot is free again only when the box has stopped that lease's upload. The holder counts the lease's time from an
+ * earlier instant, so it lets go first. A box that has just started cannot know what it leased before, and waits for the
+ * longest lease to pass.
  */
 final class Slots {
+    /** The load is a mean over about this long. */
+    private static final double LOAD_US = 5_000_000;
+
     private final Witness witness;
-    private final int maxLeaseUs;
     private final long openUs;
-    private final List<Lease> leases = new ArrayList<>(2);
+    private int leased;
     private int wanted;
     private int advertised = -1;
+    private double load;
+    private long loadUs;
 
     Slots(int slots, int maxLeaseUs, Witness witness, long nowUs) {
         this.wanted = slots;
-        this.maxLeaseUs = maxLeaseUs;
         this.witness = witness;
         this.openUs = nowUs + 2L * maxLeaseUs - Tuning.discountDrift(maxLeaseUs);
+        this.loadUs = nowUs;
     }
 
     /** When the first lease may be issued. */
     long openUs() {
         return openUs;
-    }
-
-    /** The leases that hold a slot. */
-    List<Lease> leases() {
-        return leases;
     }
 
     void resize(int slots) {
@@ -45,21 +42,31 @@ final class Slots {
         if (nowUs < openUs) {
             return false;
         }
-        if (advertised != wanted && leases.size() <= wanted) {
+        if (advertised != wanted && leased <= wanted) {
             advertised = wanted;
             witness.slotsAdvertised(wanted);
         }
-        return leases.size() < wanted;
+        return leased < wanted;
     }
 
-    void take(Lease lease, long nowUs) {
-        if (!hasFree(nowUs) || lease.ticket.expiresUs() > nowUs + maxLeaseUs) {
-            throw new IllegalStateException("a lease needs a free slot, and must be short");
+    void take(long nowUs) {
+        if (!hasFree(nowUs)) {
+            throw new IllegalStateException("a lease needs a free slot");
         }
-        leases.add(lease);
+        load(nowUs);
+        leased++;
     }
 
-    void free(Lease lease) {
-        leases.remove(lease);
+    void free(long nowUs) {
+        load(nowUs);
+        leased--;
+    }
+
+    /** The share of them that has lately been in use. */
+    double load(long nowUs) {
+        double kept = StrictMath.exp((double) (loadUs - nowUs) / LOAD_US);
+        loadUs = nowUs;
+        load = load * kept + (1 - kept) * Math.min(1, (double) leased / Math.max(1, wanted));
+        return load;
     }
 }

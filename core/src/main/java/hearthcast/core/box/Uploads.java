@@ -1,240 +1,193 @@
 package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
+import hearthcast.core.K;
 import hearthcast.core.auth.Grant;
-import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.Track;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
-import hearthcast.core.transfer.Transport;
 import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.Progress;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Gives runs their turns on the slots, earliest deadline first, and turns the holders' proofs into receipts. */
+/**
+ * Gives the slots to tickets by rank, and turns the holders' proofs into receipts. A higher rank cuts off a lower, and a
+ * much earlier deadline wins within a rank. A full box says so at once and queues nothing.
+ */
 final class Uploads implements Source {
-    /** A lease that its holder has not come for is announced again, this often. */
-    private static final long REPEAT_US = 100_000;
+    /** Within a rank that can wait, a deadline this much earlier wins. */
+    private static final long EARLIER_US = 3_000_000;
 
-    private static final int REPEATS = 2;
+    /** What the uploads need to know of the rest of the box. */
+    interface Host {
+        boolean isLending();
 
-    /** What a holder is told to expect while a relay waits for the segment itself. */
-    private static final long RELAY_WAIT_US = 250_000;
+        /** The chunks of this segment that the box can send. */
+        int chunks(Reel reel, long segment);
+
+        void onUsed(Guest guest, int rung);
+    }
 
     private final HomeLink link;
-    private final Transport transport;
+    private final Host host;
     private final Slots slots;
-    private final Runs runs;
+    private final Guests guests;
     private final Outbox outbox;
-    private final Predicate<GrantedRun> hasChunks;
-    private double bytesPerUs;
-    private long repeatUs = Long.MAX_VALUE;
+    private final List<Lease> leases = new ArrayList<>(2);
 
-    Uploads(
-            HomeLink link,
-            Transport transport,
-            Slots slots,
-            Runs runs,
-            Outbox outbox,
-            Predicate<GrantedRun> hasChunks,
-            long uplinkBytesPerS) {
+    Uploads(HomeLink link, Host host, Slots slots, Guests guests, Outbox outbox) {
         this.link = link;
-        this.transport = transport;
+        this.host = host;
         this.slots = slots;
-        this.runs = runs;
+        this.guests = guests;
         this.outbox = outbox;
-        this.hasChunks = hasChunks;
-        this.bytesPerUs = (double) Math.max(1, uplinkBytesPerS) / 1e6;
-    }
-
-    /** The run has a new request, or has repeated one. */
-    void onRequest(GrantedRun run) {
-        Lease lease = leaseOf(run);
-        if (lease != null && lease.request == run.request) {
-            run.tell(lease);
-            return;
-        } else if (lease != null && lease.upload == null) {
-            slots.free(lease);
-        }
-        boolean waited = run.waiting;
-        serve();
-        if (run.waiting) {
-            run.tell(Progress.QUEUED, waitUs(run) + (hasChunks.test(run) ? 0 : RELAY_WAIT_US));
-        } else if (!waited) {
-            run.tell(run.chunks == 0 ? Progress.READY : Progress.REFUSED, 0);
-        }
-    }
-
-    /** Leases every free slot that a request is ready for. */
-    void serve() {
-        long now = link.nowUs();
-        while (slots.hasFree(now)) {
-            GrantedRun next = null;
-            for (GrantedRun run : runs.open()) {
-                if (isReady(run, now) && (next == null || run.dueUs < next.dueUs)) {
-                    next = run;
-                }
-            }
-            if (next == null) {
-                return;
-            }
-            lease(next, now);
-        }
-    }
-
-    void onWake() {
-        long now = link.nowUs();
-        boolean repeat = now >= repeatUs;
-        repeatUs = repeat ? Long.MAX_VALUE : repeatUs;
-        for (Lease lease : List.copyOf(slots.leases())) {
-            if (now < lease.ticket.expiresUs()) {
-                link.env().wakeAt(lease.ticket.expiresUs());
-                if (repeat && lease.upload == null && now < lease.issuedUs + REPEATS * REPEAT_US) {
-                    lease.run.tell(lease);
-                    repeatUs = now + REPEAT_US;
-                }
-            } else if (lease.upload == null) {
-                slots.free(lease);
-            } else if (lease.upload.cutOff()) {
-                link.counters().increment(HomeCounter.UPLOADS_CUT_OFF);
-            }
-        }
-        serve();
-        link.env().wakeAt(repeatUs);
     }
 
     @Override
     public @Nullable Secret secret(Ticket presented) {
-        Lease lease = find(presented);
-        return lease == null ? null : new Secret(link.mac(lease.run.key).secret(presented.seal()), lease.address);
+        Guest guest = guestOf(presented);
+        long address = guest == null ? 0 : guest.signedFrom(presented);
+        return guest == null || address == 0 ? null : new Secret(link.mac(guest.key).secret(presented.seal()), address);
     }
 
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        Lease lease = find(ticket);
-        if (lease == null
-                || lease.upload != null
-                || lease.request != lease.run.request
-                || !hasChunks.test(lease.run)
-                || link.nowUs() >= ticket.expiresUs()
-                || !ticket.covers(first, end)
-                || (Chunks.mask(first, end) & ~lease.chunks) != 0) {
-            link.counters().increment(HomeCounter.LEASES_STALE);
-            return null;
-        }
-        link.counters().increment(HomeCounter.UPLOADS);
-        lease.upload = new Turn(lease, cutOff);
-        return lease.upload;
-    }
-
-    private boolean isReady(GrantedRun run, long nowUs) {
-        return run.waiting
-                && nowUs < Math.min(run.heardUs + Sizes.REQUEST_VALID_US, run.endUs())
-                && leaseOf(run) == null
-                && hasChunks.test(run);
-    }
-
-    private void lease(GrantedRun run, long nowUs) {
-        Grant grant = run.grant;
-        int number = Run.number(grant.number(), run.leases++);
-        long expiresUs = nowUs + link.tuning().maxLeaseUs();
-        int chunks = Integer.bitCount(run.chunks);
-        int terms = Ticket.terms(chunks, grant.epoch());
-        long seal = link.mac().seal(grant.term(), number, grant.holder(), run.segment, expiresUs, terms, grant.mint());
-        Lease lease = new Lease(run, grant.ticket(number, run.segment, expiresUs, chunks, seal), bytes(run), nowUs);
-        slots.take(lease, nowUs);
-        run.waiting = false;
-        run.tell(lease);
-        transport.onLeased(lease.ticket, Chunks.first(lease.chunks), Chunks.rangeEnd(lease.chunks));
-        repeatUs = Math.min(repeatUs, nowUs + REPEAT_US);
-        link.env().wakeAt(repeatUs);
-    }
-
-    /** Until the first upload ends, and those that are due earlier have had their turns. */
-    private long waitUs(GrantedRun run) {
         long now = link.nowUs();
-        int active = slots.leases().size();
-        double firstEndUs = slots.hasFree(now) || active == 0 ? 0 : Double.MAX_VALUE;
-        for (Lease lease : slots.leases()) {
-            double elapsedUs = (double) (now - lease.issuedUs);
-            firstEndUs = Math.min(firstEndUs, Math.max(lease.bytes * active / bytesPerUs - elapsedUs, elapsedUs / 8));
+        Guest guest = guestOf(ticket);
+        long address = guest == null ? 0 : guest.signedFrom(ticket);
+        if (guest == null || address == 0 || !ticket.covers(first, end)) {
+            return turnAway(HomeCounter.LEASES_FORGED);
         }
-        double aheadBytes = 0;
-        for (GrantedRun other : runs.open()) {
-            aheadBytes += other.dueUs < run.dueUs && isReady(other, now) ? bytes(other) : 0;
+        int index = Run.index(ticket.number());
+        int rung = guest.reel.rung(ticket.segment());
+        if (!guest.accept(ticket, address) || now >= guest.grant.endUs() || index >= Run.leases(guest.grant.mint())) {
+            return turnAway(HomeCounter.LEASES_STALE);
         }
-        return (long) (firstEndUs + aheadBytes / bytesPerUs);
+        boolean allowed = rung >= 0 && rung <= guest.reel.rung(guest.grant.segment()) && guest.reel.spans(SegmentKey.sequence(ticket.segment()));
+        if (index < guest.leases || !allowed || (Chunks.mask(first, end) & ~host.chunks(guest.reel, ticket.segment())) != 0) {
+            // The holder is out of date.
+            guests.tell(guest);
+            return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
+        }
+        host.onUsed(guest, rung);
+        Lease lease = new Lease(guest, ticket, rung, now, cutOff);
+        if (!host.isLending() || !makeRoom(lease, now)) {
+            return turnAway(HomeCounter.LEASES_OVER_SLOTS);
+        }
+        slots.take(now);
+        leases.add(lease);
+        guest.leases = index + 1;
+        link.counters().increment(HomeCounter.UPLOADS);
+        link.env().wakeAt(lease.expiresUs);
+        return lease;
     }
 
-    private double bytes(GrantedRun run) {
-        Track track = link.directory().catalog().track(run.segment);
-        return Chunks.bytes(track == null ? 0 : track.segmentBytes(), run.chunks);
-    }
-
-    private @Nullable Lease leaseOf(GrantedRun run) {
-        for (Lease lease : slots.leases()) {
-            if (lease.run.equals(run)) {
-                return lease;
+    void onWake() {
+        for (int at = leases.size() - 1; at >= 0; at--) {
+            Lease lease = leases.get(at);
+            if (link.nowUs() >= lease.expiresUs) {
+                cutOff(lease);
+            } else {
+                link.env().wakeAt(lease.expiresUs);
             }
         }
+        // Fewer slots take effect as soon as they can.
+        slots.hasFree(link.nowUs());
+    }
+
+    private boolean makeRoom(Lease next, long nowUs) {
+        Lease victim = null;
+        for (Lease other : List.copyOf(leases)) {
+            // The holder's close may be behind its next ticket, and a grant has one lease at a time.
+            if (other.guest.equals(next.guest) || nowUs >= other.expiresUs) {
+                cutOff(other);
+            } else if (next.outranks(other, nowUs) && (victim == null || victim.rank.isAbove(other.rank)) && PREEMPT) {
+                victim = other;
+            }
+        }
+        if (victim != null && !slots.hasFree(nowUs)) {
+            cutOff(victim);
+        }
+        boolean free = slots.hasFree(nowUs);
+        if (free && next.ticket.plea().late() && next.rank.isAbove(Rank.COPY)) {
+            leases.stream().filter(other -> Rank.COPY.isAbove(other.rank)).toList().forEach(this::cutOff);
+        }
+        return free;
+    }
+
+    private static final boolean PREEMPT = K.on("preempt");
+
+    private void cutOff(Lease lease) {
+        if (lease.cutOff()) {
+            link.counters().increment(HomeCounter.UPLOADS_CUT_OFF);
+        }
+    }
+
+    private @Nullable Guest guestOf(Ticket ticket) {
+        Guest guest = guests.find(ticket.term(), Run.grant(ticket.number()));
+        Grant grant = guest == null ? null : guest.grant;
+        boolean matches = grant != null && ticket.box() == grant.box() && ticket.holder() == grant.holder() && ticket.mint() == grant.mint() && ticket.epoch() == grant.epoch();
+        return matches ? guest : null;
+    }
+
+    private @Nullable Upload turnAway(HomeCounter why) {
+        link.counters().increment(why);
         return null;
     }
 
-    private @Nullable Lease find(Ticket presented) {
-        for (Lease lease : slots.leases()) {
-            if (lease.ticket.seal() == presented.seal() && lease.ticket.equals(presented.withSecret(Key.ZERO))) {
-                return lease;
-            }
+    /** One turn on a slot. */
+    private final class Lease extends Honoured {
+        final Guest guest;
+        final Ticket ticket;
+        final int rung;
+        final Rank rank;
+        final long dueUs;
+        final long expiresUs;
+        private long endedUs;
+
+        Lease(Guest guest, Ticket ticket, int rung, long nowUs, Runnable cutOff) {
+            super(cutOff);
+            this.guest = guest;
+            this.ticket = ticket;
+            this.rung = rung;
+            rank = guest.believe(ticket.plea().rank(), rung, nowUs);
+            // Whoever has used up its allowance is not believed about its deadline either.
+            dueUs = nowUs + Math.max(ticket.plea().dueUs(), rank == ticket.plea().rank() ? 0 : EARLIER_US);
+            expiresUs = nowUs + link.tuning().maxLeaseUs();
         }
-        return null;
-    }
 
-    /** An upload, which holds its slot until it ends. */
-    private final class Turn extends Honoured {
-        private final Lease lease;
-        private final long openedUs = link.nowUs();
-        private final int sharers = slots.leases().size();
-
-        Turn(Lease lease, Runnable cutOff) {
-            super(lease.ticket, cutOff);
-            this.lease = lease;
+        boolean outranks(Lease other, long nowUs) {
+            if (rank != other.rank) {
+                return rank.isAbove(other.rank);
+            }
+            boolean muchSooner = rank.isAbove(Rank.COPY) && other.dueUs - nowUs > (dueUs - nowUs) * 3 / 2 + 500_000;
+            return muchSooner || (rank != Rank.BACKGROUND && other.dueUs - dueUs > EARLIER_US);
         }
 
         @Override
         protected void onEnd() {
-            link.witness().leaseSpent(ticket());
-            slots.free(lease);
-            link.env().wakeAt(link.nowUs());
+            endedUs = link.nowUs();
+            link.witness().leaseSpent(ticket);
+            leases.remove(this);
+            slots.free(endedUs);
         }
 
         @Override
         protected void onProof(int provenBytes, long proof) {
-            Ticket ticket = ticket();
-            if (provenBytes <= 0 || provenBytes > Run.leaseBytes(ticket.mint())) {
+            if (provenBytes > Run.leaseBytes(ticket.mint()) || link.nowUs() - endedUs > Outbox.RIPE_US) {
                 link.counters().increment(HomeCounter.PROOFS_MISSING);
                 return;
             }
-            double measured = (double) provenBytes * sharers / (double) Math.max(1, link.nowUs() - lease.issuedUs);
-            bytesPerUs += (measured - bytesPerUs) * 0.4 * Math.min(1, provenBytes / lease.bytes);
-            runs.onUpload(provenBytes * 1e6 / (double) Math.max(1, link.nowUs() - openedUs));
-            outbox.add(new Receipt(
-                    ticket.box(),
-                    ticket.term(),
-                    ticket.number(),
-                    ticket.holder(),
-                    ticket.epoch(),
-                    provenBytes,
-                    ticket.mint(),
-                    proof,
-                    Receipt.OF_RUN));
+            guest.charge(rank, rung, provenBytes, endedUs);
+            outbox.add(new Receipt(ticket.box(), ticket.term(), ticket.number(), ticket.holder(), ticket.epoch(), provenBytes, ticket.mint(), proof, Receipt.OF_RUN));
         }
     }
 }

@@ -1,5 +1,12 @@
 package hearthcast.core.origin;
 
+import hearthcast.core.Scatter;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.guard.ReplayGuard;
+import hearthcast.wire.CapacityEncoder;
+import hearthcast.wire.PollDecoder;
+
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
@@ -20,8 +27,6 @@ import hearthcast.core.wire.ServerLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.PublishedEncoder;
-import hearthcast.wire.ShareEncoder;
-import hearthcast.wire.WantDecoder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -33,20 +38,22 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lends shards shares of the cap, honours the leases that they grant from them, and announces live segments.
- *
- * <p>The shares only make refusals early and cheap. The cap itself is kept by the {@link EgressLimiter}.
+ * Takes up the tickets that homes make under their passes, by rank, tells shards what it can send, and announces live
+ * segments. The cap itself is kept by the {@link EgressLimiter}.
  */
 public final class Origin implements Node, Source {
     private static final long TICK_US = 100_000;
     private static final long REPEAT_EDGES_US = 500_000;
-    private static final int EDGES_PER_DATAGRAM = 160;
+    private static final int EDGES_PER_DATAGRAM = 140;
     private static final long UNLISTED_US = 60_000_000;
 
-    /** A transfer that would wait longer than this is turned away, so that its holder can still try elsewhere. */
-    private static final long MOST_BACKLOG_US = 1_500_000;
+    /** A shard that has not polled for this long is down. */
+private static final long SILENT_US = 1_500_000;
 
-    private record Edge(long segment, long publishedUs) {}
+/** What cannot wait is averaged over about this long. */
+private static final double PRESSING_US = 2_000_000;
+
+private record Edge(long segment, long publishedUs) {}
 
     private final Env env;
     private final Directory directory;
@@ -54,13 +61,14 @@ public final class Origin implements Node, Source {
     private final ServerLink link;
     private final Mac mac = new Mac();
     private final Counters<OriginCounter> counters = new Counters<>(OriginCounter.class);
-    private final Shares shares = new Shares();
-    private final long term;
+    private final Map<Long, Long> shardHeardUs = new TreeMap<>();
     private final Map<Integer, Edge> edges = new TreeMap<>();
-    private final PriorityQueue<Honoured> byExpiry = new PriorityQueue<>(
-            Comparator.comparingLong(upload -> upload.ticket().expiresUs()));
-    private final LongHashSet honoured = new LongHashSet();
-    private long busyUntilUs;
+    private final Sendings sendings = new Sendings(counters);
+    private final Precedence precedence;
+    private final ReplayGuard guard;
+    private final long startedUs;
+private double pressingBytes;
+    private long tickedUs;
     private long repeatEdgesUs;
     private boolean lending = true;
     private long ableBytesPerS = Long.MAX_VALUE;
@@ -70,19 +78,22 @@ public final class Origin implements Node, Source {
         this.directory = directory;
         this.limiter = limiter;
         this.link = new ServerLink(env, keys);
-        this.term = env.random().nextLong();
-    }
+        this.precedence = new Precedence(directory);
+this.guard = new ReplayGuard(env.random().nextLong());
+startedUs = env.nowUs();
+tickedUs = startedUs;
+}
 
     public Counters<OriginCounter> counters() {
         return counters;
     }
 
-    /** While this is false, shards get shares of nothing, and so send their viewers to other origins. */
+    /** While this is false, shards are told that it can send nothing, and so send their viewers to other origins. */
     public void lend(boolean on) {
         lending = on;
     }
 
-    /** The most that the machine can send for now. Shards are lent no more, so that they refuse what it could not finish. */
+    /** The most that the machine can send for now. It turns away what it could not finish in time. */
     public void canSend(long bytesPerS) {
         ableBytesPerS = bytesPerS;
     }
@@ -99,8 +110,8 @@ public final class Origin implements Node, Source {
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         boolean open = link.open(datagram, length, from);
         Inbound inbound = link.inbound();
-        if (open && inbound.home() == HomeId.SERVER && inbound.type() == WantDecoder.TEMPLATE_ID) {
-            onWant(inbound.read(new WantDecoder()));
+        if (open && inbound.home() == HomeId.SERVER && inbound.type() == PollDecoder.TEMPLATE_ID) {
+            onPoll(inbound.read(new PollDecoder()));
         } else if (open
                 && inbound.type() == HelloDecoder.TEMPLATE_ID
                 && inbound.hasBlock(HelloDecoder.BLOCK_LENGTH)
@@ -112,42 +123,41 @@ public final class Origin implements Node, Source {
         }
     }
 
-    private void onWant(WantDecoder want) {
-        long now = env.nowUs();
+    private void onPoll(PollDecoder poll) {
         Region region = directory.topology().regions().stream()
-                .filter(candidate -> candidate.shards().contains(want.shard()))
+                .filter(candidate -> candidate.shards().contains(poll.shard()))
                 .findFirst()
                 .orElse(null);
         if (region == null) {
             counters.increment(OriginCounter.DATAGRAMS_REFUSED);
             return;
         }
-        long wholeBytesPerS = Math.min(limiter.bytesPerS(), ableBytesPerS);
-        long bytesPerS = shares.lend(want.shard(), want.bytesPerS(), lending ? wholeBytesPerS : 0, now);
+        shardHeardUs.put(poll.shard(), env.nowUs());
+        long down = 0;
+        for (int place = 0; place < Math.min(Long.SIZE, region.shards().size()) && env.nowUs() - startedUs > SILENT_US; place++) {
+            down |= shardHeardUs.containsKey(region.shards().get(place)) ? 0 : 1L << place;
+        }
+        long bytesPerS = lending ? bytesPerS() : 0;
         link.sendToServer(
-                want.shard(),
-                link.begin(new ShareEncoder())
-                        .stampUs(want.stampUs())
-                        .term(term)
-                        .originClockUs(now)
+                poll.shard(),
+                link.begin(new CapacityEncoder())
+                        .stampUs(poll.stampUs())
+                        .origin(poll.origin())
+                        .wallMs(env.wallMs())
                         .bytesPerS(bytesPerS)
-                        .capBytesPerS(wholeBytesPerS)
-                        .origin(want.origin())
-                        .down(shares.silent(region.shards()))
-                        .backlogUs((int) Math.max(0, busyUntilUs - now)));
+                        .spareBytesPerS(Math.max(0, bytesPerS - (long) (pressingBytes * 1e6 / PRESSING_US)))
+                        .shards(shardHeardUs.size())
+                        .down(down));
     }
 
     @Override
     public void onWake() {
         long now = env.nowUs();
-        while (!byExpiry.isEmpty() && byExpiry.element().ticket().expiresUs() <= now) {
-            Honoured upload = byExpiry.remove();
-            honoured.remove(upload.ticket().seal());
-            if (upload.cutOff()) {
-                counters.increment(OriginCounter.UPLOADS_CUT_OFF);
-            }
-        }
-        shares.forgetSilent(now);
+        pressingBytes *= StrictMath.exp((double) (tickedUs - now) / PRESSING_US);
+        tickedUs = now;
+        sendings.onTick(bytesPerS(), now);
+        guard.onTick(now);
+        shardHeardUs.values().removeIf(heardUs -> now - heardUs > SILENT_US);
         if (now >= repeatEdgesUs) {
             repeatEdgesUs = now + REPEAT_EDGES_US;
             edges.values().removeIf(edge -> isOver(edge, now));
@@ -158,39 +168,46 @@ public final class Origin implements Node, Source {
 
     @Override
     public @Nullable Secret secret(Ticket presented) {
-        return mac.useHomeKey(link.keyring(), presented.epoch(), HomeId.ORIGIN) && presented.isSealed(mac)
-                ? new Secret(mac.secret(presented.seal()), 0)
-                : null;
+        return isSigned(presented) ? new Secret(mac.secret(presented.seal()), 0) : null;
     }
 
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         long now = env.nowUs();
-        Track track = directory.catalog().track(ticket.segment());
-
-        if (!ticket.isCentral()
-                || !ticket.covers(first, end)
-                || !mac.useHomeKey(link.keyring(), ticket.epoch(), HomeId.ORIGIN)
-                || !ticket.isSealed(mac)) {
+        if (!ticket.covers(first, end) || !isSigned(ticket)) {
             return turnAway(OriginCounter.LEASES_FORGED);
         }
-        if (track == null
-                || link.keyring().isRevoked(ticket.holder())
-                || ticket.term() != term
-                || now >= ticket.expiresUs()
-                || honoured.contains(ticket.seal())) {
+        long passId = Scatter.mix(Scatter.mix(ticket.holder() + ticket.mint()) + ticket.expiresUs()) + SegmentKey.title(ticket.segment());
+        if (link.keyring().isRevoked(ticket.holder())
+                || env.wallMs() * 1_000 >= ticket.expiresUs()
+                || guard.admit(passId, ticket.plea().serial()) != ReplayGuard.Verdict.NEW) {
             return turnAway(OriginCounter.LEASES_STALE);
         }
-        if (busyUntilUs - now > MOST_BACKLOG_US || limiter.bytesPerS() == 0) {
+        Reel reel = Reel.of(directory.catalog(), ticket.segment());
+        Edge edge = edges.get(SegmentKey.rendition(ticket.segment()));
+        if (reel == null || (reel.isLive() ? edge != null && ticket.segment() > edge.segment : !reel.spans(SegmentKey.sequence(ticket.segment())))) {
+            return Upload.MISSING;
+        }
+        Precedence.Level level = precedence.of(ticket, reel, first, now);
+        if (!sendings.admit(level, bytesPerS(), now)) {
             return turnAway(OriginCounter.LEASES_OVER_BACKLOG);
         }
-        long bytes = (long) track.segmentBytes() * (end - first) / Chunks.COUNT;
-        busyUntilUs = Math.max(busyUntilUs, now) + bytes * 1_000_000 / limiter.bytesPerS();
+        double bytes = reel.bytes(reel.rung(ticket.segment())) * (end - first) / Chunks.COUNT;
+        pressingBytes += level.compareTo(Precedence.Level.LOWEST_SEED) >= 0 ? bytes : 0;
         counters.increment(OriginCounter.UPLOADS);
-        Honoured upload = new Honoured(ticket, cutOff);
-        honoured.add(ticket.seal());
-        byExpiry.add(upload);
-        return upload;
+        Runnable uncount = precedence.onTaken(ticket, reel, first, now);
+        return sendings.add(level, bytes, () -> { uncount.run(); cutOff.run(); }, now);
+    }
+
+    /** Leaves {@link #mac} using the key of the ticket's pass. */
+    private boolean isSigned(Ticket ticket) {
+        return ticket.isCentral()
+                && mac.useHomeKey(link.keyring(), ticket.epoch(), HomeId.ORIGIN)
+                && ticket.isSigned(mac.use(mac.passKey(Pass.behind(ticket))), 0);
+    }
+
+    private long bytesPerS() {
+        return Math.min(limiter.bytesPerS(), ableBytesPerS);
     }
 
     private @Nullable Upload turnAway(OriginCounter why) {
@@ -210,7 +227,7 @@ public final class Origin implements Node, Source {
             PublishedEncoder published = link.begin(new PublishedEncoder());
             PublishedEncoder.EdgesEncoder group = published.edgesCount(page.size());
             page.forEach(edge -> group.next().segment(edge.segment));
-            shares.shards().forEach(shard -> link.sendToServer(shard, published));
+            shardHeardUs.keySet().forEach(shard -> link.sendToServer(shard, published));
         }
     }
 }

@@ -1,4 +1,4 @@
-/** The origin's decisions: lending shares of the cap, checking leases, and limiting egress. */
+/** The origin's decisions: checking tickets, ranking transfers, and limiting egress. */
 @NullMarked
 package hearthcast.core.origin;
 

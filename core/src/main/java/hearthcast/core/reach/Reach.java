@@ -76,6 +76,7 @@ public final class Reach {
                 lan = address;
             }
         }
+        into.peerPort(peerPort.port()).routerTag(link.env().routerTag());
         Fields.write(lan, into.router(router).lan());
         Fields.write(ipv6, into.ipv6());
     }

@@ -9,23 +9,22 @@ import org.jspecify.annotations.Nullable;
 final class Abroad {
     private static final double LINK_SHARE = 0.95;
 
-    /** The rate booked on one link, by the second in which it ends. */
+    /** The rate granted on one link, by the second in which it ends. */
     static final class Link {
         private static final int SECONDS = 128;
 
-        /** The end of the link is kept for lowest rungs. */
-        private static final double UPPER_RUNGS = 0.95;
-
-        final Pressure pressure = new Pressure();
         private final double[] ending = new double[SECONDS];
         private double bytesPerS;
         private double bookedBytesPerS;
         private long second;
 
-        /** A link that is too small for one run carries one all the same, slowly. */
-        boolean allows(double rate, boolean isLowest) {
-            return bytesPerS > 0
-                    && (bookedBytesPerS < 1 || bookedBytesPerS + rate <= bytesPerS * (isLowest ? 1 : UPPER_RUNGS));
+        boolean exists() {
+            return bytesPerS > 0;
+        }
+
+        /** Whether an upper rung at this rate fits. Lowest rungs are granted even when none does. */
+        boolean allows(double rate) {
+            return bookedBytesPerS + rate <= bytesPerS;
         }
 
         void book(double rate, long untilUs) {
@@ -41,7 +40,7 @@ final class Abroad {
                 bookedBytesPerS -= ending[at];
                 ending[at] = 0;
             }
-            pressure.onTick(bookedBytesPerS / Math.max(1, bytesPerS), nowUs);
+            
         }
     }
 

@@ -6,12 +6,12 @@ import hearthcast.core.auth.Grant;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Pass;
 import hearthcast.core.auth.Run;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.auth.Worth;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
+import hearthcast.core.origin.Origin;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.ServerLink;
@@ -22,20 +22,15 @@ import hearthcast.wire.Router;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one answer at a time: books and signs each grant in it, and sends each box its notice. */
+/** Writes one answer at a time: signs each grant in it and its pass, and sends each box its notice. */
 final class Answers {
+    /** A run's grant has so many leases for each segment left, and a few more, since any may be cut off or shared. */
+    private static final int LEASES_PER_SEGMENT = 3;
 
-    /** A run may begin and end so many segments later than planned. */
-    private static final int SLACK_SEGMENTS = 4;
+    private static final int SPARE_LEASES = 12;
 
-    /** A single segment's booking ends this early, so that the next request is in the box's queue when the slot comes free. */
-    private static final long HANDOVER_US = 200_000;
-
-    private static final long SLACK_US = 8_000_000;
-    private static final long MOST_LIFE_US = 100_000_000;
-
-    /** A live viewer, or a relay's, may turn out to want segments from a little earlier. */
-    private static final int LIVE_BEHIND = 8;
+    /** A viewer is told to expect this share of a box's uplink. */
+    private static final double EXPECTED_SHARE = 0.75;
 
     private final ServerLink link;
     private final Roster roster;
@@ -45,6 +40,7 @@ final class Answers {
     private final NoticeEncoder notice = new NoticeEncoder();
     private final @Nullable Grant[] grants = new Grant[Sizes.MAX_GRANTS];
     private final Key[] keys = new Key[Sizes.MAX_GRANTS];
+    private long segment;
     private int granted;
 
     Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters) {
@@ -54,51 +50,27 @@ final class Answers {
     }
 
     /**
-     * Grants the plan's boxes a run from the asked segment on. The notices leave now, ahead of the answer, so that the boxes
-     * have opened their routers when the holder calls.
-     *
-     * @param bookedUs for how long the boxes' time is booked
+     * Grants the listed boxes the reel, up to this rung. The notices leave now, ahead of the answer, so that the boxes have
+     * opened their routers when the holder calls.
      */
-    void grant(Question ask, Plan plan, Title title, int number, int segments, long bookedUs) {
-        Track track = title.tracks().get(number);
-        int first = title.live() ? Math.max(0, ask.sequence() - LIVE_BEHIND) : ask.sequence();
-        long plannedUs = (long) ((segments + SLACK_SEGMENTS) * Plan.periodS(track) * 1e6) + SLACK_US;
-        int lifeUs = (int) (ask.isForShelf() ? MOST_LIFE_US : Math.min(MOST_LIFE_US, plannedUs));
-        int leases = Math.min(Run.MAX_LEASES, segments * 3 / 2 + SLACK_SEGMENTS);
-        int largest = track.largestBytes() > 0 ? track.largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
-        counters.add(ShardCounter.SEGMENTS_GRANTED, ask.isForViewer() ? segments : 0);
-        for (granted = 0; granted < plan.size(); granted++) {
-            Member box = plan.box(granted);
-            int stripe = plan.stripe(granted);
-            double cost = ask.isForShelf()
-                    ? box.bytesPerS * 0.8
-                    : Plan.cost(box, track, plan.booked(granted), ask.lineBytesPerS);
-            long untilUs = ask.nowUs + bookedUs;
-            if (ask.single && cost > 0) {
-                double takesS = cost * Plan.periodS(track) / box.bytesPerS;
-                cost = box.bytesPerS;
-                untilUs = ask.nowUs + (long) (takesS * 1e6) - HANDOVER_US;
-            }
-            int grantNumber = Bookings.grant(box, bookedUs > 0 ? cost : 0, untilUs);
+    void grant(Question ask, Shortlist list, Reel reel, int rung) {
+        segment = reel.segment(rung, reel.first());
+        long left = Math.max(1L, reel.end() - ask.sequence());
+        int leases = (int) Math.min(Run.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
+        int largest = reel.track(rung).largestBytes() > 0 ? reel.track(rung).largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
+        for (granted = 0; granted < list.size(); granted++) {
+            Member box = list.box(granted);
+            int number = box.nextGrant++;
+            box.grants++;
             Reputation.onGrant(box);
-            roster.dueBy(box, untilUs);
             roster.rescore(box, ask.nowUs);
-            int worth = Worth.of(largest, stripe == 0 ? Chunks.COUNT : Integer.bitCount(stripe));
+            // A stripe's box may carry the lowest rung whole.
+            int worth = Worth.of(largest, rung == 0 ? Chunks.COUNT : Integer.bitCount(list.stripe(granted)));
             mac.useMasterKey(link.keyring(), ask.epoch);
-            Grant grant = new Grant(
-                    box.id,
-                    box.term,
-                    grantNumber,
-                    ask.home,
-                    ask.epoch,
-                    SegmentKey.of(title.id(), number, first),
-                    ask.sequence() - first + segments,
-                    stripe,
-                    ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US,
-                    lifeUs,
-                    mac.mintRun(box.id, box.term, grantNumber, ask.home, worth, leases, !ask.isForViewer()));
-            // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's
-            // MAC.
+            long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy);
+            long startByUs = ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US;
+            Grant grant = new Grant(box.id, box.term, number, ask.home, ask.epoch, segment, startByUs, Sizes.GRANT_LIFE_US, mint);
+            // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's MAC.
             boolean keyed = mac.useHomeKey(link.keyring(), box.epoch, box.id);
             grants[granted] = grant;
             keys[granted] = keyed ? mac.grantKey(grant) : Key.ZERO;
@@ -112,44 +84,35 @@ final class Answers {
         }
     }
 
-    /** Forgets grants that were never sent. */
-    void clear() {
-        granted = 0;
-    }
-
     /** Starts the answer. Flags and hints are set on the result, before {@link #reply}. */
-    AnswerEncoder begin(Question ask, int track) {
-        link.begin(answer).number(ask.number).track((short) track).flags().clear();
+    AnswerEncoder begin(Question ask) {
+        link.begin(answer).number(ask.number).segment(segment).lifeUs(Sizes.GRANT_LIFE_US).flags().clear();
         return answer;
     }
 
-    /** Sends the answer, with whatever {@link #grant} made since the last one, and this lease if there is one. */
-    void reply(Question ask, Plan plan, Central.@Nullable Lease lease) {
+    /** Sends the answer, with whatever {@link #grant} made since the last one, and a pass if there is an origin. */
+    void reply(Question ask, Shortlist list, Central.@Nullable Origin origin, int standing, double spareBytesPerS) {
         Mac holder = link.senderMac();
         AnswerEncoder.GrantsEncoder fields = answer.grantsCount(granted);
         for (int at = 0; at < granted; at++) {
             Grant grant = Objects.requireNonNull(grants[at]);
-            Member box = plan.box(at);
+            Member box = list.box(at);
             Key wrapped = holder.wrap(keys[at], grant.term(), grant.number(), grant.mint());
-            fields.next().box(box.id).key0(wrapped.k0()).key1(wrapped.k1()).booked(plan.booked(at));
-            Fields.write(
-                    grant,
-                    fields.bytesPerS(box.bytesPerS)
-                            .open((short) (needsPunch(box, ask) ? 0 : 1))
-                            .permit());
+            fields.next().box(box.id).term(grant.term()).number(grant.number()).startByUs(grant.startByUs());
+            fields.mint(grant.mint()).key0(wrapped.k0()).key1(wrapped.k1());
+            fields.kilobytesPerS((int) Math.min(Character.MAX_VALUE - 1, EXPECTED_SHARE * box.bytesPerS / 1e3));
+            fields.shelved((short) list.shelved(at)).open((short) (needsPunch(box, ask) ? 0 : 1));
             box.candidates.introduce(ask.candidates, fields.address(), fields.alternate());
         }
         granted = 0;
-        AnswerEncoder.CentralEncoder central = answer.centralCount(lease == null ? 0 : 1);
-        if (lease != null) {
+        AnswerEncoder.PassEncoder field = answer.passCount(origin == null ? 0 : 1);
+        if (origin != null) {
             counters.increment(ShardCounter.LEASES_CENTRAL);
+            Pass pass = new Pass(ask.home, ask.epoch, SegmentKey.title(ask.segment), standing, ask.nowUs + origin.calendarLeadUs + Sizes.GRANT_LIFE_US);
             mac.useHomeKey(link.keyring(), ask.epoch, HomeId.ORIGIN);
-            int terms = Ticket.terms(lease.chunks(), ask.epoch);
-            long seal = mac.seal(lease.term(), lease.number(), ask.home, lease.segment(), lease.expiresUs(), terms, 0);
-            Key wrapped = holder.wrap(mac.secret(seal), lease.term(), lease.number(), seal);
-            central.next().origin((short) lease.origin()).term(lease.term()).number(lease.number());
-            central.expiresUs(lease.expiresUs()).durationUs(lease.durationUs()).chunks((short) lease.chunks());
-            central.seal(seal).key0(wrapped.k0()).key1(wrapped.k1());
+            Key wrapped = holder.wrap(mac.passKey(pass), pass.expiresUs(), pass.title(), standing);
+            field.next().origin((short) origin.place).standing(standing).expiresUs(pass.expiresUs());
+            field.spareBytesPerS((float) spareBytesPerS).key0(wrapped.k0()).key1(wrapped.k1());
         }
         link.reply(answer);
     }
@@ -158,6 +121,6 @@ final class Answers {
     private static boolean needsPunch(Member box, Question ask) {
         return box.candidates.router != Router.OPEN
                 || Address.isIpv6(ask.candidates.address)
-                || (ask.avoided > 0 && ask.candidates.router != Router.OPEN);
+                || (ask.avoided > ask.connected && ask.candidates.router != Router.OPEN);
     }
 }

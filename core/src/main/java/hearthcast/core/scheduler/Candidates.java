@@ -21,6 +21,8 @@ final class Candidates {
     private long ipv6High;
     private long ipv6Low;
     private int ipv6Port;
+private char peerPort;
+private char routerTag;
 
     static Router routerOf(int kind) {
         return Router.get((short) (kind & (HAS_IPV6 - 1)));
@@ -41,6 +43,8 @@ final class Candidates {
         address = sender;
         router = message.router();
         lan = lan(message.lan(), sender);
+peerPort = (char) (Address.isIpv6(sender) ? 0 : message.peerPort());
+routerTag = (char) message.routerTag();
         boolean isGlobal = message.ipv6().high() >>> (Long.SIZE - 3) == 1;
         ipv6High = isGlobal ? message.ipv6().high() : 0;
         ipv6Low = isGlobal ? message.ipv6().low() : 0;
@@ -71,22 +75,24 @@ final class Candidates {
     }
 
     boolean sharesRouterWith(Candidates other) {
-        return lan != 0 && lan != address && other.lan != 0 && Address.sameHost(address, other.address);
+        return sharesNatWith(other) && Punching.shareNetwork(lan, routerTag, other.lan, other.routerTag);
+    }
+
+    private boolean sharesNatWith(Candidates other) {
+        return Address.sameHost(address, other.address) && lan != 0 && lan != address && other.lan != 0 && other.lan != other.address;
     }
 
     boolean canConnectTo(Candidates other) {
-        return Punching.works(router, other.router) || hasIpv6(kind() & other.kind()) || sharesRouterWith(other);
+        return hasIpv6(kind() & other.kind()) || (sharesNatWith(other) ? sharesRouterWith(other) : Punching.works(router, other.router));
     }
 
     /** Writes where {@code other} should look for this home. A private address goes only to a home behind the same router. */
     void introduce(Candidates other, EndpointEncoder first, EndpointEncoder second) {
-        Fields.write(address, first);
-        if (sharesRouterWith(other)) {
-            Fields.write(lan, second);
-        } else if (hasIpv6(kind() & other.kind()) && !Address.isIpv6(address)) {
-            second.high(ipv6High).low(ipv6Low).port(ipv6Port);
+        Fields.write(peerPort == 0 ? address : Address.withPort(address, peerPort), first);
+if (hasIpv6(kind() & other.kind()) && !Address.isIpv6(address)) {
+second.high(ipv6High).low(ipv6Low).port(ipv6Port);
         } else {
-            Fields.write(0, second);
+            Fields.write(sharesRouterWith(other) ? lan : 0, second);
         }
     }
 }

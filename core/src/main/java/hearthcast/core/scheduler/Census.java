@@ -10,7 +10,8 @@ final class Census {
     /** A very large shard counts more slowly, so that no tick holds up its asks. */
     private static final int MOST_PER_TICK = 4_096;
 
-    private static final long GROWING_US = 2_000_000;
+    private static final int LOAD_BEATS = 20;
+private static final long GROWING_US = 2_000_000;
 
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];
@@ -21,7 +22,7 @@ final class Census {
         int slots;
         double busySlots;
         double bytesPerS;
-        double bookedBytesPerS;
+        
         double cacheBytes;
     }
 
@@ -29,7 +30,8 @@ final class Census {
     private final Counters<ShardCounter> counters;
     private Sums latest = new Sums();
     private Sums counting = new Sums();
-    private int cursor;
+    private double load;
+private int cursor;
     private int settledBoxes;
     private long grewUs;
     private long nowUs;
@@ -53,9 +55,17 @@ final class Census {
         return nowUs - grewUs < GROWING_US;
     }
 
-    /** The share of the boxes' uplink that is booked. */
+    /** The share of slots that is in use, by the latest beats. */
     double load() {
-        return latest.bytesPerS == 0 ? 0 : latest.bookedBytesPerS / latest.bytesPerS;
+        return load;
+    }
+
+    void onBeat(Member box) {
+        load += (box.load - load) / Math.clamp(latest.boxes, 1, LOAD_BEATS);
+    }
+
+    double bytesPerS() {
+        return latest.bytesPerS;
     }
 
     /** How many boxes are taking a copy. */
@@ -107,9 +117,9 @@ final class Census {
         counting.byRouter[router.value()]++;
         counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(box.candidates.kind()) ? 1 : 0;
         counting.slots += box.slots;
-        counting.busySlots += box.slots * Math.min(1, box.load());
-        counting.bytesPerS += bytesPerS;
-        counting.bookedBytesPerS += bytesPerS * Math.min(1, box.load());
+        counting.busySlots += box.slots * box.load;
+counting.bytesPerS += bytesPerS;
+        
         counting.cacheBytes += Math.clamp((double) box.cacheBytes, 0, most * Math.max(1, latest.cacheBytes));
     }
 }

@@ -8,9 +8,6 @@ final class Holders {
     long[] entries = new long[4];
     int size;
 
-    /** How many segments viewers have been granted since the replicator last looked. */
-    final int[] segments = new int[Shelf.TITLES];
-
     static int cells(long entry) {
         return (int) (entry >>> 32);
     }

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import java.util.function.LongConsumer;
+
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.wire.PublishedDecoder;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -29,7 +31,8 @@ final class LiveEdges {
         return byRendition.get(SegmentKey.rendition(segment));
     }
 
-    void onPublished(PublishedDecoder published, long nowUs) {
+    /** @param news takes each segment that is newer than any before */
+void onPublished(PublishedDecoder published, LongConsumer news, long nowUs) {
         for (PublishedDecoder.EdgesDecoder announced : published.edges()) {
             Edge edge = of(announced.segment());
             if (edge == null) {
@@ -41,6 +44,7 @@ final class LiveEdges {
             if (SegmentKey.sequence(announced.segment()) > edge.sequence) {
                 edge.sequence = SegmentKey.sequence(announced.segment());
                 edge.publishedUs = nowUs;
+news.accept(announced.segment());
             }
         }
     }

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.guard.ReplayGuard;
+
 import hearthcast.core.Batch;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.wire.Inbound;
@@ -20,7 +22,7 @@ import org.agrona.DirectBuffer;
 final class LookAhead {
     private final Roster roster;
     private final ShelfIndex index;
-    private final AskGuard guard;
+    private final ReplayGuard guard;
     private final Inbound inbound = new Inbound();
     private final AskDecoder ask = new AskDecoder();
     private final ReportDecoder report = new ReportDecoder();
@@ -39,7 +41,7 @@ final class LookAhead {
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    LookAhead(Roster roster, ShelfIndex index, AskGuard guard) {
+    LookAhead(Roster roster, ShelfIndex index, ReplayGuard guard) {
         this.roster = roster;
         this.index = index;
         this.guard = guard;

@@ -1,8 +1,10 @@
 package hearthcast.core.scheduler;
 
+import java.util.List;
+
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
 final class Member {
-    private static final int[] NO_BOOKINGS = {};
+    
 
     final long id;
     final int index;
@@ -29,13 +31,14 @@ final class Member {
     /** When the habits were sampled, or -1 once the predictor has learned how that turned out. */
     long sampledUs = -1;
 
-    // Bookings
-    int[] bookings = NO_BOOKINGS;
-    int bookingCount;
-    int nextGrant;
-    float bookedBytesPerS;
+    /** The share of its slots that was in use at its last beat. */
+float load;
 
-    // Reputation
+// Registry, and then Answers
+int grants;
+int nextGrant;
+
+// Reputation
     float bytesPerS;
     float trust = 1;
     long lastReviewer;
@@ -56,16 +59,13 @@ final class Member {
     int fillingShelf;
     long fillingUntilUs;
 
-    // Swarm
-    int relays;
+    // Crowds
+List<Carried> copies = List.of();
+int relays;
+long roomBytes;
 
     Member(long id, int index) {
         this.id = id;
         this.index = index;
-    }
-
-    /** The share of its time that is booked. */
-    float load() {
-        return bookedBytesPerS / bytesPerS;
-    }
+}
 }

@@ -1,5 +1,8 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.K;
+import hearthcast.core.catalog.Shelf;
+
 import hearthcast.core.Counters;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.Key;
@@ -32,11 +35,8 @@ final class Registry {
     private static final long COOKIE_VALID_US = 20_000_000;
     private static final long MOST_BEAT_AGE_US = 4_000_000;
 
-    /** About how long the runs that another shard granted go on. */
-    private static final long INHERITED_US = 25_000_000;
-
     /** A shard hears its boxes more often than it must, while that costs no more than this. */
-    private static final int BEATS_PER_S = 60;
+    private static final int BEATS_PER_S = (int) K.d("beatsPerS", 20);
 
     private static final int LEAST_BEAT_US = 4_000_000;
 
@@ -99,21 +99,23 @@ final class Registry {
         acknowledge(box, Standing.GOOD, nowUs);
     }
 
-    void onBeat(BeatDecoder beat, long nowUs) {
+    /** Returns the box, or null if it is not a member. */
+@Nullable Member onBeat(BeatDecoder beat, long nowUs) {
         Member box = member(beat.term());
         // A box whose clock has stood still, as in sleep, seems late for good. A new term sets that right.
         if (box == null || (beat.wantsAck() != 0 && nowUs + box.clockLeadUs - beat.clockUs() > MOST_BEAT_AGE_US)) {
             replyUnknown(beat.term());
-            return;
+return null;
         }
         counters.increment(ShardCounter.RENEWALS);
         box.left |= beat.leaving() != 0;
-        Reputation.onOwnMeasure(box, beat.bytesPerS());
-        Bookings.keepActive(box, beat.newestGrant(), beat.active());
-        hear(box, beat.clockUs(), beat.habits(), nowUs);
+        box.load = Math.min(100, beat.loadPercent()) / 100f;
+box.grants = beat.grants();
+hear(box, beat.clockUs(), beat.habits(), nowUs);
         if (beat.wantsAck() != 0 || draining) {
-            acknowledge(box, Standing.GOOD, nowUs);
-        }
+acknowledge(box, Standing.GOOD, nowUs);
+}
+return box;
     }
 
     /** The sender of the current datagram, if it has joined for this term from this address. */
@@ -154,7 +156,7 @@ final class Registry {
         } else if (dueUs <= nowUs) {
             dueUs = goneUs;
         }
-        roster.setDue(box, Math.min(dueUs, Bookings.expire(box, nowUs)));
+        roster.setDue(box, dueUs);
         roster.rescore(box, nowUs);
     }
 
@@ -169,14 +171,15 @@ final class Registry {
         box.beatUs = beatUs();
         box.clockLeadUs = join.clockUs() - nowUs;
         box.cacheBytes = join.cacheBytes();
+box.roomBytes = (long) ((double) box.cacheBytes * (1 - Shelf.CACHE_SHARE) / 2);
         float advertised = (float) Math.min(join.uplinkBytesPerS(), MOST_BYTES_PER_S);
         if (advertised != box.advertisedBytesPerS) {
             Reputation.onAdvertised(box, advertised);
             box.advertisedBytesPerS = advertised;
         }
-        double busyShare = join.busyShare() > 0 ? Math.min(1, join.busyShare()) : 0;
-        Bookings.open(box, busyShare * advertised, nowUs + INHERITED_US);
-        ShelfIndex.onNewTerm(box, nowUs);
+        box.nextGrant = 0;
+box.grants = 0;
+ShelfIndex.onNewTerm(box, nowUs);
     }
 
     private void hear(Member box, long clockUs, HabitsDecoder habits, long nowUs) {
@@ -196,7 +199,7 @@ final class Registry {
                     tuning.prediction() ? (float) predictor.pStays(box.uptimeS, box.departuresPerDay, box.habit) : 1;
         }
         Reputation.forgive(box, Math.min(elapsedUs, tuning.beatUs()));
-        roster.setDue(box, Math.min(roster.silentFromUs(box), Bookings.expire(box, nowUs)));
+        roster.setDue(box, roster.silentFromUs(box));
         roster.rescore(box, nowUs);
     }
 

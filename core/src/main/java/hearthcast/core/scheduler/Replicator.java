@@ -30,7 +30,7 @@ final class Replicator {
     private static final int RECRUIT_SAMPLES = 8;
     private static final int LEAST_COPIES = 3;
     private static final int MOST_FLOOR = 6;
-    private static final int FREE_RUNS = 3;
+    
 
     /** Few shelves are seeded at once, so that each finishes and can be passed on. */
     private static final int LEAST_SEEDERS = 8;
@@ -59,15 +59,10 @@ final class Replicator {
 
     private static final double STARVED = 0.3;
 
-    /** Copies beyond this many, and beyond those that demand needs, would only wear the boxes' flash. */
+    /** Copies beyond this many would only wear the boxes' flash. A run that needs more gets copies of its own. */
     private static final int PLENTY = 64;
 
-    /** A shelf needs so many copies for each run that is asked of it in a run's time. */
-    private static final double COPIES_PER_RUN = 1.5;
-
-    private static final long DEMAND_US = 60_000_000;
-
-    /** Above this share of the shard's uplink, only starved shelves are copied. */
+    /** Above this share of the shard's slots, only starved shelves are copied. */
     private static final double BUSY_LOAD = 0.45;
 
     /** While anyone watches, only this share of the boxes, or so many, take copies that no viewer is waiting for. */
@@ -87,14 +82,8 @@ final class Replicator {
         long missingSinceUs = -1;
         int missingTier = Shelf.TIERS;
         int seedingTier = Shelf.TIERS;
-        final double[] runs = new double[Shelf.TITLES];
-        long countedUs;
+        
         boolean queued;
-    }
-
-    /** Sends a box its order. */
-    interface Orders {
-        void fill(Member box, int shelf, int cells, boolean displace, boolean seed);
     }
 
     private final Roster roster;
@@ -116,7 +105,7 @@ final class Replicator {
     private double topUps;
     private int cursor;
     private long orderedUs;
-    private long watchedUntilUs;
+    private boolean watched;
     private long nowUs;
     private boolean cold;
 
@@ -156,9 +145,11 @@ final class Replicator {
 
     /**
      * @param settled false while boxes are still arriving, when every shelf looks starved
-     * @param isCold whether viewers want far more of what nobody holds than the cap can carry
-     */
-    void onTick(long elapsedUs, boolean settled, boolean isCold, long atUs) {
+     * @param isCold whether shelves lack most of what viewers ask for
+     * @param isWatched whether any viewer has asked lately
+ */
+void onTick(long elapsedUs, boolean settled, boolean isCold, boolean isWatched, long atUs) {
+watched = isWatched;
         nowUs = atUs;
         cold = isCold;
         if (!settled || (census.isOutage() && !cold) || census.boxes() == 0) {
@@ -198,15 +189,6 @@ final class Replicator {
         Member seeder = shelf.seeder;
         shelf.seeder = seeder != null && isFilling(seeder, at) ? seeder : null;
         survey.look(plan.shelves[at], nowUs);
-        Holders holders = index.holders(plan.shelves[at]);
-        double kept = Math.exp((double) (shelf.countedUs - nowUs) / DEMAND_US);
-        for (int title = 0; title < Shelf.TITLES; title++) {
-            shelf.runs[title] =
-                    shelf.runs[title] * kept + (holders.size == 0 ? 0 : (double) holders.segments[title] / Shelf.RUN);
-            watchedUntilUs = holders.size > 0 && holders.segments[title] > 0 ? nowUs + DEMAND_US : watchedUntilUs;
-            holders.segments[title] = 0;
-        }
-        shelf.countedUs = nowUs;
         boolean missing = seed(at, shelf);
         boolean starved = replicate(at, shelf);
         if ((missing || starved) && !shelf.queued) {
@@ -248,7 +230,7 @@ final class Replicator {
         wanted &= cold ? Shelf.titleCells(title) : -1;
         if (wanted != 0 && (!fromOrigin || seeders.size() < LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER)) {
             Fill fill = order(survey.idle(title), at, title, wanted, true, fromOrigin);
-            fill = fill == null ? recruit(at, title, wanted, due(at) >= 1 || shelf.runs[title] > 1, fromOrigin) : fill;
+            fill = fill == null ? recruit(at, title, wanted, due(at) >= 1, fromOrigin) : fill;
             shelf.seeder = fill == null ? null : fill.box;
             if (shelf.seeder != null && fromOrigin) {
                 seeders.add(shelf.seeder);
@@ -265,7 +247,7 @@ final class Replicator {
         double floor = due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, MOST_FLOOR));
         int wanted = 0;
         for (int title = 0; title < Shelf.TITLES; title++) {
-            double enough = Math.max(least, Math.min(SHORT * due, PLENTY + COPIES_PER_RUN * shelf.runs[title]));
+            double enough = Math.max(least, Math.min(SHORT * due, PLENTY));
             boolean isShort = survey.holders(title) + filling(shelf, title) < Math.min(enough, census.boxes());
             wanted |= isShort ? Shelf.titleCells(title) : 0;
         }
@@ -275,17 +257,11 @@ final class Replicator {
             int title = (first + step) % Shelf.TITLES;
             int cells = present & Shelf.titleCells(title);
             int filling = filling(shelf, title);
-            double starved = Math.max(
-                    floor,
-                    survey.load(title) > Math.max(BUSY_LOAD, 1.3 * census.load())
-                            ? COPIES_PER_RUN * (shelf.runs[title] - FREE_RUNS)
-                            : 0);
-            boolean isStarved = survey.copies(title) < Math.min(starved, census.boxes());
+            boolean isStarved = survey.copies(title) < Math.min(floor, census.boxes());
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
             boolean mustWait = !cold
-                    && starved <= floor
-                    && nowUs < watchedUntilUs
+                    && watched
                     && census.filling() >= Math.max(LEAST_FILLING, FILLING * census.boxes());
             // Each copy needs a source, so their number can only about double at a time.
             if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
@@ -293,7 +269,7 @@ final class Replicator {
             }
             Member behind = survey.behind(title);
             Fill fill = null;
-            if (isStarved && survey.holders(title) + filling < starved && (behind == null || filling > 0)) {
+            if (isStarved && survey.holders(title) + filling < floor && (behind == null || filling > 0)) {
                 // A small portion is soon a source itself.
                 fill = recruit(at, title, cells, true, false);
             } else if (behind != null) {
@@ -353,7 +329,7 @@ final class Replicator {
         fills--;
         orderedUs = nowUs;
         ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
-        orders.fill(box, plan.shelves[at], portion, displace, seed);
+        orders.fill(box, plan.shelves[at], portion, displace, seed, nowUs);
         return new Fill(box, portion);
     }
 

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.guard.RateCounter;
+
 import hearthcast.core.Counters;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.wire.ServerLink;
@@ -15,9 +17,6 @@ import hearthcast.wire.ReviewDecoder;
 final class Reputation {
     private static final long COMPLAINTS_REMEMBERED_US = 30_000_000;
     private static final float FREE_COMPLAINTS = 4;
-
-    /** What a box is expected to deliver before it is measured, as a share of what it advertises. */
-    private static final float EXPECTED_SHARE = 0.9f;
 
     /** How long a box takes to be forgiven most of a slow spell or a small fault. A corrupt one takes ten times as long. */
     private static final float FORGIVEN_US = 100_000_000;
@@ -39,14 +38,7 @@ final class Reputation {
     /** A box cannot shed a poor measurement by changing its claim. */
     static void onAdvertised(Member box, float bytesPerS) {
         boolean wasSlow = box.bytesPerS < box.advertisedBytesPerS / 2;
-        box.bytesPerS = Math.min(bytesPerS * EXPECTED_SHARE, wasSlow ? box.bytesPerS : Float.MAX_VALUE);
-    }
-
-    /** A box's own word only moves the estimate up, and not all the way, so reviews keep the upper hand. */
-    static void onOwnMeasure(Member box, float bytesPerS) {
-        if (bytesPerS > box.bytesPerS && box.trust > 0.8f) {
-            box.bytesPerS += (Math.min(bytesPerS, box.advertisedBytesPerS) - box.bytesPerS) * 0.6f;
-        }
+        box.bytesPerS = Math.min(bytesPerS, wasSlow ? box.bytesPerS : Float.MAX_VALUE);
     }
 
     static void onGrant(Member box) {
@@ -57,7 +49,7 @@ final class Reputation {
     static void forgive(Member box, long elapsedUs) {
         float share = (float) elapsedUs / FORGIVEN_US;
         box.trust += (1 - box.trust) * (box.trust > 0.5f ? share : share / 10);
-        box.bytesPerS += Math.max(0, box.advertisedBytesPerS * EXPECTED_SHARE - box.bytesPerS) * share;
+        box.bytesPerS += Math.max(0, box.advertisedBytesPerS - box.bytesPerS) * share;
     }
 
     void onReview(ReviewDecoder review, long nowUs) {
@@ -71,34 +63,30 @@ final class Reputation {
             return;
         }
         counters.increment(ShardCounter.REVIEWS);
-        int sharers = Math.clamp(box.bookingCount, 1, box.slots);
-        Bookings.release(box, review.grant());
         long age = box.nextGrant - 1L - review.grant();
         long bit = age >= 0 && age < Long.SIZE ? box.unreviewed & 1L << age : 0;
-        box.unreviewed &= outcome == Outcome.UNUSED ? -1 : ~bit;
+        // Wrong bytes may follow any other verdict.
+box.unreviewed &= outcome == Outcome.CORRUPT || outcome == Outcome.DELIVERED ? ~bit : -1;
         if (bit != 0 && outcome == Outcome.UNREACHABLE) {
             counters.increment(ShardCounter.unreachable(box.candidates.router));
-        } else if (bit != 0 && outcome != Outcome.UNUSED) {
+        } else if (bit != 0) {
             counters.increment(ShardCounter.connected(box.candidates.router));
         }
         if (bit != 0
-                && outcome != Outcome.UNUSED
                 && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
             box.lastReviewer = viewer;
-            judge(box, outcome, review.bytesPerS(), sharers, weigh(viewer, outcome, nowUs), nowUs);
+            judge(box, outcome, review.bytesPerS(), weigh(viewer, outcome, nowUs), nowUs);
         }
         roster.rescore(box, nowUs);
     }
 
-    private void judge(Member box, Outcome outcome, float bytesPerS, int sharers, float weight, long nowUs) {
+    private void judge(Member box, Outcome outcome, float bytesPerS, float weight, long nowUs) {
         switch (outcome) {
             case DELIVERED -> {
                 box.trust += (1 - box.trust) * 0.2f;
-                measure(box, bytesPerS, sharers, 0.6f);
+                measure(box, bytesPerS);
             }
-            case SLOW -> measure(box, bytesPerS, sharers, 0.95f * weight);
             case CORRUPT -> box.trust *= 1 - 0.75f * weight;
-            case TURNED_AWAY -> box.trust *= 1 - 0.05f * weight;
             case UNREACHABLE -> rollCall.onComplaint(box, nowUs);
             default -> {
                 box.trust *= 1 - 0.12f * weight;
@@ -112,16 +100,16 @@ final class Reputation {
             return 1;
         }
         counters.increment(ShardCounter.REVIEWS_BAD);
-        float share = FREE_COMPLAINTS / Math.max(FREE_COMPLAINTS, complaints.count(viewer, nowUs));
+        float share = FREE_COMPLAINTS / Math.max(FREE_COMPLAINTS, complaints.count(viewer, 1, nowUs));
         counters.add(ShardCounter.REVIEWS_BAD_HEEDED, share == 1 ? 1 : 0);
         return share * share;
     }
 
-    /** One upload's speed bounds the uplink from below, and from above when multiplied by those that shared it. */
-    private static void measure(Member box, float bytesPerS, int sharers, float weight) {
+    /** One upload's speed bounds the uplink from below, and from above when multiplied by those that may have shared it and the household. */
+    private static void measure(Member box, float bytesPerS) {
         if (bytesPerS > 0) {
             float least = Math.clamp(bytesPerS, box.advertisedBytesPerS / 64, box.advertisedBytesPerS);
-            box.bytesPerS += (Math.clamp(box.bytesPerS, least, least * sharers) - box.bytesPerS) * weight;
+            box.bytesPerS += (Math.clamp(box.bytesPerS, least, 2 * least * box.slots) - box.bytesPerS) / 3;
         }
     }
 }

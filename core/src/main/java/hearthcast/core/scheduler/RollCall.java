@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Times;
+
 import hearthcast.core.Counters;
 import hearthcast.wire.Standing;
 import java.util.ArrayDeque;
@@ -24,8 +26,6 @@ final class RollCall {
     /** If fewer than this share of the first answer, the rest get no work either until they are called. */
     private static final double MASS_OUTAGE = 0.6;
 
-    private static final double CONGESTED_SHARE = 0.1;
-
     private static final int IDLE = Integer.MAX_VALUE;
 
     private record Call(Member box, long atUs, boolean inRoll) {}
@@ -35,8 +35,8 @@ final class RollCall {
     private final Counters<ShardCounter> counters;
     private final ArrayDeque<Call> calls = new ArrayDeque<>();
     private double unanswered;
-    private double congestedShare;
-    private long rollUs;
+    private boolean congested;
+    private long rollUs = Times.LONG_AGO;
     private int cursor = IDLE;
     private double owed;
     private int sampled;
@@ -53,24 +53,21 @@ final class RollCall {
         box.doubted = false;
     }
 
-    /** Takes each asker's word on whether the shard is behind. Calls would then be lost, and add to the queue. */
-    void onAsk(boolean congested) {
-        congestedShare += ((congested ? 1 : 0) - congestedShare) * 0.02;
-    }
+    /** When the roll was last called. */
+long rollUs() {
+return rollUs;
+}
 
-    boolean isCongested() {
-        return congestedShare > CONGESTED_SHARE;
-    }
-
-    void onComplaint(Member box, long nowUs) {
-        if (!box.doubted && !isCongested()) {
+void onComplaint(Member box, long nowUs) {
+        if (!box.doubted && !congested) {
             call(box, false, nowUs);
         }
     }
 
-    void onTick(long elapsedUs, int boxes, long nowUs) {
+    /** @param behind whether the shard is behind with its datagrams. Calls would then be lost, and add to the queue. */
+void onTick(long elapsedUs, int boxes, boolean behind, long nowUs) {
         unanswered *= Math.max(0, 1 - (double) elapsedUs / 1e6);
-        congestedShare *= Math.max(0, 1 - (double) elapsedUs / 4e6);
+        congested = behind;
         while (!calls.isEmpty() && nowUs - calls.getFirst().atUs >= ANSWER_US) {
             Call call = calls.removeFirst();
             sampled += call.inRoll ? 1 : 0;

@@ -1,5 +1,9 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.K;
+import hearthcast.core.guard.HomeTable;
+import hearthcast.core.wire.Sizes;
+
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
@@ -22,8 +26,16 @@ final class Roster {
     /** A box this little trusted gets no work until its trust has recovered. */
     private static final float LEAST_TRUST = 0.1f;
 
-    /** Long transfers of other titles would hold up a relay's short ones. */
-    private static final float RELAY_PENALTY = 0.05f;
+    /** A box has grants open for at most this much of its uplink each, between these bounds. No promise rests on it. */
+    private static final int BYTES_PER_S_PER_GRANT = 10_000;
+
+    private static final int LEAST_GRANTS = 64;
+    private static final int MOST_GRANTS = Sizes.MAX_OPEN_GRANTS * 7 / 8;
+
+    /** A slot is held at the pace of its viewer's line, and is in use for about this share of the time at best. */
+    private static final float SLOT_USE = 0.7f;
+
+    private static final float LOAD_WEIGHT = (float) K.d("loadWeight", 0.6);
 
     private static final long LATE_BEAT_US = 4_500_000;
 
@@ -39,7 +51,12 @@ final class Roster {
 
     private int size;
 
-    Roster(long salt) {
+/** The mean time that a viewer's line takes for a byte. */
+private float slowness = 1 / 12.5e6f;
+
+private int lines;
+
+Roster(long salt) {
         this.places = new HomeTable(salt);
     }
 
@@ -84,7 +101,7 @@ final class Roster {
         }
         for (int at = 0; at < count; at++) {
             Member box = byIndex[Math.max(0, indexes[at])];
-            read += box == null ? 0 : box.candidates.address + box.bookings.length;
+            read += box == null ? 0 : box.candidates.address ;
         }
         return read;
     }
@@ -144,14 +161,26 @@ final class Roster {
         return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST;
     }
 
-    /** Call after any change to the box. The score is its free uplink, weighted by trust and by its chance of staying. */
+    /** A viewer says how fast its line is. None is believed to be slower than a megabit. */
+    void onLine(float bytesPerS) {
+        lines = Math.min(50, lines + 1);
+        slowness += (1 / Math.max(125_000, bytesPerS) - slowness) / lines;
+    }
+
+    /** What the box can send to this shard's viewers. */
+    float capacity(Member box) {
+        return Math.min(box.bytesPerS, box.slots * SLOT_USE / slowness);
+    }
+
+    /**
+     * Call after any change to the box. The score is its capacity, weighted by trust, by its chance of staying, and against
+     * the work that it has. Long transfers of other titles would hold up a relay's short ones.
+     */
     void rescore(Member box, long nowUs) {
         float score = 0;
-        if (isUsable(box, nowUs) && Bookings.hasRoom(box)) {
-            float load = box.load();
+        if (isUsable(box, nowUs) && box.grants < Math.clamp((long) box.bytesPerS / BYTES_PER_S_PER_GRANT, LEAST_GRANTS, MOST_GRANTS)) {
             float stays = box.stays * box.stays;
-            float free = load < 0.95f ? 1 - load : 0.045f / (load * load);
-            score = box.bytesPerS * free * box.trust * box.trust * stays * stays * (box.relays > 0 ? RELAY_PENALTY : 1);
+            score = capacity(box) * box.trust * box.trust * stays * stays * (1 - LOAD_WEIGHT * box.load) / (1 + 2 * box.relays);
         }
         marks[box.index] = Float.floatToRawIntBits(score) & ~NO_SCORE
                 | box.candidates.kind() << Byte.SIZE
@@ -165,10 +194,6 @@ final class Roster {
             at++;
         }
         return at;
-    }
-
-    void dueBy(Member box, long atUs) {
-        dueUs[box.index] = Math.min(dueUs[box.index], atUs);
     }
 
     void setDue(Member box, long atUs) {

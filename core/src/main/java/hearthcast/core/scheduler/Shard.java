@@ -1,5 +1,11 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Times;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.guard.ReplayGuard;
+import hearthcast.wire.CapacityDecoder;
+
 import hearthcast.core.Batch;
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
@@ -25,9 +31,7 @@ import hearthcast.wire.FillEncoder;
 import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.JoinDecoder;
 import hearthcast.wire.PublishedDecoder;
-import hearthcast.wire.Purpose;
 import hearthcast.wire.ReportDecoder;
-import hearthcast.wire.ShareDecoder;
 import hearthcast.wire.StaleEncoder;
 import hearthcast.wire.StockDecoder;
 import java.util.BitSet;
@@ -43,6 +47,11 @@ import org.agrona.collections.LongHashSet;
  */
 public final class Shard implements Node {
     private static final long TICK_US = 25_000;
+
+/** For this long after a roll call, every run looks thin. And viewers count as watching for this long after an ask. */
+private static final long SETTLING_US = 10_000_000;
+
+private static final long WATCHED_US = 60_000_000;
 
     /** Homes that speak another version of the protocol are counted over this time, up to so many. */
     private static final long STRANGERS_US = 60_000_000;
@@ -62,13 +71,15 @@ public final class Shard implements Node {
     private final Census census;
     private final ShelfIndex index;
     private final Central central;
-    private final Swarms swarms;
+    private final Crowds crowds;
+private final Channels channels;
+private final Runs runs;
     private final Replicator replicator;
     private final Placer placer;
-    private final AskGuard guard;
+    private final ReplayGuard guard;
     private final LookAhead lookAhead;
     private final Backlog backlog = new Backlog();
-    private final Pressure pressure = new Pressure();
+    
     private final Abroad abroad = new Abroad();
     private final LiveEdges edges = new LiveEdges();
     private final Question question = new Question();
@@ -78,16 +89,17 @@ public final class Shard implements Node {
     private final HelloDecoder hello = new HelloDecoder();
     private final JoinDecoder join = new JoinDecoder();
     private final StockDecoder stock = new StockDecoder();
-    private final ShareDecoder share = new ShareDecoder();
+    private final CapacityDecoder capacity = new CapacityDecoder();
     private final PublishedDecoder published = new PublishedDecoder();
     private final StaleEncoder stale = new StaleEncoder();
-    private final FillEncoder fill = new FillEncoder();
+    
     private final LongHashSet otherVersions = new LongHashSet();
     private final long startedUs;
     private BitSet playedTitles = new BitSet();
     private int place;
     private long nowUs;
     private long tickedUs;
+private long watchedUs = Times.LONG_AGO;
     private long countStrangersUs;
 
     /** {@code place} is the shard's among those of its region. */
@@ -104,7 +116,7 @@ public final class Shard implements Node {
         long salt = random.nextLong();
         link = new ServerLink(env, keys);
         roster = new Roster(salt);
-        guard = new AskGuard(salt);
+        guard = new ReplayGuard(salt);
         registry = new Registry(
                 link,
                 roster,
@@ -116,13 +128,13 @@ public final class Shard implements Node {
         census = new Census(roster, counters);
         index = new ShelfIndex(roster);
         lookAhead = new LookAhead(roster, index, guard);
-        central = new Central(link, random, tuning.maxLeaseUs());
-        swarms = new Swarms(roster, random);
-        replicator = new Replicator(
-                roster, index, census, random, this::order, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
-        Supply supply = new Supply(roster, index, swarms, census, keys, salt);
-        Answers answers = new Answers(link, roster, counters);
-        placer = new Placer(supply, census, swarms, edges, central, pressure, answers, counters, tuning.runSegments());
+        central = new Central(link, random);
+        crowds = new Crowds(roster, directory);
+        Orders orders = new Orders(link, roster, index, crowds, random, counters);
+        replicator = new Replicator(roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
+        runs = new Runs(index, census, crowds, orders);
+        channels = new Channels(directory, census, crowds, orders, edges);
+        placer = new Placer(roster, new Shortlist(roster, keys, random), runs, channels, edges, central, new Answers(link, roster, counters), counters);
     }
 
     public Counters<ShardCounter> counters() {
@@ -183,12 +195,12 @@ public final class Shard implements Node {
         List<Long> shards = ownRegion().shards();
         registry.onTick(nowUs);
         census.onTick(nowUs);
-        rollCall.onTick(elapsedUs, census.boxes(), nowUs);
-        pressure.onTick(rollCall.isCongested() ? 0 : census.load(), nowUs);
+        rollCall.onTick(elapsedUs, census.boxes(), placer.isCongested(), nowUs);
         central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
         abroad.onTick(topology.regions(), nowUs);
-        swarms.onTick(nowUs);
-        placer.onTick(elapsedUs, nowUs);
+        crowds.onTick(nowUs);
+placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
+runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
         report();
@@ -213,7 +225,7 @@ public final class Shard implements Node {
                 shelves,
                 heldShelves,
                 leastCopies,
-                swarms.relays(title),
+                crowds.relays(id -> id == title),
                 census.boxes(),
                 placer.isShortage(),
                 central.bytesPerS());
@@ -228,7 +240,7 @@ public final class Shard implements Node {
                         roster.isPresent(box, nowUs),
                         box.doubted,
                         box.slots,
-                        Math.round(box.slots * Math.min(1, box.load())),
+                        Math.round(box.slots * box.load),
                         box.shelves,
                         (long) box.bytesPerS,
                         box.trust,
@@ -246,12 +258,18 @@ public final class Shard implements Node {
         }
         switch (inbound.type()) {
             case AskDecoder.TEMPLATE_ID -> {
-                if (length < Sizes.ASK_BYTES) {
+                if (length < Sizes.answerBytes(0)) {
                     return false;
                 }
-                onAsk(inbound.home(), inbound.read(ask));
+                onAsk(inbound.home(), inbound.read(ask), length);
             }
-            case BeatDecoder.TEMPLATE_ID -> registry.onBeat(inbound.read(beat), nowUs);
+            case BeatDecoder.TEMPLATE_ID -> {
+Member box = registry.onBeat(inbound.read(beat), nowUs);
+if (box != null) {
+census.onBeat(box);
+crowds.onBeat(box, beat, nowUs);
+}
+}
             case ReportDecoder.TEMPLATE_ID ->
                 reputation.onReview(inbound.read(report).review(), nowUs);
             case HelloDecoder.TEMPLATE_ID -> {
@@ -276,8 +294,8 @@ public final class Shard implements Node {
 
     private boolean fromServer(Inbound inbound) {
         switch (inbound.type()) {
-            case ShareDecoder.TEMPLATE_ID -> central.onShare(inbound.read(share), nowUs);
-            case PublishedDecoder.TEMPLATE_ID -> edges.onPublished(inbound.read(published), nowUs);
+            case CapacityDecoder.TEMPLATE_ID -> central.onCapacity(inbound.read(capacity), nowUs);
+            case PublishedDecoder.TEMPLATE_ID -> edges.onPublished(inbound.read(published), segment -> channels.onPublished(segment, ownRegion(), place, nowUs), nowUs);
             default -> {
                 return false;
             }
@@ -285,34 +303,34 @@ public final class Shard implements Node {
         return true;
     }
 
-    private void onAsk(long home, AskDecoder message) {
-        AskGuard.Verdict verdict = guard.admit(home, message.number());
-        if (verdict != AskGuard.Verdict.NEW) {
+    private void onAsk(long home, AskDecoder message, int length) {
+        ReplayGuard.Verdict verdict = guard.admit(home, message.number());
+        if (verdict != ReplayGuard.Verdict.NEW) {
             counters.increment(ShardCounter.DATAGRAMS_REPLAYED);
-            if (verdict == AskGuard.Verdict.TOO_OLD) {
+            if (verdict == ReplayGuard.Verdict.TOO_OLD) {
                 link.reply(link.begin(stale).highest(guard.highest(home)));
             }
             return;
         }
         counters.increment(ShardCounter.ASKS);
-        question.read(message, link, nowUs);
-        rollCall.onAsk(question.congested);
-        question.congested = rollCall.isCongested();
-        AskDecoder.ReviewsDecoder reviews = message.reviews();
+        question.read(message, length, link, nowUs);
+AskDecoder.ReviewsDecoder reviews = message.reviews();
         for (int left = Sizes.MAX_REVIEWS; left > 0 && reviews.hasNext(); left--) {
             reputation.onReview(reviews.next().review(), nowUs);
         }
         Abroad.Link inboundLink = HomeId.region(home) == region ? null : abroad.to(HomeId.region(home));
-        boolean welcome = question.purpose == Purpose.RELAY
-                ? roster.indexOf(home) >= 0
-                : HomeId.region(home) == region || inboundLink != null;
-        Title title = welcome ? directory.catalog().title(SegmentKey.title(question.segment)) : null;
-        if (title != null && question.isForViewer()) {
-            playedTitles.set(title.id());
+        boolean welcome = HomeId.region(home) == region || (inboundLink != null && inboundLink.exists());
+        Reel reel = welcome ? Reel.of(directory.catalog(), question.segment) : null;
+        if (reel != null && !question.forCopy) {
+            playedTitles.set(reel.title().id());
+            watchedUs = nowUs;
         }
-        int segments = placer.place(question, title, inboundLink);
-        index.holders(Shelf.of(question.segment)).segments[SegmentKey.title(question.segment) % Shelf.TITLES] +=
-                title != null && !title.live() && question.isForViewer() && question.unbooked == -1 ? segments : 0;
+        placer.place(question, reel, inboundLink, Pass.ofCopy(region, place, runs.isCold()));
+    }
+
+    /** After a restart, boxes come back over one round of beats. */
+    private boolean isArriving() {
+        return nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;
     }
 
     private void replicate(long elapsedUs) {
@@ -325,27 +343,15 @@ public final class Shard implements Node {
                                     || ownRegion().inboundBytesPerS() == 0)
                             && ownRegion().choice(shelf, 0) == place);
         }
-        // After a restart, boxes come back over one round of beats.
-        boolean arriving = nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;
-        replicator.onTick(
-                elapsedUs, !arriving && !rollCall.isCongested() && !census.isGrowing(), central.isCold(), nowUs);
-    }
+        boolean settled = !isArriving() && !placer.isCongested() && !census.isGrowing();
+replicator.onTick(elapsedUs, settled, runs.isCold(), nowUs - watchedUs < WATCHED_US, nowUs);
+}
 
-    private void order(Member box, int shelf, int cells, boolean displace, boolean seed) {
-        counters.increment(ShardCounter.FILLS);
-        link.begin(fill).term(box.term).stampUs(nowUs).shelf(shelf).cells(cells);
-        link.send(
-                box.candidates.address,
-                box.id,
-                box.epoch,
-                fill.displace((short) (displace ? 1 : 0)).seed((short) (seed ? 1 : 0)));
-    }
-
-    private void report() {
-        counters.set(ShardCounter.NOW_RELAYS, swarms.relays());
+private void report() {
+        counters.set(ShardCounter.NOW_RELAYS, crowds.relays(_ -> true));
         counters.set(ShardCounter.NOW_CENTRAL_BYTES_PER_S, central.bytesPerS());
         counters.set(ShardCounter.NOW_SHORTAGE, placer.isShortage() ? 1 : 0);
-        counters.set(ShardCounter.NOW_WITHHELD_PERMILLE, (long) ((1 - pressure.share()) * 1_000));
+        
         if (nowUs >= countStrangersUs || otherVersions.size() > counters.get(ShardCounter.NOW_HOMES_OTHER_VERSION)) {
             counters.set(ShardCounter.NOW_HOMES_OTHER_VERSION, otherVersions.size());
         }

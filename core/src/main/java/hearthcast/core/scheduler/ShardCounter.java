@@ -30,6 +30,7 @@ public enum ShardCounter {
     ROLL_CALLS,
     BOXES_CALLED,
     FILLS,
+    ORDERS,
     INTRODUCTIONS_OPEN,
     INTRODUCTIONS_RESTRICTED,
     INTRODUCTIONS_PORT_RESTRICTED,
@@ -53,8 +54,7 @@ public enum ShardCounter {
     NOW_LEASED_SLOTS,
     NOW_RELAYS,
     NOW_CENTRAL_BYTES_PER_S,
-    NOW_SHORTAGE,
-    NOW_WITHHELD_PERMILLE;
+    NOW_SHORTAGE;
 
     private static final ShardCounter[] ALL = values();
 

@@ -18,10 +18,10 @@ final class ShelfIndex {
     private final Roster roster;
     private final Holders none = new Holders();
 
-    /** For each layout, by {@link Shelf#ordinal}. Title ids count up from 0, and so do those. */
-    private final Holders[][] byShelf = {{}, {}};
+    /** By {@link Shelf#ordinal}. Title ids count up from 0, and so do those. */
+private Holders[] byShelf = {};
 
-    ShelfIndex(Roster roster) {
+ShelfIndex(Roster roster) {
         this.roster = roster;
     }
 
@@ -36,9 +36,8 @@ final class ShelfIndex {
     }
 
     Holders holders(int shelf) {
-        Holders[] layout = byShelf[Shelf.isStriped(shelf) ? 0 : 1];
-        return shelf >= 0 && Shelf.ordinal(shelf) < layout.length ? layout[Shelf.ordinal(shelf)] : none;
-    }
+        return shelf >= 0 && !Shelf.isStriped(shelf) && Shelf.ordinal(shelf) < byShelf.length ? byShelf[Shelf.ordinal(shelf)] : none;
+}
 
     /** The box that an entry names, or null if the entry is out of date. */
     @Nullable
@@ -59,6 +58,7 @@ final class ShelfIndex {
         }
         box.stockSequence = stock.sequence();
         box.usedBytes = stock.usedBytes();
+box.roomBytes = box.copies.isEmpty() ? box.cacheBytes * 49 / 50 - box.usedBytes : box.roomBytes;
         box.fillingUntilUs = stock.idle() != 0 ? 0 : nowUs + FILL_PATIENCE_US;
         if (stock.page() == 0) {
             if (box.shelves > 0) {
@@ -114,19 +114,19 @@ final class ShelfIndex {
     private void add(Member box, int shelf, int cells, Catalog catalog) {
         Holders holders = holders(shelf);
         // A shelf that is not in the catalogue stays out of the digest too, so the box will offer it again.
-        if (cells == 0 || box.shelves >= Shelf.MAX_PER_BOX || (holders == none && Shelf.cells(shelf, catalog) == 0)) {
+        if (cells == 0 || Shelf.isStriped(shelf) || box.shelves >= Shelf.MAX_PER_BOX || (holders == none && Shelf.cells(shelf, catalog) == 0)) {
             return;
         }
         if (holders == none) {
-            int layout = Shelf.isStriped(shelf) ? 0 : 1;
+            
             int ordinal = Shelf.ordinal(shelf);
-            int known = byShelf[layout].length;
+            int known = byShelf.length;
             if (ordinal >= known) {
-                byShelf[layout] = Arrays.copyOf(byShelf[layout], ordinal + 1 + ordinal / 8);
-                Arrays.fill(byShelf[layout], known, byShelf[layout].length, none);
+                byShelf = Arrays.copyOf(byShelf, ordinal + 1 + ordinal / 8);
+                Arrays.fill(byShelf, known, byShelf.length, none);
             }
             holders = new Holders();
-            byShelf[layout][ordinal] = holders;
+            byShelf[ordinal] = holders;
         }
         if (holders.size == holders.entries.length && seemsStale(holders)) {
             purge(holders);

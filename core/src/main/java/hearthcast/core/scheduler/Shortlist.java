@@ -1,26 +1,38 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Scatter;
+import hearthcast.core.K;
+import hearthcast.core.auth.Keyring;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.reach.Punching;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.Router;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The best few of a random sample of a segment's holders that the asker can connect to. Sampling keeps viewers from herding
- * on the best box, and its cost does not grow with the number of holders. The sample grows while it has nothing good.
+ * The boxes for one answer: a draw, weighted by score, from a sample of those that the asker can connect to. Drawing keeps
+ * viewers from herding on the best box, and sampling keeps the cost from growing with the number of holders.
+ *
+ * <p>A mark is near enough the logarithm of its score, so adding Gumbel noise to each and keeping the highest is a weighted
+ * draw without replacement.
  */
 final class Shortlist {
     private static final int MOST_LOOKED_AT = 192;
-    private static final int LUCK_SHIFT = 11;
-    private static final int LENGTH = Sizes.MAX_GRANTS + 2;
+
+    /** The sample has so many usable boxes for each that is drawn. */
+    private static final int SAMPLE_TIMES = (int) K.d("sampleTimes", 4);
 
     /** Among so few holders, it is worth looking whether one is behind the asker's own router. */
     private static final int FEW = 32;
 
     /** Adding this to a mark doubles its score. */
     private static final int OCTAVE = 1 << 23;
+
+    /** What is added for a box that has only lower rungs than the asker would like. */
+    private static final int LOWER_RUNGS = -(int) K.d("lowerRungs", 2) * OCTAVE;
 
     private static final int UNREACHABLE = Integer.MIN_VALUE;
 
@@ -29,16 +41,37 @@ final class Shortlist {
             .map(pair -> pairing(pair / Candidates.KINDS, pair % Candidates.KINDS))
             .toArray();
 
+    private static final int[] NOISE = IntStream.range(0, 1_024)
+            .map(at -> (int) (-OCTAVE * StrictMath.log(-StrictMath.log((at + 0.5) / 1_024)) / StrictMath.log(2)))
+            .toArray();
+
+    /** What the last shelf's usable holders add up to, as estimated from the sample. */
+    double holders;
+
+    double lowBytesPerS;
+    double wishedBytesPerS;
+
+    /** Whether any box that was here lately has the rung that was wished for, usable or not. */
+    boolean held;
+
     private final Roster roster;
-    private final int[] marks = new int[LENGTH];
-    private final int[] indexes = new int[LENGTH];
+    private final Supplier<Keyring> keys;
+    private final RandomGenerator random;
+    private final int[] marks = new int[Sizes.MAX_GRANTS];
+    private final int[] indexes = new int[Sizes.MAX_GRANTS];
+    private final int[] shelved = new int[Sizes.MAX_GRANTS];
+    private final int[] stripes = new int[Sizes.MAX_GRANTS];
     private final int[] avoided = new int[Sizes.MAX_AVOIDED + 1];
+    private Question ask = new Question();
     private int avoidedCount;
     private int size;
-    private boolean held;
+    private int from;
+    private int until;
 
-    Shortlist(Roster roster) {
+    Shortlist(Roster roster, Supplier<Keyring> keys, RandomGenerator random) {
         this.roster = roster;
+        this.keys = keys;
+        this.random = random;
     }
 
     /** Easy boxes are scarce, and are kept for viewers who can use no others. Hard boxes go to whoever can use them. */
@@ -48,39 +81,81 @@ final class Shortlist {
         if (!Punching.works(own, other) && !Candidates.hasIpv6(asker & box)) {
             return UNREACHABLE;
         }
-        return !Punching.filtersPorts(other) ? -OCTAVE * 5 / 4 : other == Router.SYMMETRIC ? OCTAVE / 2 : 0;
+        return !Punching.filtersPorts(other) ? -OCTAVE * 3 / 2 : other == Router.SYMMETRIC ? OCTAVE / 2 : 0;
     }
 
-    /** Sampling stops after so many usable holders, provided that one scores at least {@code good}. */
-    void sample(Holders holders, int cell, Question ask, int samples, float good, int draw) {
+    void begin(Question next) {
+        ask = next;
         size = 0;
-        held = false;
-        avoidedCount = 0;
-        for (int at = 0; at < ask.avoided; at++) {
-            avoided[avoidedCount++] = roster.indexOf(ask.avoid[at]);
+        for (avoidedCount = 0; avoidedCount < ask.avoided; avoidedCount++) {
+            avoided[avoidedCount] = roster.indexOf(ask.avoid[avoidedCount]);
         }
-        int pairings = ask.candidates.kind() * Candidates.KINDS;
-        int luck = (int) Scatter.mix(draw);
-        int goodMark = Float.floatToRawIntBits(good);
-        int best = 0;
-        int at = holders.drawn(draw);
-        for (int left = Math.min(holders.size, MOST_LOOKED_AT); left > 0 && (samples > 0 || best < goodMark); left--) {
-            long entry = holders.entries[at];
-            at = at + 1 == holders.size ? 0 : at + 1;
-            int index = Holders.box(entry);
-            int mark = roster.mark(index);
-            if ((Holders.cells(entry) & cell) == 0 || !Holders.isCurrent(entry, mark)) {
-                continue;
+        avoided[avoidedCount++] = ask.forCopy ? roster.indexOf(ask.home) : -1;
+    }
+
+    /** Starts a draw of so many more, or as many as the answer has room for. */
+    void beginDraw(int count) {
+        from = size;
+        until = Math.min(ask.room, size + count);
+    }
+
+    /** Offers a sample of a shelf's holders to the draw. */
+    void sample(Holders shelf, Reel reel, int rung) {
+        int low = reel.cell(0);
+        int wished = reel.cell(rung);
+        int samples = SAMPLE_TIMES * Math.max(2, until - from);
+        int looked = 0;
+        holders = 0;
+        lowBytesPerS = 0;
+        wishedBytesPerS = 0;
+        held = false;
+        for (int at = shelf.drawn(random.nextInt()); looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0; looked++) {
+            long entry = shelf.entries[at];
+            at = at + 1 == shelf.size ? 0 : at + 1;
+            int mark = roster.mark(Holders.box(entry));
+            int cells = Holders.cells(entry);
+            if ((cells & low) != 0 && Holders.isCurrent(entry, mark)) {
+                boolean hasWished = (cells & wished) != 0;
+                float score = Float.intBitsToFloat(mark & ~Roster.NO_SCORE);
+                held |= hasWished;
+                holders += score > 0 ? 1 : 0;
+                lowBytesPerS += score;
+                wishedBytesPerS += hasWished ? score : 0;
+                samples -= offer(Holders.box(entry), hasWished ? 0 : LOWER_RUNGS, hasWished ? rung + 1 : 1, -1, shelf.size) ? 1 : 0;
             }
-            held = true;
-            int pairing = PAIRING[pairings + Roster.kind(mark)];
-            pairing = pairing == UNREACHABLE && holders.size <= FEW && isNextDoor(index, ask) ? 0 : pairing;
-            if (mark > Roster.NO_SCORE && pairing != UNREACHABLE && !isAvoided(index)) {
-                // Up to a fifth of luck, so that among few and nearly equal holders all get work.
-                insert(index, mark + pairing + (((index + 1) * luck) >>> LUCK_SHIFT));
-                best = Math.max(best, mark);
-                samples--;
+        }
+        double scale = (double) shelf.size / Math.max(1, looked);
+        holders *= scale;
+        lowBytesPerS *= scale;
+        wishedBytesPerS *= scale;
+    }
+
+    /** Offers a sample of these copies to the draw. */
+    void sample(List<Carried> copies, int rung) {
+        int samples = SAMPLE_TIMES * Math.max(2, until - from);
+        int at = copies.isEmpty() ? 0 : random.nextInt(copies.size());
+        for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
+            Carried copy = copies.get(at);
+            at = at + 1 == copies.size() ? 0 : at + 1;
+            samples -= !copy.gone && offer(copy.box.index, copy.rung >= rung ? 0 : LOWER_RUNGS, 0, copy.stripe, copies.size()) ? 1 : 0;
+        }
+    }
+
+    /** Ends the draw, and returns how many it has. A mark may be a tick old, or far older if the process was paused. */
+    int endDraw() {
+        for (int at = size - 1; at >= from; at--) {
+            Member box = roster.at(indexes[at]);
+            if (box == null || !suits(box)) {
+                move(--size, at);
             }
+        }
+        return size - from;
+    }
+
+    /** Names a box that has just been ordered to copy, if the answer has room. */
+    void add(Member box, int stripe) {
+        if (size < ask.room && !isListed(box.index) && suits(box)) {
+            put(size++, box.index, 0, 0, stripe);
         }
     }
 
@@ -88,41 +163,68 @@ final class Shortlist {
         return size;
     }
 
-    /** The box at this rank. Boxes are only looked at from here on, one at a time. */
-    Member get(int rank) {
-        return Objects.requireNonNull(roster.at(indexes[rank]));
+    Member box(int at) {
+        return Objects.requireNonNull(roster.at(indexes[at]));
     }
 
-    /** Whether any box that was here lately has the segment, usable or not. */
-    boolean isHeld() {
-        return held;
+    /** How many rungs, from the lowest, it has on its shelf. */
+    int shelved(int at) {
+        return shelved[at];
     }
 
-    private boolean isNextDoor(int index, Question ask) {
+    int stripe(int at) {
+        return stripes[at];
+    }
+
+    /** Returns whether the box was usable. */
+    private boolean offer(int index, int bonus, int rungs, int stripe, int among) {
+        int mark = roster.mark(index);
+        int pairing = PAIRING[ask.candidates.kind() * Candidates.KINDS + Roster.kind(mark)];
+        pairing = pairing == UNREACHABLE && among <= FEW && isNextDoor(index) ? 0 : pairing;
+        if (mark <= Roster.NO_SCORE || pairing == UNREACHABLE || isListed(index)) {
+            return false;
+        }
+        int drawn = mark + pairing + bonus + NOISE[random.nextInt() & (NOISE.length - 1)];
+        int at = size < until ? size++ : until;
+        for (; at > from && marks[at - 1] < drawn; at--) {
+            if (at < until) {
+                move(at - 1, at);
+            }
+        }
+        if (at < until) {
+            put(at, index, drawn, rungs, stripe);
+        }
+        return true;
+    }
+
+    private boolean suits(Member box) {
+        return box.id != ask.home && box.candidates.canConnectTo(ask.candidates) && roster.isPresent(box, ask.nowUs) && !keys.get().isRevoked(box.id);
+    }
+
+    private boolean isNextDoor(int index) {
         Member box = roster.at(index);
         return box != null && box.candidates.sharesRouterWith(ask.candidates);
     }
 
-    private boolean isAvoided(int index) {
+    private boolean isListed(int index) {
+        boolean listed = false;
         for (int at = 0; at < avoidedCount; at++) {
-            if (avoided[at] == index) {
-                return true;
-            }
+            listed |= avoided[at] == index;
         }
-        return false;
+        for (int at = 0; at < size; at++) {
+            listed |= indexes[at] == index;
+        }
+        return listed;
     }
 
-    private void insert(int index, int mark) {
-        int at = size < LENGTH ? size++ : LENGTH;
-        for (; at > 0 && marks[at - 1] < mark; at--) {
-            if (at < LENGTH) {
-                marks[at] = marks[at - 1];
-                indexes[at] = indexes[at - 1];
-            }
-        }
-        if (at < LENGTH) {
-            marks[at] = mark;
-            indexes[at] = index;
-        }
+    private void move(int source, int target) {
+        put(target, indexes[source], marks[source], shelved[source], stripes[source]);
+    }
+
+    private void put(int at, int index, int mark, int rungs, int stripe) {
+        indexes[at] = index;
+        marks[at] = mark;
+        shelved[at] = rungs;
+        stripes[at] = stripe;
     }
 }

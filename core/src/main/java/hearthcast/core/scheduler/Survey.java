@@ -12,7 +12,7 @@ final class Survey {
     private final ShelfIndex index;
     private final int[] copies = new int[Shelf.TITLES];
     private final int[] read = new int[Shelf.TITLES];
-    private final double[] loads = new double[Shelf.TITLES];
+    
     private final int[] holding = new int[Shelf.TITLES];
     private final @Nullable Member[] idle = new Member[Shelf.TITLES];
     private final @Nullable Member[] behind = new Member[Shelf.TITLES];
@@ -34,11 +34,6 @@ final class Survey {
     /** How many usable boxes have all that is present of the title at this place. */
     int copies(int title) {
         return copies[title];
-    }
-
-    /** The mean share of its holders' time that is booked. */
-    double load(int title) {
-        return loads[title];
     }
 
     /** How many have any of it. */
@@ -75,7 +70,7 @@ final class Survey {
         Arrays.fill(idle, null);
         Arrays.fill(behind, null);
         Arrays.fill(read, 0);
-        Arrays.fill(loads, 0);
+        
         for (int at = 0; at < holders.size; at++) {
             long entry = holders.entries[at];
             if (roster.mark(Holders.box(entry)) > Roster.NO_SCORE) {
@@ -89,7 +84,7 @@ final class Survey {
                     copies[title] += isComplete ? 1 : 0;
                     // A box's own record is a cache miss, so only a few are read.
                     Member box = read[title] < READ || !isComplete ? index.holder(entry) : null;
-                    loads[title] += box == null ? 0 : (box.load() - loads[title]) / ++read[title];
+                    read[title]++;
                     if (box != null && isIdle(box, nowUs)) {
                         (isComplete ? idle : behind)[title] = box;
                     }

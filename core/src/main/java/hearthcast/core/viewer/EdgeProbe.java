@@ -1,45 +1,58 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
-import hearthcast.wire.Purpose;
+import hearthcast.core.pool.Asker;
+import hearthcast.core.wire.HomeLink;
 import java.util.List;
-import java.util.Objects;
 
 /** A request for a live rendition's highest sequence number, which only asks where the edge is and is always refused. */
 final class EdgeProbe {
-    private final Surroundings home;
-    private final Search search;
-    private final Query query;
-    private final Requester requester;
-    private final Timing timing = new Timing();
+    private final HomeLink link;
+    private final Asker asker;
+    private final long segment;
     private final int segmentMs;
+    private final Deadline deadline;
+    private final Requester requester;
+    private long askUs;
+    private long shard;
+    private int asks;
     private boolean done;
 
-    EdgeProbe(Surroundings home, Title title, long segment, int timeUs, Requester requester) {
-        this.home = home;
+    EdgeProbe(HomeLink link, Asker asker, long segment, int segmentMs, int timeUs, Requester requester) {
+        this.link = link;
+        this.asker = asker;
+        this.segment = segment;
+        this.segmentMs = segmentMs;
         this.requester = requester;
-        this.segmentMs =
-                Objects.requireNonNull(title.track(SegmentKey.track(segment))).segmentMs();
-        this.search = new Search(home, () -> 0, _ -> end(Refusal.NOT_PUBLISHED));
-        this.query = new Query(segment, -1, 0, 0, 1, Purpose.PLAY, true, false, false, false, false, 0, List.of());
-        timing.limit(timeUs, home.nowUs());
+        deadline = new Deadline(timeUs, link.nowUs());
     }
 
     /** Returns whether it has ended. */
     boolean onWake() {
-        long now = home.nowUs();
-        int sequence = SegmentKey.sequence(query.segment());
-        if (now >= timing.endUs()) {
+        long now = link.nowUs();
+        if (now >= deadline.endUs()) {
             end(Refusal.NO_SCHEDULER);
         } else if (!done) {
-            if (now >= search.dueUs(sequence, true)) {
-                search.ask(query, true, segmentMs * 1_000L, false, false);
+            if (now >= askUs) {
+                ask(now);
             }
-            home.alarm().wakeAt(Math.min(timing.endUs(), search.dueUs(sequence, true)));
-            home.link().env().wakeUrgentlyAt(timing.endUs());
+            link.env().wakeAt(askUs);
+            link.env().wakeUrgentlyAt(deadline.endUs());
         }
         return done;
+    }
+
+    /** Every shard knows every edge, so each home asks its own. */
+    private void ask(long nowUs) {
+        if (asks > 1) {
+            asker.suspect(shard);
+        }
+        int rank = asks;
+        while (rank < asks + link.ownRegion().shards().size() && asker.isSuspect(link.shard(link.me().id(), rank))) {
+            rank++;
+        }
+        shard = link.shard(link.me().id(), rank);
+        asker.send(shard, asker.begin(segment), segment, 0, List.of(), (_, _) -> end(Refusal.NOT_PUBLISHED));
+        askUs = nowUs + (asker.overdueUs(shard, asks == 0) << Math.min(asks++ / 2, 2));
     }
 
     private void end(Refusal reason) {

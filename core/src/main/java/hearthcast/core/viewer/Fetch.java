@@ -1,344 +1,179 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
-import hearthcast.core.transfer.Assembly;
+import hearthcast.core.K;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.pool.Download;
+import hearthcast.core.pool.Line;
+import hearthcast.core.pool.Pool;
+import hearthcast.core.pool.Pools;
 import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.transfer.Transfer;
-import hearthcast.wire.Outcome;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** One segment on one rung: which chunks are in, which are on their way, and by when they are wanted. */
-final class Fetch {
-    private static final long READING_US = 150_000;
+/** A download for the player. It spreads a segment over a part of its time, and tries harder as that runs out. */
+final class Fetch extends Download {
+    /** Closer to its time than this, a segment is urgent; within two and three times this, it outranks those further off. */
+    static final long URGENT_US = 4_500_000;
 
-    /** The origin serves transfers in turn, so one may rightly hear nothing for a while. */
-    private static final long CENTRAL_SILENCE_US = 1_000_000;
+    /** A range is planned to take this share of the time left, and well under a lease. */
+    private static final double SPAN_SHARE = K.d("span", 0.35);
 
-    /** A relay finishes a stripe that is so near its end, however late. Starting again elsewhere delays its whole subtree. */
-    private static final long LOYAL_US = 1_500_000;
+    private static final double LONGEST_RANGE_S = 2.5;
 
-    private static final long LINE_READING_US = 140_000;
+    /** A first segment is planned to take this long, since a person is waiting. */
+    private static final double HURRIED_S = K.d("hurried", 0.4);
 
-    /** With less time left than this, another source could not help. */
-    private static final long HOPELESS_US = 150_000;
+    /** Two sources race once a box has failed it and fewer round trips than this are to spare. */
+    private static final double RACE_ROUND_TRIPS = K.d("race", 10);
 
-    private static final int MOST_ORIGIN_REFUSALS = 3;
+    private static final double POLITE = K.d("polite", 3);
 
-    final int sequence;
-    final Timing timing;
+    /** Whether the player gets this or nothing. */
+    boolean must;
 
-    /** Null while the segment is only being read ahead. */
-    @Nullable
-    Requester requester;
+    /** Whether it takes more sources than it needs, to find out what the line can carry. */
+    boolean probing;
 
-    /** The highest track that it is wanted on. */
-    int wished;
+    boolean hurried;
 
-    /** Whether its rung is fixed: the player has been told it, or will take no other. */
-    boolean pinned;
+    /** Whether a player is waiting for it. */
+    boolean requested;
 
-    /** How often shards have been asked about it. */
-    int asks;
+    /** Whether it has its turn on the line, and a source. */
+    boolean active;
 
-    final long begunUs;
+    /** For how long it has been active, and how long it was meant to take. */
+    long activeUs;
 
-    /** Whether, while being read ahead, it had no source after more than its own playing time. */
-    boolean starved;
+    long plannedUs;
 
-    private final Surroundings home;
-    private final Title title;
-    private final int whole;
-    private final Runnable onChange;
-    private final List<RangeTransfer> open = new ArrayList<>(2);
-    private final List<Long> failed = new ArrayList<>(0);
-    private int track;
-    private Assembly assembly;
-    private int verified;
-    private int receivedBytes;
-    private int centralBytes;
-    private int originRefusals;
-    private int stalls;
-    private boolean granted;
-    private boolean saturated;
+    /** How often a box was full, how often of equally urgent work, and how often none was free. */
+    int busy;
 
-    // The speed of all sources together is measured between two readings of their sum.
-    private long closedBytes;
-    private long lineReadBytes;
-    private long lineReadUs = -1;
+    int crowded;
+    int stuck;
 
-    Fetch(Surroundings home, Title title, int sequence, int track, int whole, Runnable onChange) {
-        this.home = home;
-        this.begunUs = home.nowUs();
-        this.title = title;
-        this.sequence = sequence;
-        this.track = track;
-        this.wished = track;
-        this.whole = whole;
-        this.onChange = onChange;
-        this.timing = new Timing();
-        this.assembly = home.transport().assemble(segment());
+    private final Steering steering;
+    private final Turns turns;
+
+    Fetch(Pools home, Steering steering, Turns turns, Pool pool, int rung, int sequence, long dueUs) {
+        super(home, pool, rung, sequence, dueUs);
+        this.steering = steering;
+        this.turns = turns;
     }
 
-    long segment() {
-        return SegmentKey.of(title.id(), track, sequence);
+    void dueAt(long atUs) {
+        dueUs = atUs;
     }
 
-    int track() {
-        return track;
+    double bytes() {
+        return heldBytes() + missingBytes();
     }
 
-    Assembly assembly() {
-        return assembly;
+    boolean isUrgent(long nowUs) {
+        return dueUs - nowUs <= turns.urgentUs();
     }
 
-    List<RangeTransfer> transfers() {
-        return open;
+    /** How long the rest would take at the pace so far. */
+    double paceUs() {
+        return missingBytes() * (double) Math.max(0, activeUs - 2 * home.roundTripUs()) / (heldBytes() + bytes() / Chunks.COUNT);
     }
 
-    double chunkBytes() {
-        return Chunks.bytes(Objects.requireNonNull(title.track(track)).segmentBytes(), 1);
+    @Override
+    protected Rank rank(long nowUs) {
+        long leftUs = dueUs - nowUs;
+        boolean lowered = rung == 0 && pool.reel.top() > 0;
+        // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
+        if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
+            return Rank.SOON;
+        } else if (must && leftUs < 2 * URGENT_US) {
+            return rung == 0 && isUrgent(nowUs) ? Rank.RESCUE : Rank.NEEDED;
+        }
+        return lowered || leftUs < 3 * URGENT_US ? Rank.SOON : Rank.AHEAD;
     }
 
-    long dueUs() {
-        return timing.dueUs();
+    @Override
+    protected double spanS(long nowUs) {
+        Line line = home.line;
+        double spanS = Math.clamp((SPAN_SHARE * (double) (dueUs - nowUs) - (double) home.roundTripUs()) / 1e6, 0.05, LONGEST_RANGE_S);
+        if (plannedUs == 0) {
+            plannedUs = (long) (1e6 * Math.max(spanS, line.seconds(bytes())));
+        }
+        spanS = hurried ? Math.min(spanS, HURRIED_S) : spanS;
+        spanS = Math.max(spanS, Math.min(LONGEST_RANGE_S, 0.9 * line.seconds(missingBytes())));
+        return probing && !isPressed(nowUs) ? Math.min(spanS, bytes() / probeBytesPerS()) : spanS;
     }
 
-    boolean isUrgent() {
-        return timing.isUrgent();
+    @Override
+    protected double horizonS(long nowUs) {
+        double leftS = (double) (dueUs - nowUs) / 1e6;
+        double ownS = Math.min(leftS * (home.isBlind() && rung > 0 ? 0.5 : 0.6), 1.6 * LONGEST_RANGE_S);
+        ownS = hurried ? Math.min(ownS, HURRY_HORIZON * HURRIED_S) : ownS;
+        double lineS = 1.1 * home.line.seconds(missingBytes()) + (double) home.roundTripUs() / 1e6;
+        return Math.max(ownS, Math.min((home.line.isKnown() ? 0.95 : 0.6) * leftS, lineS));
     }
 
-    boolean isComplete() {
-        return unverified() == 0;
+    private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
+
+    @Override
+    protected boolean mayAddSource(long nowUs) {
+        double line = home.line.bytesPerS();
+        boolean lineWillDo = missingBytes() < 0.75e-6 * line * (double) (dueUs - nowUs);
+        double enough = probing ? probeBytesPerS() : line * (!isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
+        return line == 0 || turns.expectedBytesPerS() < enough;
     }
 
-    /** Whether the home's own line is what holds the transfers back, so that another source would not help. */
-    boolean isSaturated() {
-        return saturated;
+    @Override
+    protected boolean isPressed(long nowUs) {
+        double spareUs = (double) (dueUs - nowUs) - 1e6 * home.line.seconds(missingBytes());
+        return must && misses() > 0 && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
     }
 
-    boolean wasGranted() {
-        return granted;
+    @Override
+    protected boolean isLate() {
+        return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs() && LATE;
     }
 
-    /** The sources that were dropped. */
-    List<Long> failed() {
-        return failed;
+    private static final boolean LATE = K.on("late");
+
+    @Override
+    protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
+        long leftUs = dueUs - nowUs;
+        boolean live = pool.reel.isLive();
+        double needsUs = 1e6 * missingBytes() / Math.max(home.line.bytesPerS(), pool.reel.bytesPerS(rung));
+        boolean late = leftUs < needsUs + 6 * home.roundTripUs() + 1_200_000;
+        if (rangesAtOrigin() >= (must ? Reel.STRIPES : 1) || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
+            return false;
+        } else if (boxAtHand) {
+            return must && late && waitedUs > Math.max(2 * home.roundTripUs(), leftUs / 4);
+        } else if (!must && (live ? leftUs > URGENT_US : nowUs < home.origins.restsUntilUs())) {
+            return false;
+        } else if (pool.isConnecting()) {
+            return must && waitedUs > leftUs / 4;
+        }
+        return late || waitedUs > leftUs / 3 || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
     }
 
-    /** Whether origins keep turning it away, so that asking again is of no use. */
-    boolean isLacking() {
-        return originRefusals >= MOST_ORIGIN_REFUSALS && open.isEmpty();
-    }
-
-    /** How many boxes were there, and yet fell silent. */
-    int stalls() {
-        return stalls;
-    }
-
-    int unverified() {
-        return whole & ~verified;
-    }
-
-    int receivedBytes() {
-        return receivedBytes;
-    }
-
-    int centralBytes() {
-        return centralBytes;
-    }
-
-    Segment content() {
-        return whole == -1 ? assembly.segment() : assembly.part(Chunks.first(whole), Chunks.rangeEnd(whole));
-    }
-
-    /** Starts again on another rung. */
-    void switchTo(int other) {
-        if (other != track) {
-            closeAll();
-            track = other;
-            verified = 0;
-            receivedBytes = 0;
-            centralBytes = 0;
-            assembly = home.transport().assemble(segment());
+    @Override
+    protected void onStuck(long waitedUs, long nowUs) {
+        long leftUs = dueUs - nowUs;
+        stuck += pool.isConnecting() ? 0 : 1;
+        // A live segment that no relay has yet is no reason to look for more of them.
+        boolean matters = !pool.reel.isLive() || holders() > 0 || (must && isUrgent(nowUs));
+        if (matters && leftUs < 2 * URGENT_US && waitedUs > Math.max(200_000, leftUs / (must ? 8 : 3))) {
+            pool.onShort();
         }
     }
 
-    /** Reads every transfer's progress and drops the sources that have gone silent or whose lease is over. */
-    void observe(long nowUs) {
-        double expected = 0;
-        long sources = 0;
-        long arrivedBytes = closedBytes;
-        boolean steady = !open.isEmpty();
-        for (int at = open.size() - 1; at >= 0; at--) {
-            RangeTransfer transfer = open.get(at);
-            transfer.observe(nowUs);
-            verified |= Chunks.mask(transfer.first, transfer.reached());
-            if (nowUs >= transfer.expiresUs()) {
-                close(transfer, transfer.hasStarted() ? Outcome.DELIVERED : Outcome.SILENT);
-                steady = false;
-            } else if (home.hedges() && transfer.silentUs(nowUs) >= silenceUs(transfer, nowUs)) {
-                home.count(HomeCounter.SOURCES_SILENT);
-                home.downlink().onSilence();
-                close(transfer, Outcome.SILENT);
-                steady = false;
-            } else if (transfer.hasStarted()) {
-                arrivedBytes += transfer.seenBytes();
-                expected += transfer.peer == null ? 0 : transfer.peer.expectedBytesPerS();
-                sources += transfer.source;
-            }
-        }
-        if (!steady || sources == 0 || lineReadUs < 0 || arrivedBytes < lineReadBytes) {
-            lineReadUs = steady && sources != 0 ? nowUs : -1;
-            lineReadBytes = arrivedBytes;
-            saturated &= sources != 0;
-        } else if (nowUs - lineReadUs >= LINE_READING_US) {
-            double bytesPerS = (double) (arrivedBytes - lineReadBytes) * 1e6 / (double) (nowUs - lineReadUs);
-            saturated = home.downlink().onSpeed(bytesPerS, expected, sources);
-            lineReadUs = nowUs;
-            lineReadBytes = arrivedBytes;
+    @Override
+    protected void onTried(Rank rank, boolean wasBusy) {
+        busy += wasBusy ? 1 : 0;
+        crowded += wasBusy && rank.isAbove(Rank.COPY) ? 1 : 0;
+        if (must || !wasBusy) {
+            steering.onTried(wasBusy);
         }
     }
 
-    /** When the next reading is due: after a usual pause, or just as a source's silence has lasted too long. */
-    long nextReadingUs(long nowUs) {
-        long pauseUs = Long.MAX_VALUE / 2;
-        for (RangeTransfer transfer : open) {
-            long patienceUs = home.hedges() ? silenceUs(transfer, nowUs) - transfer.silentUs(nowUs) : READING_US;
-            // A proof that leaves after the lease's end finds the upload cut off.
-            patienceUs = Math.min(patienceUs, transfer.expiresUs() - nowUs);
-            pauseUs = Math.min(pauseUs, Math.clamp(patienceUs, 1, isUrgent() ? READING_US : 3 * READING_US));
-        }
-        return nowUs + pauseUs;
-    }
-
-    /** The chunks that the transfer is not projected to deliver in good time. */
-    int late(RangeTransfer transfer, long nowUs) {
-        if (!home.hedges()
-                || saturated
-                || home.downlink().restraint().forbidsHedging(nowUs)
-                || timing.endUs() - nowUs < HOPELESS_US) {
-            return 0;
-        }
-        if (whole != -1 && transfer.isLeased() && transfer.leftUs(nowUs) < LOYAL_US) {
-            return 0;
-        } else if (whole != -1 && transfer.bytesPerS() < 0) {
-            // A relay stays with a parent that is merely late. If all looked elsewhere at once, none would be served.
-            return transfer.isOverdue(nowUs) ? Chunks.mask(transfer.reached(), transfer.end()) : 0;
-        }
-        int end = transfer.end();
-        int projected = transfer.projected(timing.aimUs(transfer.createdUs, nowUs), nowUs);
-        // Relief in slivers would have to be repeated at every reading.
-        int from = transfer.isLeased() ? Math.min(projected, end - (end - transfer.reached()) / 3) : transfer.first;
-        return projected >= end ? 0 : Chunks.mask(from, end);
-    }
-
-    /** The chunks that are neither in nor projected to be in good time. */
-    int missing(long nowUs) {
-        int missing = unverified();
-        for (RangeTransfer transfer : open) {
-            missing &= ~(Chunks.mask(transfer.first, transfer.end()) & ~late(transfer, nowUs));
-        }
-        return missing;
-    }
-
-    /** Whether some chunk is not projected to be in even at the very end. */
-    boolean willMiss(long nowUs) {
-        int missing = unverified();
-        for (RangeTransfer transfer : open) {
-            missing &= ~Chunks.mask(transfer.first, transfer.projected(timing.endUs(), nowUs));
-        }
-        return missing != 0;
-    }
-
-    /** Starts a transfer of one range, and relieves any late one of the chunks that this one takes from its tail. */
-    RangeTransfer open(@Nullable Peer peer, long source, int chunks) {
-        RangeTransfer next = new RangeTransfer(home, this, peer, source, chunks);
-        for (int at = open.size() - 1; at >= 0; at--) {
-            RangeTransfer late = open.get(at);
-            if (next.first < late.end() && next.end() >= late.end()) {
-                home.count(HomeCounter.HEDGES);
-                if (next.first <= late.reached()) {
-                    if (late.peer != null) {
-                        late.peer.relievedOf.add(segment());
-                    }
-                    close(late, Outcome.UNUSED);
-                } else {
-                    late.shorten(next.first);
-                }
-            }
-        }
-        granted = true;
-        open.add(next);
-        if (peer != null) {
-            peer.request(next);
-        }
-        return next;
-    }
-
-    /** Ends every transfer, blaming nobody. */
-    void closeAll() {
-        while (!open.isEmpty()) {
-            close(open.getLast(), Outcome.UNUSED);
-        }
-    }
-
-    void onEnd(RangeTransfer transfer, Transfer.End how) {
-        switch (how) {
-            case COMPLETE -> {
-                home.downlink().onDelivery();
-                close(transfer, Outcome.DELIVERED);
-            }
-            case TURNED_AWAY -> fail(transfer, HomeCounter.SOURCES_TURNED_AWAY, Outcome.TURNED_AWAY);
-            case BROKEN -> fail(transfer, HomeCounter.SOURCES_BROKEN, Outcome.BROKEN);
-            case CORRUPT -> fail(transfer, HomeCounter.SOURCES_CORRUPT, Outcome.CORRUPT);
-        }
-        onChange.run();
-    }
-
-    void close(RangeTransfer transfer, Outcome outcome) {
-        open.remove(transfer);
-        verified |= Chunks.mask(transfer.first, transfer.reached());
-        boolean blamed = outcome != Outcome.DELIVERED && outcome != Outcome.UNUSED;
-        double speed = blamed ? 0 : transfer.meanBytesPerS(home.nowUs());
-        boolean ownLine = speed > 0
-                && (home.downlink().onSpeed(speed * 0.9, 0, 0)
-                        || home.downlink().isFull(speed));
-        if (outcome == Outcome.DELIVERED && transfer.peer != null && transfer.reached() == transfer.end()) {
-            home.downlink()
-                    .restraint()
-                    .onDelivery(speed, home.downlink().through(transfer.peer.expectedBytesPerS()), home.nowUs());
-        }
-        closedBytes += transfer.arrivedBytes();
-        stalls += transfer.hasStalled(outcome, home.nowUs()) ? 1 : 0;
-        int bytes = transfer.close();
-        receivedBytes += bytes;
-        Peer peer = transfer.peer;
-        if (blamed) {
-            failed.add(transfer.source);
-        }
-        if (peer == null) {
-            centralBytes += bytes;
-            originRefusals += blamed && outcome != Outcome.SILENT ? 1 : 0;
-        } else if (blamed) {
-            peer.retire(outcome);
-        } else if (speed > 0 && !saturated && !ownLine) {
-            peer.onMeasured(speed);
-        }
-    }
-
-    private void fail(RangeTransfer transfer, HomeCounter counter, Outcome outcome) {
-        home.count(counter);
-        close(transfer, outcome);
-    }
-
-    private long silenceUs(RangeTransfer transfer, long nowUs) {
-        long usualUs = transfer.peer == null || !isUrgent() ? CENTRAL_SILENCE_US : 0;
-        return Math.max(usualUs, home.downlink().silenceUs()) + 2 * home.alarm().lateUs(nowUs);
+    private double probeBytesPerS() {
+        return Math.max(1.5 * home.line.bytesPerS(), 2 * pool.reel.bytesPerS(pool.reel.top()));
     }
 }

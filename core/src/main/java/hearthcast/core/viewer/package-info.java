@@ -1,4 +1,4 @@
-/** Fetching a segment by its deadline: asking for sources, watching progress, hedging and stepping down. */
+/** A player's side of a home: which segments are wanted, on what rung, in what order, and by when. */
 @NullMarked
 package hearthcast.core.viewer;
 

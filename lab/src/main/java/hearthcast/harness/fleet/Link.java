@@ -104,8 +104,8 @@ final class Link {
         }
 
         @Override
-        public void onTurnedAway() {
-            next.onTurnedAway();
+        public void onTurnedAway(boolean missing) {
+next.onTurnedAway(missing);
         }
 
         @Override

@@ -78,10 +78,7 @@ final class Session implements Node {
                 return new ShapedCall(Session.this, address, ticket, first, end, to);
             }
 
-            @Override
-            public void onLeased(Ticket ticket, int first, int end) {
-                path.onLeased(ticket, first, end);
-            }
+            
         };
         Transport transport =
                 watch.apply(new VerifyingTransport(dialer, lane.fleet().verifier()));

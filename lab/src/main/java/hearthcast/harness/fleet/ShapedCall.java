@@ -82,8 +82,8 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     }
 
     @Override
-    public void onTurnedAway() {
-        deliver(receiver::onTurnedAway);
+    public void onTurnedAway(boolean missing) {
+deliver(() -> receiver.onTurnedAway(missing));
         endIfOrphaned();
     }
 

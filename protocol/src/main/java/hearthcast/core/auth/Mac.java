@@ -23,6 +23,8 @@ public final class Mac {
     private static final long SECRET_HIGH = -10;
     private static final long WRAP_LOW = -11;
     private static final long WRAP_HIGH = -12;
+    private static final long PASS_LOW = -13;
+    private static final long PASS_HIGH = -14;
     private static final long RUN = -32;
     private static final long RUN_PROOF = -33;
 
@@ -61,15 +63,18 @@ public final class Mac {
         return true;
     }
 
-    /** Under the box's key: lets the box check that a scheduler granted this lease. */
-    public long seal(long term, int number, long holder, long segment, long expiresUs, int terms, long mint) {
+    /** Under the key of a grant or pass: shows that its holder made this ticket, and had been sent this token. */
+    long seal(Ticket ticket, long token) {
+        Plea plea = ticket.plea();
+        int small = plea.rank().ordinal() << 17 | (plea.late() ? 1 << 16 : 0) | ticket.chunks() << 8 | ticket.epoch();
         return begin().word(SEAL)
-                .word(term)
-                .word((long) terms << 32 | Integer.toUnsignedLong(number))
-                .word(holder)
-                .word(segment)
-                .word(expiresUs)
-                .word(mint)
+                .word(ticket.term())
+                .word(pair(small, ticket.number()))
+                .word(ticket.holder())
+                .word(ticket.segment())
+                .word(ticket.mint())
+                .word(pair(plea.serial(), plea.dueUs()))
+                .word(token)
                 .end(0);
     }
 
@@ -123,7 +128,12 @@ public final class Mac {
         return new Key(grantHalf(GRANT_LOW, grant), grantHalf(GRANT_HIGH, grant));
     }
 
-    /** Under a grant's key, or the origin's: what the transfer of the lease with this seal is encrypted under. */
+    /** Under the origin's key: the key that a pass's holder and the origin share. */
+    public Key passKey(Pass pass) {
+        return new Key(passHalf(PASS_LOW, pass), passHalf(PASS_HIGH, pass));
+    }
+
+    /** Under the key of a grant or pass: what the transfer of the lease with this seal is encrypted under. */
     public Key secret(long seal) {
         return new Key(
                 begin().word(SECRET_LOW).word(seal).end(0),
@@ -142,7 +152,7 @@ public final class Mac {
         return new Key(key.k0() ^ low, key.k1() ^ high);
     }
 
-    /** Under a scheduler's own key: shows that a home received this time stamp at this address. */
+    /** Under a scheduler's or a box's own key: shows that a home received this time stamp at this address. */
     public long cookie(long home, long address, long stampUs) {
         return begin().word(COOKIE).word(home).word(address).word(stampUs).end(0);
     }
@@ -178,13 +188,25 @@ public final class Mac {
     private long grantHalf(long tag, Grant grant) {
         return begin().word(tag)
                 .word(grant.term())
-                .word((long) grant.number() << Integer.SIZE | (long) grant.segments() << Byte.SIZE | grant.epoch())
+                .word(pair(grant.number(), grant.lifeUs()))
                 .word(grant.holder())
+                .word(grant.epoch())
                 .word(grant.segment())
-                .word((long) grant.stripe() << Integer.SIZE | Integer.toUnsignedLong(grant.lifeUs()))
                 .word(grant.startByUs())
                 .word(grant.mint())
                 .end(0);
+    }
+
+    private long passHalf(long tag, Pass pass) {
+        return begin().word(tag)
+                .word(pass.holder())
+                .word(pair(pass.title(), pass.standing()))
+                .word(pass.expiresUs())
+                .end(0);
+    }
+
+    private static long pair(int high, int low) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
     }
 
     private Mac begin() {

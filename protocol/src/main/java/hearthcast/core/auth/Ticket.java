@@ -4,12 +4,14 @@ import hearthcast.core.transfer.Chunks;
 import java.nio.ByteBuffer;
 
 /**
- * A lease as its holder shows it to the box or origin. Box, term and number identify it.
+ * A holder's bid for a lease, which opens a transfer. The holder makes it under the key of a {@link Grant} or a
+ * {@link Pass}, and it becomes a lease when the source takes it up. Box, term and number identify a box's lease.
  *
  * @param box the source, or {@link HomeId#ORIGIN}
- * @param expiresUs on the source's clock
+ * @param expiresUs when the pass ends; 0 for a box
  * @param chunks the most chunks that the holder may take
  * @param epoch the holder's key epoch
+ * @param mint the grant's mint, or the pass's standing
  * @param secret known to the holder and the source, which encrypt the transfer under it; never shown
  */
 public record Ticket(
@@ -22,11 +24,12 @@ public record Ticket(
         int chunks,
         int epoch,
         long mint,
+        Plea plea,
         long seal,
         Key secret) {
-    public static final int BYTES = 62;
+    public static final int BYTES = 72;
 
-    /** A ticket as it is shown, without its secret. */
+    /** A ticket with no plea and no secret. */
     public Ticket(
             long box,
             long term,
@@ -38,30 +41,36 @@ public record Ticket(
             int epoch,
             long mint,
             long seal) {
-        this(box, term, number, holder, segment, expiresUs, chunks, epoch, mint, seal, Key.ZERO);
+        this(box, term, number, holder, segment, expiresUs, chunks, epoch, mint, Plea.NONE, seal, Key.ZERO);
     }
 
     public Ticket withSecret(Key key) {
-        return new Ticket(box, term, number, holder, segment, expiresUs, chunks, epoch, mint, seal, key);
+        return with(plea, seal, key);
+    }
+
+    /**
+     * Sealed, and with its secret.
+     *
+     * @param mac using the key of the grant or pass
+     * @param token what the box sent to the holder's address; 0 for an origin
+     */
+    public Ticket signed(Plea made, Mac mac, long token) {
+        long sealed = mac.seal(with(made, 0, Key.ZERO), token);
+        return with(made, sealed, mac.secret(sealed));
+    }
+
+    /** Whether it was {@link #signed} with this key and token. */
+    public boolean isSigned(Mac mac, long token) {
+        return mac.seal(this, token) == seal;
     }
 
     public boolean isCentral() {
         return box == HomeId.ORIGIN;
     }
 
-    /** Whether chunks {@code first} up to, not including, {@code end} are a range that this lease allows. */
+    /** Whether chunks {@code first} up to, not including, {@code end} are a range that this ticket allows. */
     public boolean covers(int first, int end) {
         return first >= 0 && first < end && end <= Chunks.COUNT && end - first <= chunks;
-    }
-
-    /** Whether a scheduler made this ticket for the source whose key {@code mac} is using. */
-    public boolean isSealed(Mac mac) {
-        return mac.seal(term, number, holder, segment, expiresUs, terms(chunks, epoch), mint) == seal;
-    }
-
-    /** Packs the small fields for {@link Mac#seal}. */
-    public static int terms(int chunks, int epoch) {
-        return chunks << 8 | epoch;
     }
 
     public byte[] toBytes() {
@@ -75,6 +84,10 @@ public record Ticket(
                 .put((byte) chunks)
                 .put((byte) epoch)
                 .putLong(mint)
+                .putInt(plea.serial())
+                .put((byte) plea.rank().ordinal())
+                .putInt(plea.dueUs())
+                .put((byte) (plea.late() ? 1 : 0))
                 .putLong(seal)
                 .array();
     }
@@ -92,6 +105,12 @@ public record Ticket(
                 in.get() & 0xff,
                 in.get() & 0xff,
                 in.getLong(),
-                in.getLong());
+                new Plea(in.getInt(), Rank.of(in.get()), in.getInt(), in.get() != 0),
+                in.getLong(),
+                Key.ZERO);
+    }
+
+    private Ticket with(Plea newPlea, long newSeal, Key key) {
+        return new Ticket(box, term, number, holder, segment, expiresUs, chunks, epoch, mint, newPlea, newSeal, key);
     }
 }

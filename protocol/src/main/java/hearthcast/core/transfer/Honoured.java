@@ -1,29 +1,20 @@
 package hearthcast.core.transfer;
 
-import hearthcast.core.auth.Ticket;
-
-/** A lease that a source has taken up. Its upload ends once: when the holder is done, or when it is cut off. */
-public class Honoured implements Source.Upload {
-    private final Ticket ticket;
+/** A lease that a source has taken up. It ends once: when the holder is done, or when it is cut off. */
+public abstract class Honoured implements Source.Upload {
     private final Runnable dropConnection;
     private boolean ended;
+    private boolean proven;
 
-    public Honoured(Ticket ticket, Runnable dropConnection) {
-        this.ticket = ticket;
+    protected Honoured(Runnable dropConnection) {
         this.dropConnection = dropConnection;
-    }
-
-    public final Ticket ticket() {
-        return ticket;
-    }
-
-    public final boolean hasEnded() {
-        return ended;
     }
 
     @Override
     public final void end(int provenBytes, long proof) {
-        if (finish()) {
+        finish();
+        if (!proven && provenBytes > 0) {
+            proven = true;
             onProof(provenBytes, proof);
         }
     }
@@ -38,9 +29,9 @@ public class Honoured implements Source.Upload {
     }
 
     /** Called once, however the upload ends. */
-    protected void onEnd() {}
+    protected abstract void onEnd();
 
-    /** Called after {@link #onEnd}, unless the upload was cut off. */
+    /** Called at most once, after {@link #onEnd}. A lease that was cut off is still paid for what was verified. */
     protected void onProof(int provenBytes, long proof) {}
 
     private boolean finish() {

@@ -9,9 +9,13 @@ public interface Source {
     /** An upload that holds a slot. */
     @FunctionalInterface
     interface Upload {
+/** Stands for no upload: the source lacks the segment, and the transport says so. */
+Upload MISSING = (_, _) -> {};
+
+
         /**
-         * Call once, when the holder has closed the transfer or the connection is gone. Pass the holder's count and
-         * proof, or zeros. Harmless after the upload was cut off.
+         * Call it when the holder has closed the transfer or the connection is gone. Pass the holder's count and
+         * proof, or zeros. A proof still counts after the upload was cut off.
          */
         void end(int provenBytes, long proof);
     }
@@ -19,7 +23,7 @@ public interface Source {
     /**
      * What a ticket's transfer is encrypted under.
      *
-     * @param provenAddress the only address that the ticket was sent to, which needs no further proof, or 0
+     * @param provenAddress one that the ticket shows its holder to receive at, which needs no further proof, or 0
      */
     record Secret(Key key, long provenAddress) {}
 
@@ -31,7 +35,7 @@ public interface Source {
     /**
      * Checks the lease and takes a slot, or returns null to turn the holder away.
      *
-     * @param cutOff run by the core if the lease expires first; the transport then drops the connection
+     * @param cutOff run by the core if the lease expires or is pre-empted; the transport then drops the connection
      */
     @Nullable
     Upload open(Ticket ticket, int first, int end, Runnable cutOff);

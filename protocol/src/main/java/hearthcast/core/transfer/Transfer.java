@@ -7,15 +7,20 @@ public interface Transfer {
         COMPLETE,
         /** The source answered that it would not serve this lease. */
         TURNED_AWAY,
+        /** The source would have, but lacks the segment or cannot read it. */
+        MISSING,
         /** The connection was refused, or closed early. */
         BROKEN,
         /** The manifest or a chunk failed verification. */
         CORRUPT
     }
 
-    /** Called at most once, and never after {@link #close}. The core still closes the transfer. */
+    /** Each method is called at most once, and never after {@link #close}. The core still closes the transfer. */
     @FunctionalInterface
     interface Listener {
+        /** The first bytes have come, so the source has leased a slot. */
+        default void onStart() {}
+
         void onEnd(End end);
     }
 

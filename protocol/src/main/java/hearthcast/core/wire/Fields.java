@@ -31,8 +31,6 @@ public final class Fields {
                 holder,
                 from.epoch(),
                 from.segment(),
-                from.segments(),
-                from.stripe(),
                 from.startByUs(),
                 from.lifeUs(),
                 from.mint());
@@ -43,8 +41,6 @@ public final class Fields {
                 .number(grant.number())
                 .epoch((short) grant.epoch())
                 .segment(grant.segment())
-                .segments((short) grant.segments())
-                .stripe(grant.stripe())
                 .startByUs(grant.startByUs())
                 .lifeUs(grant.lifeUs())
                 .mint(grant.mint());

@@ -11,6 +11,8 @@ import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** What the parts of one home share: who it is, its surroundings, and its end of the datagram protocol. */
@@ -19,6 +21,7 @@ public record HomeLink(
     /** Scratch space is per thread rather than per home, since a fleet runs many thousands of homes on one. */
     private static final ThreadLocal<Outbound> OUTBOUND = ThreadLocal.withInitial(Outbound::new);
 
+    private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[1]);
     private static final ThreadLocal<Mac> MAC = ThreadLocal.withInitial(Mac::new);
 
     public long nowUs() {
@@ -47,16 +50,16 @@ public record HomeLink(
     /**
      * Sends to another home, under the key of a grant between the two.
      *
-     * @param near whether the datagram is only to open this home's router
+     * @param leastBytes what it is padded to
      */
-    public void sendToPeer(long address, long peer, Key key, MessageEncoderFlyweight message, boolean near) {
+    public void sendToPeer(long address, long peer, Key key, MessageEncoderFlyweight message, int leastBytes) {
         Outbound outbound = OUTBOUND.get();
-        int length = outbound.seal(message, peer, 0, mac(key), 0);
-        if (near) {
-            env.sendNear(address, outbound.datagram(), length);
-        } else {
-            env.send(address, outbound.datagram(), length);
-        }
+        env.send(address, outbound.datagram(), outbound.seal(message, peer, 0, mac(key), leastBytes));
+    }
+
+    /** Opens this home's router to an address, or keeps it open, with a datagram that goes no further. */
+    public void openTo(long address) {
+        env.sendNear(address, NOTHING, 1);
     }
 
     /** Using this home's key, until the next call from any home. */

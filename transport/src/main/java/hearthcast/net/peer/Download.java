@@ -38,6 +38,9 @@ final class Download implements Dialer.Call {
 
     private Proof proof = Proof.NONE;
 
+/** Whether the source has ended the transfer, and the holder may yet prove what it got. */
+private boolean cutOff;
+
     Download(Env env, long address, HolderEnd keys, Dialer.Receiver receiver) {
         this.env = env;
         this.address = address;
@@ -69,7 +72,7 @@ final class Download implements Dialer.Call {
     }
 
     void onWake() {
-        if (isOver()) {
+if (isOver() || cutOff) {
             return;
         }
         if (env.nowUs() >= repeatAtUs) {
@@ -103,7 +106,8 @@ final class Download implements Dialer.Call {
 
     @Override
     public void close(int provenBytes, long proven) {
-        if (receiver != null) {
+if (receiver != null || (cutOff && provenBytes > 0 && !isOver())) {
+cutOff = false;
             receiver = null;
             proof = new Proof(provenBytes, proven);
             overAtUs = env.nowUs() + (provenBytes > 0 ? PROOF_PATIENCE_US : BARE_CLOSE_PATIENCE_US);
@@ -134,9 +138,14 @@ final class Download implements Dialer.Call {
     private void onEnded(Kind kind) {
         Dialer.Receiver listening = receiver;
         receiver = null;
-        overAtUs = 0;
-        if (listening != null && kind == Kind.REFUSED) {
-            listening.onTurnedAway();
+        if (listening != null) {
+            cutOff = kind == Kind.END;
+            overAtUs = cutOff ? env.nowUs() + PROOF_PATIENCE_US : 0;
+        } else if (kind == Kind.CLOSED) {
+            overAtUs = 0;
+        }
+        if (listening != null && kind != Kind.END) {
+            listening.onTurnedAway(kind == Kind.MISSING);
         } else if (listening != null) {
             listening.onBroken();
         }

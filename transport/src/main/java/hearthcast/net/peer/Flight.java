@@ -32,7 +32,7 @@ final class Flight {
     private long latestRoundTripUs;
     private int lastLost = -1;
     private long lastSentUs;
-    private int firstCounted;
+    
     private int timeouts;
     private boolean probeDue;
 
@@ -73,11 +73,6 @@ final class Flight {
 
     boolean isProbeDue() {
         return probeDue;
-    }
-
-    /** Packets sent ahead may have come before the lease itself, which says nothing about the line. */
-    void excuseLossesBefore(int number) {
-        firstCounted = number;
     }
 
     void onSent(int number, Slice slice, long nowUs) {
@@ -126,7 +121,7 @@ final class Flight {
                 return lostAtUs;
             }
             lastLost = sent.getFirst().number;
-            route.onFate(lastLost >= firstCounted);
+            route.onFate(true);
             repeat(sent.removeFirst());
         }
         if (sent.isEmpty() || probeDue) {

@@ -51,9 +51,4 @@ public final class HomeTransport implements Dialer {
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
         return (ticket.isCentral() ? origins : peers).dial(route.applyAsLong(address), ticket, first, end, receiver);
     }
-
-    @Override
-    public void onLeased(Ticket ticket, int first, int end) {
-        peers.onLeased(ticket, first, end);
-    }
 }

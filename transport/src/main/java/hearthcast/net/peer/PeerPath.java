@@ -6,7 +6,7 @@ import hearthcast.core.auth.Ticket;
 import hearthcast.media.Dialer;
 import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Packet;
-import hearthcast.net.seal.Salts;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * {@link Env} of its own. One thread owns it.
  */
 public final class PeerPath implements Node, Dialer {
-    private static final int MOST_BOXES = 16;
+    
 
     private final Env env;
-    private final LinkedHashMap<Long, Salts> salts = new LinkedHashMap<>(2, 0.75f, true);
+    
     private final List<Download> downloads = new ArrayList<>(2);
     private @Nullable Uploads uploads;
 
@@ -42,21 +42,10 @@ public final class PeerPath implements Node, Dialer {
 
     @Override
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
-        Salts forBox = salts.computeIfAbsent(ticket.box(), _ -> new Salts());
-        if (salts.size() > MOST_BOXES) {
-            salts.pollFirstEntry();
-        }
-        Download download = new Download(env, address, new HolderEnd(ticket, first, end, forBox), receiver);
+        Download download = new Download(env, address, new HolderEnd(ticket, first, end), receiver);
         downloads.add(download);
         download.ask();
         return download;
-    }
-
-    @Override
-    public void onLeased(Ticket ticket, int first, int end) {
-        if (uploads != null) {
-            uploads.onLeased(ticket, first, end);
-        }
     }
 
     @Override

@@ -23,7 +23,7 @@ final class Route {
     private static final int HEARSAY_US = 10_000_000;
 
     /** Within the 30 s for which WebRTC trusts a peer's consent (RFC 7675). */
-    private static final int IN_USE_US = 20_000_000;
+    
 
     /** The least of a few samples ignores a holder's short pauses. */
     private static final int SAMPLES = 3;
@@ -34,9 +34,6 @@ final class Route {
     private static final int LOSS_MEMORY_PACKETS = 200;
 
     final Throttle throttle;
-
-    /** What the holder will call its next transfer, or 0. */
-    long nextTransfer;
 
     private final long[] queuesUs = new long[SAMPLES];
     private final long standingUs;
@@ -102,11 +99,6 @@ final class Route {
     /** A packet that was given up for lost has arrived. */
     void onReordered() {
         reorderEighths = Math.min(8, 2 * reorderEighths);
-    }
-
-    /** Whether the holder has answered at this address so lately that data may be sent there unasked. */
-    boolean isInUse(long nowUs) {
-        return samples > 0 && nowUs - sampledUs <= IN_USE_US;
     }
 
     /** Whether {@link #queueUs} describes the present. */

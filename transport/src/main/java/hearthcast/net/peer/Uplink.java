@@ -69,11 +69,6 @@ final class Uplink {
         usualBurstUs = (int) Math.min((long) BURST_US * supply.shrink(), LONGEST_PACKET_US);
     }
 
-    @Nullable
-    Route knownRoute(long holder, long address) {
-        return routes.get(new Peer(holder, address));
-    }
-
     Route route(long holder, long address) {
         Peer peer = new Peer(holder, address);
         Route route = routes.get(peer);

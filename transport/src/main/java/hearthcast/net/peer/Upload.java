@@ -30,7 +30,7 @@ final class Upload implements UploadBytes.Listener {
     private final Uplink uplink;
     private final Executor thread;
     private @Nullable UploadBytes bytes;
-    private boolean claimed;
+    
     private boolean wasSpent;
     private List<Parity> parities = List.of();
     private Source.@Nullable Upload slot;
@@ -53,20 +53,18 @@ final class Upload implements UploadBytes.Listener {
         heardUs = env.nowUs();
     }
 
-    /** Starts reading and sending, unless it has. */
-    void start() {
-        if (bytes == null && isOpen()) {
-            SourceEnd.Ask ask = keys.ask();
+    /** Bids for a slot with the core, and if it gets one, starts reading and sending. */
+    void open() {
+        SourceEnd.Ask ask = keys.ask();
+        slot = supply.source().open(ask.ticket(), ask.first(), ask.end(), this::onFailed);
+        if (slot == null) {
+            end(Kind.REFUSED, Proof.NONE);
+        } else if (isOpen()) {
             SegmentStore.Reader reader = supply.store().reader(ask.ticket().segment(), ask.first(), ask.end());
             bytes = new UploadBytes(reader, ask.end(), thread, this);
             uplink.add(this);
             bytes.start();
         }
-    }
-
-    /** Whether the holder has been heard from. */
-    boolean isClaimed() {
-        return claimed;
     }
 
     long address() {
@@ -85,23 +83,11 @@ final class Upload implements UploadBytes.Listener {
         return heardUs + IDLE_US;
     }
 
-    /** The first time, this takes the lease up with the core. */
     void onHeard() {
-        heardUs = env.nowUs();
-        boolean isFirst = !claimed;
-        claimed = true;
-        if (isFirst && isOpen()) {
-            flight.excuseLossesBefore(keys.nextNumber());
-            SourceEnd.Ask ask = keys.ask();
-            slot = supply.source().open(ask.ticket(), ask.first(), ask.end(), this::cutOff);
-            if (slot == null) {
-                end(Kind.REFUSED, Proof.NONE);
-            }
-            start();
-        }
-    }
+heardUs = env.nowUs();
+}
 
-    void moveTo(long proven) {
+void moveTo(long proven) {
         address = proven;
         route = uplink.route(keys.ask().ticket().holder(), proven);
     }
@@ -164,9 +150,10 @@ final class Upload implements UploadBytes.Listener {
         env.send(to, packet, packet.capacity());
     }
 
-    /** Ends the transfer if it is open, and tells the holder in either case. */
-    void end(Kind word, Proof proof) {
-        if (lastWord == null) {
+    /** Ends the transfer if it is open, and tells the holder in either case. The first proof counts, even after that. */
+void end(Kind word, Proof proof) {
+boolean wasOpen = isOpen();
+if (wasOpen) {
             lastWord = word;
             if (bytes != null) {
                 bytes.close();
@@ -174,11 +161,12 @@ final class Upload implements UploadBytes.Listener {
             flight.clear();
             uplink.remove(this);
         }
-        send(address, keys.lastWord(lastWord));
+        lastWord = word == Kind.CLOSED ? word : requireNonNull(lastWord);
+send(address, keys.lastWord(lastWord));
         Source.Upload held = slot;
-        slot = null;
-        if (held != null) {
-            held.end(proof.bytes(), proof.proof());
+        slot = proof.bytes() > 0 ? null : held;
+if (held != null && (wasOpen || proof.bytes() > 0)) {
+held.end(proof.bytes(), proof.proof());
         }
     }
 
@@ -189,20 +177,15 @@ final class Upload implements UploadBytes.Listener {
 
     @Override
     public void onMissing() {
-        end(Kind.REFUSED, Proof.NONE);
+end(Kind.MISSING, Proof.NONE);
     }
 
     @Override
     public void onFailed() {
-        end(Kind.END, Proof.NONE);
-    }
-
-    private void cutOff() {
-        slot = null;
-        if (isOpen()) {
-            end(Kind.END, Proof.NONE);
-        }
-    }
+if (isOpen()) {
+end(Kind.END, Proof.NONE);
+}
+}
 
     private boolean mayTake() {
         int next = bytes == null ? -1 : bytes.nextPosition();

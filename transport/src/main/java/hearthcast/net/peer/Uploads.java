@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes holders' packets in for a box, and decides who may be sent data.
  *
- * <p>An address is proven if the ticket was sent only there, or once it has echoed a token. Any other gets one challenge
+ * <p>An address is proven if the ticket shows that its holder receives there, or once it has echoed a token. Any other gets one challenge
  * for each authentic packet, smaller than that packet, and costs the box neither state nor a slot.
  */
 final class Uploads {
@@ -49,8 +49,8 @@ final class Uploads {
 
     void onPacket(Packet packet, long from) {
         Upload upload = byTransfer.get(packet.transfer());
-        if (upload == null || (!upload.isClaimed() && packet.kind() == Kind.OPEN)) {
-            onOpen(packet, from, upload);
+        if (upload == null) {
+            onOpen(packet, from);
             return;
         }
         ByteBuffer body = upload.keys.read(packet);
@@ -66,29 +66,13 @@ final class Uploads {
             }
         }
         if (packet.kind() == Kind.CLOSE) {
-            upload.end(Kind.END, Proof.read(body));
+            upload.end(Kind.CLOSED, Proof.read(body));
         } else if (!upload.isOpen()) {
             upload.end(Kind.END, Proof.NONE);
         } else if (packet.kind() == Kind.PULL) {
             upload.onPull(Pull.read(body));
         }
         uplink.pump();
-    }
-
-    /** Starts at once for a holder that is back at an address that it has proven, under the name that it gave last time. */
-    void onLeased(Ticket ticket, int first, int end) {
-        Source.Secret secret = supply.source().secret(ticket);
-        Route route = secret == null ? null : uplink.knownRoute(ticket.holder(), secret.provenAddress());
-        if (secret == null || route == null || !route.isInUse(env.nowUs())) {
-            return;
-        }
-        long transfer = route.nextTransfer;
-        route.nextTransfer = 0;
-        if (transfer != 0 && !byTransfer.containsKey(transfer)) {
-            var ask = new SourceEnd.Ask(ticket.withSecret(secret.key()), first, end, secret.provenAddress());
-            add(transfer, SourceEnd.ahead(ask, transfer), secret.provenAddress())
-                    .start();
-        }
     }
 
     void onWake() {
@@ -99,9 +83,8 @@ final class Uploads {
         uplink.pump();
     }
 
-    /** @param ahead what was started under this transfer's name, perhaps for another lease than the holder used it for */
-    private void onOpen(Packet packet, long from, @Nullable Upload ahead) {
-        SourceEnd keys = SourceEnd.accept(packet, supply.source());
+    private void onOpen(Packet packet, long from) {
+SourceEnd keys = SourceEnd.accept(packet, supply.source());
         if (keys == null) {
             return;
         }
@@ -109,18 +92,8 @@ final class Uploads {
             challenge(keys, packet, from);
             return;
         }
-        Upload upload = ahead;
-        if (upload == null || !upload.keys.ask().equals(keys.ask())) {
-            if (upload != null) {
-                upload.end(Kind.END, Proof.NONE);
-            }
-            upload = add(packet.transfer(), keys, from);
-        } else if (upload.keys.read(packet) == null) {
-            return;
-        }
-        upload.route().nextTransfer = keys.nextTransfer();
-        upload.onHeard();
-    }
+        add(packet.transfer(), keys, from).open();
+}
 
     private Upload add(long transfer, SourceEnd keys, long address) {
         if (byTransfer.size() >= MOST_KEPT) {

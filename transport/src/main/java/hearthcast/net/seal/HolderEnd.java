@@ -13,19 +13,19 @@ public final class HolderEnd {
     private final Sealer sealer;
     private final int first;
     private final int end;
-    private final long nextSalt;
+    
     private Window seen = new Window();
     private long token;
 
     /** Null until a source has taken the transfer up. Until then it keeps no state, and each answer has a new salt. */
     private @Nullable SecretKey sourceKey;
 
-    public HolderEnd(Ticket ticket, int first, int end, Salts salts) {
+    public HolderEnd(Ticket ticket, int first, int end) {
         this.first = first;
         this.end = end;
         this.ticket = ticket;
-        this.sealer = new Sealer(ticket, salts);
-        this.nextSalt = salts.peek();
+        this.sealer = new Sealer(ticket);
+        
     }
 
     public long transfer() {
@@ -63,7 +63,7 @@ public final class HolderEnd {
 
     public DirectBuffer open() {
         return sealer.seal(
-                Kind.OPEN, token, body -> body.put((byte) first).put((byte) end).putLong(nextSalt));
+                Kind.OPEN, token, body -> body.put((byte) first).put((byte) end));
     }
 
     /** See {@link Pull}. */

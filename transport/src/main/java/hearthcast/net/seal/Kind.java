@@ -4,8 +4,8 @@ import hearthcast.core.auth.Ticket;
 
 /** What a packet says. Its place in this list is its code on the wire. */
 public enum Kind {
-    /** The holder shows its ticket, asks for a range of chunks, and names the salt of its next transfer. */
-    OPEN(Ticket.BYTES, 2 + Long.BYTES),
+    /** The holder shows its ticket, and asks for a range of chunks. */
+    OPEN(Ticket.BYTES, 2),
     /** The holder says what has arrived, and how far the source may go. */
     PULL(0, Pull.BYTES),
     /** The holder is done, and hands over its proof. */
@@ -16,12 +16,16 @@ public enum Kind {
     LAST_DATA(0, Integer.BYTES),
     /** The source asks the holder to echo a token from its address. */
     CHALLENGE(0, Long.BYTES),
-    /** The source will not serve this lease. */
+    /** The source will not take this ticket up. */
     REFUSED(0, 0),
-    /** The source has ended the transfer, or heard that the holder did. */
+    /** The source has ended the transfer. */
     END(0, 0),
     /** The source sends what can mend one lost packet of its last few. */
-    PARITY(0, 2 * Integer.BYTES);
+    PARITY(0, 2 * Integer.BYTES),
+/** The source lacks the segment, or cannot read it. */
+MISSING(0, 0),
+/** The source has heard the holder's close, and has its proof. */
+CLOSED(0, 0);
 
     final int clearBytes;
     final int leastBodyBytes;

@@ -28,8 +28,8 @@ final class Sealer {
     private int next;
 
     /** The holder's. */
-    Sealer(Ticket ticket, Salts salts) {
-        this.salt = salts.take();
+    Sealer(Ticket ticket) {
+        this.salt = Keys.newSalt();
         this.ticket = ticket;
         this.transfer = salt;
         this.key = Keys.fromHolder(ticket.secret(), salt);

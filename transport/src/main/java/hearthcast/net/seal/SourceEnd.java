@@ -19,19 +19,13 @@ public final class SourceEnd {
     private final SecretKey holderKey;
     private final Window seen;
     private final Sealer sealer;
-    private final long nextTransfer;
+    
 
-    private SourceEnd(Ask ask, long transfer, SecretKey holderKey, Window seen, long nextTransfer) {
-        this.nextTransfer = nextTransfer;
+    private SourceEnd(Ask ask, long transfer, SecretKey holderKey, Window seen) {
         this.ask = ask;
         this.holderKey = holderKey;
         this.seen = seen;
         this.sealer = new Sealer(ask.ticket, transfer, Chunks.mask(ask.first, ask.end));
-    }
-
-    /** For a transfer that its holder has named but not yet opened. The ticket must have its secret. */
-    public static SourceEnd ahead(Ask ask, long transfer) {
-        return new SourceEnd(ask, transfer, Keys.fromHolder(ask.ticket.secret(), transfer), new Window(), 0);
     }
 
     /** Null unless the packet opens a transfer, with a genuine ticket, under that ticket's secret. */
@@ -52,17 +46,12 @@ public final class SourceEnd {
         }
         Ask ask = new Ask(ticket.withSecret(secret.key()), body.get(), body.get(), secret.provenAddress());
         return ask.first >= 0 && ask.first < ask.end && ask.end <= Chunks.COUNT
-                ? new SourceEnd(ask, packet.transfer(), holderKey, seen, body.getLong())
+                ? new SourceEnd(ask, packet.transfer(), holderKey, seen)
                 : null;
     }
 
     public Ask ask() {
         return ask;
-    }
-
-    /** What the holder will call its next transfer from this source, or 0 if it has not said. */
-    public long nextTransfer() {
-        return nextTransfer;
     }
 
     /** The highest number read. */
@@ -101,7 +90,7 @@ public final class SourceEnd {
         return sealer.seal(Kind.CHALLENGE, sealer.salt(), body -> body.putLong(token));
     }
 
-    /** {@link Kind#REFUSED} or {@link Kind#END}. */
+    /** {@link Kind#REFUSED}, {@link Kind#MISSING}, {@link Kind#CLOSED} or {@link Kind#END}. */
     public DirectBuffer lastWord(Kind kind) {
         return sealer.seal(kind, sealer.salt(), _ -> {});
     }

@@ -4,18 +4,22 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.auth.Plea;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
-import hearthcast.wire.ShareDecoder;
-import hearthcast.wire.WantEncoder;
+import hearthcast.wire.CapacityDecoder;
+import hearthcast.wire.PollEncoder;
 import java.util.LongSummaryStatistics;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 
-/** Stands in for the region's shard. It notes what the origin lends, and issues leases regardless. Thread-safe. */
+/** Stands in for the region's shard. It notes what the origin says it can send, and makes tickets regardless. Thread-safe. */
 final class Desk implements AutoCloseable {
     private static final long WANT_EVERY_US = 100_000;
     private static final long LEASE_US = 5_000_000;
@@ -25,10 +29,9 @@ final class Desk implements AutoCloseable {
     private final long origin;
     private final DatagramSocket socket;
     private final ServerLink link;
-    private final AtomicInteger numbers = new AtomicInteger();
+    private final AtomicLong passes = new AtomicLong();
     private LongSummaryStatistics lent = new LongSummaryStatistics();
-    private volatile long term;
-    private volatile long originAheadUs;
+    
     private volatile boolean lending;
 
     Desk(Keyring keys, long shard, long origin) {
@@ -57,12 +60,11 @@ final class Desk implements AutoCloseable {
 
     Ticket lease(Mac mac, long home, long segment) {
         int epoch = keys.currentEpoch();
-        int number = numbers.getAndIncrement();
-        long expiresUs = Loop.nowUs() + originAheadUs + LEASE_US;
+        long expiresUs = System.currentTimeMillis() * 1_000 + LEASE_US;
+        // A pass of its own for each, since the threads that make tickets keep no order.
+        Pass pass = new Pass(home, epoch, SegmentKey.title(segment), Pass.VIEWER, expiresUs + passes.getAndIncrement() % LEASE_US);
         mac.useHomeKey(keys, epoch, HomeId.ORIGIN);
-        long seal = mac.seal(term, number, home, segment, expiresUs, Ticket.terms(Chunks.COUNT, epoch), 0);
-        return new Ticket(
-                HomeId.ORIGIN, term, number, home, segment, expiresUs, Chunks.COUNT, epoch, 0, seal, mac.secret(seal));
+        return pass.ticket(1, segment, Chunks.COUNT).signed(new Plea(1, Rank.RESCUE, 0, false), mac.use(mac.passKey(pass)), 0);
     }
 
     @Override
@@ -74,19 +76,17 @@ final class Desk implements AutoCloseable {
     private void want() {
         link.sendToServer(
                 origin,
-                link.begin(new WantEncoder())
+                link.begin(new PollEncoder())
                         .origin((short) 0)
                         .shard(socket.address())
-                        .stampUs(Loop.nowUs())
-                        .bytesPerS(0));
+                        .stampUs(Loop.nowUs()));
         loop.after(WANT_EVERY_US, this::want);
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (link.open(datagram, length, from) && link.inbound().type() == ShareDecoder.TEMPLATE_ID) {
-            ShareDecoder share = link.inbound().read(new ShareDecoder());
-            term = share.term();
-            originAheadUs = share.originClockUs() - Loop.nowUs();
+        if (link.open(datagram, length, from) && link.inbound().type() == CapacityDecoder.TEMPLATE_ID) {
+            CapacityDecoder share = link.inbound().read(new CapacityDecoder());
+            
             lent.accept(share.bytesPerS());
             lending = share.bytesPerS() > 0;
         }

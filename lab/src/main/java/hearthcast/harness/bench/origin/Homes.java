@@ -91,7 +91,7 @@ final class Homes implements AutoCloseable {
         }
 
         @Override
-        public void onTurnedAway() {
+        public void onTurnedAway(boolean missing) {
             close();
             trial.onRefused(request);
         }

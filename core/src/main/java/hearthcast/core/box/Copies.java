@@ -1,0 +1,203 @@
+package hearthcast.core.box;
+
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.BeatEncoder;
+import hearthcast.wire.OrderDecoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The runs and channels that a box carries besides its shelves: takes orders, keeps them within its room, and drops idle ones. */
+final class Copies {
+    /** A copy that has had no request for this long may make way. It is four times as long where no shelves stand behind it. */
+    private static final long STALE_US = 30_000_000;
+
+    private static final long TIDY_US = 6_000_000;
+
+    /** Told of what the shard and the guests should hear. */
+    interface Listener {
+        void onHeld(Reel reel);
+
+        void onListChanged();
+
+        /** The rungs of a channel that viewers among the guests would like. */
+        int liked(Reel reel);
+    }
+
+    private final HomeLink link;
+    private final Copier copier;
+    private final Cache cache;
+    private final RunCopy.Store store;
+    private final Listener listener;
+    private final LongSupplier roomBytes;
+    private final List<Copy> copies = new ArrayList<>(0);
+    private long tidyUs;
+    private boolean restored;
+
+    /** @param roomBytes what the shelves leave */
+    Copies(HomeLink link, Copier copier, Cache cache, RunCopy.Store store, Listener listener, LongSupplier roomBytes) {
+        this.link = link;
+        this.copier = copier;
+        this.cache = cache;
+        this.store = store;
+        this.listener = listener;
+        this.roomBytes = roomBytes;
+    }
+
+    @Nullable
+    Copy find(Reel reel) {
+        for (Copy copy : copies) {
+            if (copy.reel.key() == reel.key()) {
+                return copy;
+            }
+        }
+        return null;
+    }
+
+    boolean has(long segment) {
+        Reel reel = copies.isEmpty() ? null : Reel.of(link.directory().catalog(), segment);
+        Copy copy = reel == null ? null : find(reel);
+        return copy != null && copy.has(copy.reel.rung(segment), SegmentKey.sequence(segment));
+    }
+
+    void onOrder(OrderDecoder order) {
+        long now = link.nowUs();
+        Reel reel = Reel.of(link.directory().catalog(), order.segment());
+        int rung = reel == null ? -1 : reel.rung(order.segment());
+        if (reel == null || rung >= Integer.SIZE || reel.end() <= reel.first() || order.stripe() != Chunks.head(order.stripe(), Chunks.COUNT)) {
+            return;
+        }
+        Copy known = find(reel);
+        Copy copy = known != null ? known : reel.isLive() ? new Relay(copier, cache, reel, order.stripe()) : new RunCopy(copier, store, reel);
+        long extraBytes = copy instanceof RunCopy run ? run.bytesWith(rung) - (known == null ? 0 : run.bytesWith(0)) : 0;
+        if (!makeRoom(extraBytes, known == null ? 1 : 0, each -> !each.equals(copy) && isStale(each))) {
+            listener.onListChanged();
+            return;
+        }
+        if (known == null) {
+            copies.add(copy);
+        }
+        copy.root |= order.root() != 0;
+        copy.usedUs = now;
+        copy.onOrder(order, rung, now);
+        copier.home.soon();
+    }
+
+    void onPublished(long segment) {
+        Reel reel = Reel.of(link.directory().catalog(), segment);
+        if (reel != null && find(reel) instanceof Relay relay) {
+            relay.onPublished(SegmentKey.sequence(segment), link.nowUs());
+        }
+    }
+
+    void onLost(long segment) {
+        Reel reel = Reel.of(link.directory().catalog(), segment);
+        if (reel != null && find(reel) instanceof RunCopy copy) {
+            copy.onLost(reel.rung(segment), SegmentKey.sequence(segment));
+        }
+    }
+
+    /** Makes room for more of a shelf. Returns whether there is. */
+    boolean yieldToShelves(long bytes) {
+        return makeRoom(bytes, 0, copy -> copy instanceof RunCopy && link.nowUs() - copy.usedUs > STALE_US);
+    }
+
+    void onWake() {
+        long now = link.nowUs();
+        if (!restored) {
+            restore();
+        }
+        if (now >= tidyUs && !copies.isEmpty()) {
+            tidyUs = now + TIDY_US;
+            List.copyOf(copies).forEach(copy -> tidy(copy, now));
+            makeRoom(0, 0, copy -> copy instanceof RunCopy);
+        }
+        for (Copy copy : copies) {
+            if (copy.tend(now)) {
+                listener.onHeld(copy.reel);
+            }
+        }
+    }
+
+    /** Tells the shard what is carried, and how much more could be. */
+    void write(BeatEncoder beat) {
+        long staleBytes = copies.stream().filter(this::isStale).mapToLong(Copies::bytes).sum();
+        BeatEncoder.CopiesEncoder group = beat.roomBytes(freeBytes() + staleBytes).copiesCount(copies.size());
+        for (Copy copy : copies) {
+            group.next().segment(copy.reel.segment(copy.bestRung(), copy.reel.first())).stripe(copy.stripe).root((short) (copy.root ? 1 : 0));
+        }
+    }
+
+    boolean isEmpty() {
+        return copies.isEmpty();
+    }
+
+    private void restore() {
+        restored = true;
+        for (long first : cache.runs()) {
+            Reel reel = Reel.of(link.directory().catalog(), first);
+            RunCopy copy = reel != null && find(reel) instanceof RunCopy known ? known : null;
+            if (copy == null && reel != null && !reel.isLive() && copies.size() < Sizes.MAX_COPIES) {
+                copy = new RunCopy(copier, store, reel);
+                copies.add(copy);
+            }
+            if (copy != null) {
+                copy.restore(copy.reel.rung(first));
+            } else {
+                cache.saveRun(first, false);
+            }
+        }
+    }
+
+    private void tidy(Copy copy, long nowUs) {
+        boolean published = link.directory().catalog().title(copy.reel.title().id()) instanceof Title title && title.live() == copy.reel.isLive();
+        if (!published || (copy instanceof Relay relay && nowUs - copy.usedUs > relay.idleUs())) {
+            drop(copy);
+        } else if (copy instanceof Relay relay) {
+            int unwanted = relay.unwanted(nowUs);
+            relay.stopCarrying(unwanted == 0 ? 0 : unwanted & ~listener.liked(copy.reel));
+        } else if (copy instanceof RunCopy run && !run.isWhole() && !store.isBare() && nowUs - copy.usedUs > 2 * STALE_US) {
+            drop(copy);
+        }
+    }
+
+    /** Drops the least recently used of these copies until so many more bytes and copies fit. */
+    private boolean makeRoom(long bytes, int count, Predicate<Copy> expendable) {
+        while ((bytes > 0 || !copies.isEmpty()) && freeBytes() < bytes || copies.size() + count > Sizes.MAX_COPIES) {
+            Copy oldest = copies.stream().filter(expendable).min(Comparator.comparingLong(copy -> copy.usedUs)).orElse(null);
+            if (oldest == null) {
+                return bytes == 0 && copies.size() + count <= Sizes.MAX_COPIES;
+            }
+            drop(oldest);
+        }
+        return true;
+    }
+
+    /** Nothing in use is evicted, and in a bare cache never the first copy of a run. */
+    private boolean isStale(Copy copy) {
+        return copy instanceof RunCopy && !(copy.root && store.isBare()) && link.nowUs() - copy.usedUs > STALE_US * (store.isBare() ? 4 : 1);
+    }
+
+    private long freeBytes() {
+        return roomBytes.getAsLong() - copies.stream().mapToLong(Copies::bytes).sum();
+    }
+
+    private static long bytes(Copy copy) {
+        return copy instanceof RunCopy run ? run.bytesWith(0) : 0;
+    }
+
+    private void drop(Copy copy) {
+        copies.remove(copy);
+        copy.drop();
+        listener.onHeld(copy.reel);
+        listener.onListChanged();
+    }
+}

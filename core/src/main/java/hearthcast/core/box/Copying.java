@@ -1,0 +1,73 @@
+package hearthcast.core.box;
+
+import hearthcast.core.Times;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.pool.Download;
+import hearthcast.core.pool.Pool;
+
+/** A download for the box's own cache or for a relay. It is never too late, so it keeps to few sources and is patient. */
+final class Copying extends Download {
+    private static final double LONGEST_RANGE_S = 3.5;
+
+    /** How long boxes that have the segment may be full before the origin is asked, where that is allowed at all. */
+    private static final long PATIENCE_US = 1_250_000;
+
+    final long begunUs;
+
+private final Copier copier;
+    private Rank rank = Rank.BACKGROUND;
+    private long originFromUs = Times.NEVER;
+
+    Copying(Copier copier, Pool pool, int rung, int sequence) {
+        super(copier.home, pool, rung, sequence, 0);
+        this.copier = copier;
+begunUs = home.nowUs();
+    }
+
+    /** @param fromUs when it may first ask an origin */
+    void plan(Rank newRank, long atUs, long fromUs) {
+        rank = newRank;
+        dueUs = atUs;
+        originFromUs = fromUs;
+    }
+
+    /** When it may next ask an origin. */
+    long originUs() {
+        return Math.max(Math.max(originFromUs, originRestsUntilUs()), pool.reel.isLive() ? 0 : home.origins.restsUntilUs());
+    }
+
+    @Override
+    protected Rank rank(long nowUs) {
+        return rank;
+    }
+
+    @Override
+    protected double spanS(long nowUs) {
+        return pool.reel.isLive() ? horizonS(nowUs) : LONGEST_RANGE_S;
+    }
+
+    @Override
+    protected double horizonS(long nowUs) {
+        return pool.reel.isLive() ? 0.6e-6 * (double) (dueUs - nowUs) : Double.POSITIVE_INFINITY;
+    }
+
+    @Override
+    protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
+        if (nowUs < originUs() || rangesAtOrigin() > 0) {
+            return false;
+        } else if (pool.reel.isLive()) {
+            return holders() == 0 || (!boxAtHand && waitedUs > PATIENCE_US);
+        }
+        return !boxAtHand
+                && !copier.isAtOrigin()
+                && !pool.isConnecting()
+                && (holders() == 0 || (rung == 0 && rank != Rank.BACKGROUND && waitedUs > PATIENCE_US));
+    }
+
+    @Override
+    protected void onStuck(long waitedUs, long nowUs) {
+        if (rank.isAbove(Rank.SOON) && holders() > 0 && waitedUs > Math.max(PATIENCE_US, (dueUs - nowUs) / 3)) {
+            pool.onShort();
+        }
+    }
+}

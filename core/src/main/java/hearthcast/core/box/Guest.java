@@ -1,0 +1,202 @@
+package hearthcast.core.box;
+
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Run;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.HaveEncoder;
+import hearthcast.wire.PunchEncoder;
+import hearthcast.wire.Stage;
+import org.jspecify.annotations.Nullable;
+
+/** A grant that the box has heard of: the way to its holder, what the holder wants, and what it has used. */
+final class Guest {
+    /** With the answer, the punches of a full list stay within three times the ask, as QUIC requires (RFC 9000, 8.1). */
+    private static final int PUNCHES = 3;
+
+    /** A rank above {@link Rank#COPY} is believed for so many segments at once, and then at this share of the rung's rate. */
+    private static final double URGENT_SEGMENTS = 2;
+
+    private static final double URGENT_RATE = K.d("urgentRate", 1);
+
+    final Grant grant;
+    final Key key;
+    final Reel reel;
+
+    Stage stage = Stage.COMING;
+    int rungs;
+    int sequence;
+    int leases;
+
+    private final HomeLink link;
+    private long address;
+    private long alternate;
+    private boolean proven;
+    private boolean greeted;
+    private long stampUs = Long.MIN_VALUE;
+    private int serial;
+    private int haves;
+    private int punches = PUNCHES;
+    private long punchUs = Times.NEVER;
+    private long sentUs;
+    private long urgentPaidUs = Times.LONG_AGO;
+
+    Guest(HomeLink link, Grant grant, Key key, Reel reel) {
+        this.link = link;
+        this.grant = grant;
+        this.key = key;
+        this.reel = reel;
+    }
+
+    boolean isForCopy() {
+        return Run.isForCopy(grant.mint());
+    }
+
+    /** Whether its address has echoed a token, and so may be sent what it has not asked for. */
+    boolean isProven() {
+        return proven;
+    }
+
+    /** When the box may forget it: never before its time to start, so that no grant is admitted twice. */
+    long overUs() {
+        long startedUs = grant.startByUs() + 1;
+        return stage == Stage.LEFT ? startedUs : greeted ? grant.endUs() : startedUs + Sizes.GRANT_START_US;
+    }
+
+    /** Starts punching. These few small datagrams are all that an address gets before it has sent anything. */
+    void introduce(long holder, long otherwise) {
+        address = holder;
+        alternate = otherwise;
+        punches = 0;
+        punchUs = link.nowUs() + Punching.OPENING_US;
+        link.openTo(address);
+        if (alternate != 0) {
+            link.openTo(alternate);
+        }
+    }
+
+    /** Sends what is due, and returns when it next has to. */
+    long onWake(long nowUs, Runnable ifUnanswered) {
+        if (nowUs >= punchUs && punches == PUNCHES) {
+            punchUs = Times.NEVER;
+            ifUnanswered.run();
+        } else if (nowUs >= punchUs) {
+            punch(address);
+            punch(alternate);
+            punchUs = nowUs + (Punching.OPENING_US << (2 + 2 * punches++));
+        } else if (greeted && nowUs - sentUs >= Sizes.KEEP_OPEN_US && stage != Stage.LEFT) {
+            sentUs = nowUs;
+            link.openTo(address);
+        }
+        return Math.min(punchUs, greeted && stage != Stage.LEFT ? sentUs + Sizes.KEEP_OPEN_US : Times.NEVER);
+    }
+
+    /** Returns false for a greeting that is older than one seen before, or a copy of it. */
+    boolean accept(GreetDecoder greet, long from) {
+        if (greet.stampUs() <= stampUs || greet.stageRaw() > Stage.LEFT.value()) {
+            return false;
+        }
+        stampUs = greet.stampUs();
+        moveTo(from);
+        proven |= greet.token() == token(from);
+        stage = greet.stage();
+        rungs = greet.rungs();
+        sequence = greet.sequence();
+        return true;
+    }
+
+    /** The address whose token the ticket is signed with, or 0. */
+    long signedFrom(Ticket ticket) {
+        if (isSigned(ticket, address)) {
+            return address;
+        }
+        return isSigned(ticket, alternate) ? alternate : 0;
+    }
+
+    /** Takes a genuine ticket, and returns false if it has been seen before. */
+    boolean accept(Ticket ticket, long signedFrom) {
+        if (ticket.plea().serial() <= serial) {
+            return false;
+        }
+        serial = ticket.plea().serial();
+        moveTo(signedFrom);
+        proven = true;
+        sentUs = link.nowUs();
+        return true;
+    }
+
+    /** The rank that the box gives a plea for this share of a segment. */
+    Rank believe(Rank claimed, int rung, long nowUs) {
+        if (urgentPaidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs()) && !isForCopy()) {
+            return claimed.atMost(Rank.SOON);
+        }
+        return claimed.atMost(rung == 0 ? Rank.RESCUE : isForCopy() ? Rank.COPY : Rank.NEEDED);
+    }
+
+    /** An upload of this rank has sent so much. */
+    void charge(Rank rank, int rung, int bytes, long nowUs) {
+        if (rank.isAbove(Rank.SOON)) {
+            urgentPaidUs = Math.max(urgentPaidUs, nowUs) + (long) (1e6 * bytes / (URGENT_RATE * reel.bytesPerS(rung)));
+        }
+    }
+
+    /** @param held null if the grant is over, or the box has nothing for it */
+    void tell(@Nullable Held held, int viewers) {
+        sentUs = link.nowUs();
+        HaveEncoder have = link.begin(new HaveEncoder())
+                .box(grant.box())
+                .term(grant.term())
+                .grant(grant.number())
+                .token(token(address))
+                .serial(held == null ? Integer.MAX_VALUE : haves++)
+                .stampUs(stampUs)
+                .leases((short) leases)
+                .stripe(held == null ? 0 : held.stripe())
+                .viewers((short) Math.min(viewers, Byte.MAX_VALUE))
+                .first(held == null ? 0 : held.first());
+        int count = held == null ? 0 : reel.top() + 1;
+        HaveEncoder.RungsEncoder group = have.rungsCount(count);
+        for (int rung = 0; held != null && rung < count; rung++) {
+            group.next().segments(rung <= reel.rung(grant.segment()) ? held.segments()[rung] : 0);
+        }
+        link.sendToPeer(address, grant.holder(), key, have, 0);
+    }
+
+    private void moveTo(long from) {
+        if (from != address) {
+            alternate = address;
+            address = from;
+            proven = false;
+        }
+        greeted = true;
+        punchUs = Times.NEVER;
+    }
+
+    private boolean isSigned(Ticket ticket, long from) {
+        if (from == 0) {
+            return false;
+        }
+        long token = token(from);
+        return ticket.isSigned(link.mac(key), token);
+    }
+
+    private long token(long to) {
+        return link.mac().cookie(grant.holder(), to, grant.startByUs());
+    }
+
+    private void punch(long to) {
+        if (to != 0) {
+            long token = token(to);
+            PunchEncoder punch = link.begin(new PunchEncoder()).box(grant.box()).term(grant.term());
+            link.sendToPeer(to, grant.holder(), key, punch.grant(grant.number()).token(token), 0);
+        }
+    }
+}

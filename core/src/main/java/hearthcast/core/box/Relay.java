@@ -1,0 +1,171 @@
+package hearthcast.core.box;
+
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.pool.Edge;
+import hearthcast.core.pool.Pool;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.wire.OrderDecoder;
+
+/**
+ * Passes on one stripe of a channel, from memory, so that it never wears the flash. It carries the lowest rung, and the
+ * others for as long as its guests like or take them.
+ */
+final class Relay extends Copy {
+    /** The most segments that it keeps of a rung, and the most bytes of them all. */
+    private static final int MOST_KEPT = 24;
+
+    private static final int USUALLY_KEPT = 8;
+private static final double MOST_BYTES = 24 << 20;
+
+/** A relay's segment is due this soon, which sets how long it stays with a slow source. */
+    private static final long DUE_US = 2_500_000;
+
+    /** It waits about this long after a segment is published before it asks an origin: half as long for the lowest rung. */
+    private static final long PATIENCE_US = (long) K.d("relayPatience", 2_000_000);
+
+    /** A root is told of each segment. Failing that, it asks this long after one should have come. */
+    private static final long GRACE_US = 200_000;
+
+    private final Cache cache;
+    private final long[] wantedUs;
+    private final double patience;
+
+    /** How far behind the edge its viewers are. */
+    private int behind;
+
+    private int next = -1;
+
+    Relay(Copier copier, Cache cache, Reel reel, int stripe) {
+        super(copier, reel, stripe);
+        this.cache = cache;
+        wantedUs = new long[held.length];
+        patience = copier.home.random().nextDouble(0.5, 1.5);
+    }
+
+    /** For how long it goes on without a request. */
+    long idleUs() {
+        return Math.max(30_000_000, 7 * reel.periodUs());
+    }
+
+    @Override
+    void onOrder(OrderDecoder order, int rung, long nowUs) {
+        pool().edge.onPublished(order.liveEdge(), nowUs - order.edgeAgeUs());
+        if (next < 0) {
+            next = SegmentKey.sequence(order.segment());
+            first = Math.max(0, next - MOST_KEPT / 2);
+        }
+        onWanted(1 << rung, SegmentKey.sequence(order.segment()), nowUs);
+    }
+
+    void onPublished(int sequence, long nowUs) {
+        if (sequence > pool().edge.sequence()) {
+            pool().edge.onPublished(sequence, nowUs);
+            copier.home.soon();
+        }
+    }
+
+    /** A guest would like these rungs, from this segment on. */
+    void onWanted(int liked, int sequence, long nowUs) {
+        for (int rung = 0; rung < held.length; rung++) {
+            wantedUs[rung] = (liked >>> rung & 1) != 0 ? nowUs : wantedUs[rung];
+        }
+        int before = rungs;
+        rungs |= liked & Chunks.mask(0, Math.min(Integer.SIZE, held.length));
+        int back = pool().edge.sequence() - sequence;
+        if (before != rungs || (back > behind && back < most())) {
+            behind = back < most() ? Math.max(behind, back) : behind;
+            next = Math.max(first, Math.min(next, pool().edge.sequence() - behind));
+            copier.home.soon();
+        }
+    }
+
+    void onUsed(int rung, long nowUs) {
+        wantedUs[rung] = nowUs;
+    }
+
+    /** The rungs that have not been wanted for a while. */
+    int unwanted(long nowUs) {
+        int unwanted = 0;
+        for (int rung = 1; rung < held.length; rung++) {
+            unwanted |= nowUs - wantedUs[rung] > idleUs() ? 1 << rung : 0;
+        }
+        return unwanted & rungs;
+    }
+
+    void stopCarrying(int unwanted) {
+        rungs &= ~unwanted;
+    }
+
+    @Override
+    boolean tend(long nowUs) {
+        Pool pool = pool();
+        Edge edge = pool.edge;
+        boolean news = collect(this::store, nowUs);
+        pool.like(rungs);
+        pool.expect(Math.max(0, edge.sequence() - behind), nowUs, Times.NEVER);
+        slide(edge.sequence() + 1 - kept());
+        // Beyond the newest that is known, it expects only as many as the clock suggests, and few of those.
+        for (; next <= edge.sequence() || (next <= edge.sequence() + 2 && edge.publishedUs(next) <= nowUs); next++) {
+            for (int rung = 0; rung < held.length; rung++) {
+                if ((rungs >>> rung & 1) != 0 && !has(rung, next) && coming(rung, next) == null) {
+                    start(rung, next);
+                }
+            }
+        }
+        if (edge.sequence() >= 0 && edge.publishedUs(next) > nowUs) {
+            copier.home.alarm.wakeAt(edge.publishedUs(next));
+        }
+        for (int at = coming.size() - 1; at >= 0; at--) {
+            Copying download = coming.get(at);
+            boolean lowest = download.rung == 0;
+            if (download.sequence < Math.max(first, edge.sequence() - behind - (lowest ? 3 : 1))) {
+                copier.stop(coming.remove(at));
+                continue;
+            }
+            long waitUs = root ? (download.sequence > edge.sequence() ? GRACE_US : 0) : (long) (patience * PATIENCE_US) / (lowest ? 2 : 1);
+            long sinceUs = Math.max(edge.publishedUs(download.sequence), download.begunUs);
+            long dueUs = nowUs + DUE_US + (lowest ? 0 : 1_000) + download.sequence - first;
+            download.plan(lowest ? Rank.RESCUE : Rank.COPY, dueUs, sinceUs + waitUs);
+        }
+        fedUs = coming.isEmpty() ? nowUs : fedUs;
+        pool.setStarved(nowUs - fedUs > PATIENCE_US);
+        return news;
+    }
+
+    @Override
+    protected void discard(int rung, int sequence) {
+        cache.unrelay(reel.segment(rung, sequence), Chunks.first(reel.chunks(rung, stripe)));
+    }
+
+    private void store(Copying download, Segment part) {
+        cache.relay(download.segment, Chunks.first(download.wanted()), Chunks.rangeEnd(download.wanted()), part);
+    }
+
+    private int kept() {
+return Math.min(most(), Math.max(USUALLY_KEPT, behind + 4));
+}
+
+private int most() {
+        double bytes = 0;
+        for (int rung = 0; rung < held.length; rung++) {
+            bytes += (rungs >>> rung & 1) * Chunks.bytes((int) reel.bytes(rung), reel.chunks(rung, stripe));
+        }
+        return Math.clamp((long) (MOST_BYTES / bytes), 3, MOST_KEPT);
+    }
+
+    /** Forgets the segments before this one. */
+    private void slide(int newFirst) {
+        int by = newFirst - first;
+        for (int rung = 0; rung < held.length && by > 0; rung++) {
+            forget(rung, by >= Integer.SIZE ? -1 : Chunks.mask(0, by));
+            held[rung] = by >= Integer.SIZE ? 0 : held[rung] >>> by;
+        }
+        first = Math.max(first, newFirst);
+        next = Math.max(next, first);
+    }
+}

@@ -1,0 +1,110 @@
+package hearthcast.core.box;
+
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.pool.Pools;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.wire.HomeLink;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** All that a box holds or is getting: its shelves, the cell that it is filling, and its copies. They share one cache. */
+final class Stock implements RunCopy.Store {
+    /** Shelves and copies may fill this much of the cache. The rest allows for segments that are larger than their mean. */
+    private static final double CACHE_SHARE = 0.99;
+
+    final Shelves shelves;
+    final Filler filler;
+    final Copies copies;
+
+    private final Cache cache;
+    private final Copier copier;
+
+    Stock(HomeLink link, Pools pools, Membership membership, Cache cache, LongSupplier cacheBytes, Copies.Listener listener) {
+        this.cache = cache;
+        copier = new Copier(link, pools);
+        shelves = new Shelves(link, membership, cache, cacheBytes);
+        filler = new Filler(link, copier, shelves, this);
+        LongSupplier roomBytes = () -> (long) ((double) cacheBytes.getAsLong() * CACHE_SHARE) - shelves.usedBytes() - filler.reservedBytes();
+        copies = new Copies(link, copier, cache, this, listener, roomBytes);
+    }
+
+    /** Null if it has nothing of the reel, and is not copying it. */
+    @Nullable
+    Held held(Reel reel) {
+        Copy copy = copies.find(reel);
+        Held held = copy != null ? copy.held() : new Held(-1, reel.first(), new int[reel.top() + 1]);
+        boolean any = copy != null;
+        for (int rung = 0; rung <= reel.top() && rung < held.segments().length && !reel.isLive(); rung++) {
+            if ((shelves.cells(Shelf.of(reel.key())) & reel.cell(rung)) != 0) {
+                held.segments()[rung] = -1;
+                any = true;
+            }
+        }
+        return any && held.segments().length == reel.top() + 1 ? held : null;
+    }
+
+    /** The chunks of this segment that it can send. */
+    int chunks(Reel reel, long segment) {
+        Copy copy = copies.find(reel);
+        int rung = copy == null ? -1 : copy.reel.rung(segment);
+        return copy != null && copy.has(rung, SegmentKey.sequence(segment)) ? copy.reel.chunks(rung, copy.stripe) : isShelved(segment) ? -1 : 0;
+    }
+
+    boolean has(long segment) {
+        return isShelved(segment) || copies.has(segment) || filler.has(segment);
+    }
+
+    boolean yieldToShelves(long bytes) {
+        return copies.yieldToShelves(bytes);
+    }
+
+    void onLost(long segment) {
+        copies.onLost(segment);
+        filler.onLost(segment);
+        shelves.onLost(segment);
+    }
+
+    void onWake() {
+        copier.review();
+        copies.onWake();
+        filler.onWake();
+        copier.dial();
+    }
+
+    @Override
+    public boolean isShelved(long segment) {
+        return shelves.holds(segment);
+    }
+
+    @Override
+    public boolean isBare() {
+        return shelves.usedBytes() == 0;
+    }
+
+    @Override
+    public boolean isBusy() {
+        return cache.isBusy();
+    }
+
+    @Override
+    public void put(long segment, Segment content) {
+        if (!isShelved(segment)) {
+            cache.put(segment, content);
+        }
+    }
+
+    /** Deletes the segment, unless another part still counts on it. */
+    @Override
+    public void release(long segment) {
+        if (!has(segment)) {
+            cache.remove(segment);
+        }
+    }
+
+    @Override
+    public void saveRun(long firstSegment, boolean kept) {
+        cache.saveRun(firstSegment, kept);
+    }
+}

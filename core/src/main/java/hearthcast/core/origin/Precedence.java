@@ -1,0 +1,143 @@
+package hearthcast.core.origin;
+
+import hearthcast.core.auth.HomeId;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.guard.RateCounter;
+import hearthcast.core.transfer.Chunks;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rank of a transfer at an origin. The first copy of anything serves a crowd, so that of a lowest rung outranks
+ * viewers; further copies could have come from it, and rank low. A viewer's word is believed within an allowance.
+ */
+final class Precedence {
+    /** From the least. */
+    enum Level {
+        IDLE,
+        UPPER_SOON,
+        LOWEST_SOON,
+        UPPER_SEED,
+        LOWEST_SEED,
+        PROMISED,
+        LIVE_ROOT,
+        RESCUE,
+        FIRST_HERE,
+        FIRST
+    }
+
+    /** Copies of a segment are counted for this long. */
+    private static final long COUNTED_US = 60_000_000;
+
+    /** A root that was sent a stripe this long ago would have passed it on by now, so another may take its place. */
+    private static final long PASSED_ON_US = 700_000;
+
+    private static final int MOST_TRIES = 3;
+
+    /** In each window, a home's urgent transfers may have so many times its length to play. */
+    private static final int WINDOW_MS = 8_000;
+
+    private static final int URGENT_TIMES = 3;
+    private static final int UNIT_MS = 16;
+    private static final long DUE_NOW_US = 4_500_000;
+
+    private record Part(long segment, int stripe) {}
+
+    /** How often one shard's boxes have been sent a part, and when last. */
+    private static final class Sent {
+        int count;
+        long atUs;
+    }
+
+    private static final class Copies {
+        final Map<Integer, Sent> byPlace = new HashMap<>(2);
+        final long sinceUs;
+        int count;
+
+        Copies(long nowUs) {
+            sinceUs = nowUs;
+        }
+    }
+
+    private final Directory directory;
+    private final SequencedMap<Part, Copies> copies = new LinkedHashMap<>();
+    private final RateCounter urgentByHome = new RateCounter(WINDOW_MS * 1_000L);
+
+    Precedence(Directory directory) {
+        this.directory = directory;
+    }
+
+    Level of(Ticket ticket, Reel reel, int first, long nowUs) {
+        Pass pass = Pass.behind(ticket);
+        boolean lowest = reel.rung(ticket.segment()) == 0;
+        Rank claimed = ticket.plea().rank();
+        if (pass.isForCopy()) {
+            return ofCopy(pass, claimed, lowest, reel, copies.get(part(ticket, reel, first)), nowUs);
+        } else if (claimed.isAbove(Rank.SOON) && urgentByHome.count(ticket.holder(), 0, nowUs) <= URGENT_TIMES * WINDOW_MS / UNIT_MS) {
+            return claimed == Rank.RESCUE && lowest ? Level.RESCUE : ticket.plea().dueUs() > DUE_NOW_US ? Level.LOWEST_SEED : Level.PROMISED;
+        }
+        return Rank.SOON.isAbove(claimed) ? Level.IDLE : lowest ? Level.LOWEST_SOON : Level.UPPER_SOON;
+    }
+
+    /** Counts a transfer that was taken up, and returns what undoes that if it is cut off. */
+    Runnable onTaken(Ticket ticket, Reel reel, int first, long nowUs) {
+        Pass pass = Pass.behind(ticket);
+        if (!pass.isForCopy()) {
+            long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
+            urgentByHome.count(ticket.holder(), ticket.plea().rank().isAbove(Rank.SOON) ? (int) (playingMs / UNIT_MS) : 0, nowUs);
+            return () -> {};
+        }
+        while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
+            copies.pollFirstEntry();
+        }
+        Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));
+        Sent here = all.byPlace.computeIfAbsent(place(pass, reel), _ -> new Sent());
+        all.count++;
+        here.count++;
+        here.atUs = nowUs;
+        return () -> {
+            all.count--;
+            here.count--;
+        };
+    }
+
+    private Level ofCopy(Pass pass, Rank claimed, boolean lowest, Reel reel, @Nullable Copies made, long nowUs) {
+        Sent here = made == null ? null : made.byPlace.get(place(pass, reel));
+        int sent = here == null ? 0 : here.count;
+        boolean first = made == null || made.count == 0;
+        boolean awaited = lowest && claimed == Rank.RESCUE;
+        List<Region> regions = directory.topology().regions();
+        int region = HomeId.region(pass.holder());
+        boolean cutOff = region < regions.size() && regions.get(region).inboundBytesPerS() == 0;
+        if (reel.isLive()) {
+            boolean retry = here != null && sent > 0 && sent < MOST_TRIES && nowUs - here.atUs > PASSED_ON_US;
+            if (first || retry || sent == 0) {
+                return awaited ? (first ? Level.FIRST : Level.FIRST_HERE) : first || retry || cutOff ? Level.LIVE_ROOT : Level.LOWEST_SEED;
+            }
+            return !lowest ? Level.LOWEST_SOON : sent < 2 ? Level.RESCUE : Level.LOWEST_SEED;
+        } else if (!first && !(sent == 0 && cutOff)) {
+            return awaited ? Level.LOWEST_SEED : Level.IDLE;
+        } else if (lowest) {
+            return awaited && first ? Level.FIRST : awaited || pass.isCold() ? Level.FIRST_HERE : Level.LOWEST_SEED;
+        }
+        return claimed == Rank.BACKGROUND ? Level.IDLE : Level.UPPER_SEED;
+    }
+
+    private static Part part(Ticket ticket, Reel reel, int first) {
+        return new Part(ticket.segment(), reel.isLive() ? first * Reel.STRIPES / Chunks.COUNT : 0);
+    }
+
+    /** Each shard's relays feed each other, and so do a whole region's copies. */
+    private static int place(Pass pass, Reel reel) {
+        return reel.isLive() ? pass.shard() : HomeId.region(pass.holder());
+    }
+}

@@ -1,0 +1,123 @@
+package hearthcast.core.origin;
+
+import hearthcast.core.Counters;
+import hearthcast.core.K;
+import hearthcast.core.transfer.Honoured;
+import hearthcast.core.transfer.Source;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * An origin's short queue, in which a higher level cuts off a lower. The transport sends oldest first, so the queue is
+ * reckoned to drain at the origin's rate. This only decides who waits: the cap is kept by the {@link EgressLimiter}.
+ */
+final class Sendings {
+    /** The highest level waits this long at most, and each lower one a step less. Its holder can then still try elsewhere. */
+    private static final double LONGEST_WAIT_S = K.d("originWait", 0.4);
+
+    /** No transfer holds a connection for longer. */
+    private static final long LONGEST_US = 15_000_000;
+
+    private static final Precedence.Level[] LEVELS = Precedence.Level.values();
+
+    private final Counters<OriginCounter> counters;
+    private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
+    private final List<SequencedSet<Sending>> byLevel = new ArrayList<>();
+    private final double[] backlogBytes = new double[LEVELS.length];
+    private final SequencedSet<Sending> open = new LinkedHashSet<>();
+    private long drainedUs;
+
+    Sendings(Counters<OriginCounter> counters) {
+        this.counters = counters;
+        for (int level = 0; level < LEVELS.length; level++) {
+            byLevel.add(new LinkedHashSet<>());
+        }
+    }
+
+    /** Makes room for a transfer at this level, or returns false if it would wait too long. */
+    boolean admit(Precedence.Level level, long bytesPerS, long nowUs) {
+        drain(bytesPerS, nowUs);
+        double mostBytes = (double) bytesPerS * LONGEST_WAIT_S;
+        if (bytesPerS == 0 || backlogFrom(level.ordinal()) > mostBytes * (level.ordinal() + 1) / LEVELS.length) {
+            return false;
+        }
+        for (int lower = 0; lower < level.ordinal(); lower++) {
+            while (!byLevel.get(lower).isEmpty() && backlogFrom(0) > mostBytes) {
+                cutOff(byLevel.get(lower).getLast());
+            }
+        }
+        return true;
+    }
+
+    Source.Upload add(Precedence.Level level, double bytes, Runnable cutOff, long nowUs) {
+        Sending sending = new Sending(level.ordinal(), bytes, cutOff, nowUs);
+        waiting.add(sending);
+        byLevel.get(sending.level).add(sending);
+        open.add(sending);
+        backlogBytes[sending.level] += bytes;
+        return sending;
+    }
+
+    void onTick(long bytesPerS, long nowUs) {
+        drain(bytesPerS, nowUs);
+        while (!open.isEmpty() && nowUs - open.getFirst().sinceUs >= LONGEST_US) {
+            cutOff(open.getFirst());
+        }
+    }
+
+    private void drain(long bytesPerS, long nowUs) {
+        double sent = (double) (nowUs - drainedUs) * (double) bytesPerS / 1e6;
+        drainedUs = nowUs;
+        while (!waiting.isEmpty() && waiting.element().leftBytes <= sent) {
+            sent -= waiting.element().leftBytes;
+            waiting.remove().leave();
+        }
+        if (!waiting.isEmpty()) {
+            waiting.element().leftBytes -= sent;
+            backlogBytes[waiting.element().level] -= sent;
+        }
+    }
+
+    private double backlogFrom(int level) {
+        double bytes = 0;
+        for (int each = level; each < LEVELS.length; each++) {
+            bytes += byLevel.get(each).isEmpty() ? 0 : backlogBytes[each];
+        }
+        return bytes;
+    }
+
+    private void cutOff(Sending sending) {
+        if (sending.cutOff()) {
+            counters.increment(OriginCounter.UPLOADS_CUT_OFF);
+        }
+    }
+
+    private final class Sending extends Honoured {
+        final int level;
+        final long sinceUs;
+        double leftBytes;
+
+        Sending(int level, double bytes, Runnable cutOff, long nowUs) {
+            super(cutOff);
+            this.level = level;
+            leftBytes = bytes;
+            sinceUs = nowUs;
+        }
+
+        void leave() {
+            backlogBytes[level] -= leftBytes;
+            leftBytes = 0;
+            byLevel.get(level).remove(this);
+        }
+
+        @Override
+        protected void onEnd() {
+            leave();
+            open.remove(this);
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.HomeCounter;
+import hearthcast.core.K;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.reach.Reach;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.AskEncoder;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.ReportEncoder;
+import hearthcast.wire.ReviewEncoder;
+import hearthcast.wire.StaleDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * A home's conversation with shards: asks out, answers in, reviews back, and what it learns about shards on the way.
+ *
+ * <p>An ask stays open after it is overdue, because a late answer still carries grants. It closes with its first answer,
+ * so a repeated answer does nothing.
+ */
+public final class Asker {
+    private static final int MAX_OPEN_ASKS = 256;
+    private static final int MAX_REMEMBERED = 64;
+    private static final int NUMBERS_PER_MS = 32;
+
+    /** How long a shard that has not answered is asked last. One that others say is down is for longer. */
+    private static final long SUSPECT_US = 8_000_000;
+
+    /** A shard's queue holds about this long before it drops datagrams, so an earlier repeat only adds to it. */
+    private static final long QUEUE_US = 150_000;
+
+    /** Takes an answer, which is valid only during the call. */
+    @FunctionalInterface
+    public interface Listener {
+        void onAnswer(long shard, AnswerDecoder answer);
+    }
+
+    private record Open(long number, long sentUs, long shard, int rendition, Listener listener) {}
+
+    private record Review(Grant grant, long shard, Outcome outcome, float bytesPerS) {}
+
+    private final HomeLink link;
+    private final Reach reach;
+    private final ArrayDeque<Open> open = new ArrayDeque<>(2);
+    private final List<Review> reviews = new ArrayList<>(0);
+    private final SequencedMap<Long, Long> suspectUntilUs = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Integer> edges = new LinkedHashMap<>();
+    private final RoundTrip atHome = new RoundTrip(100_000);
+    private final RoundTrip abroad = new RoundTrip(120_000);
+    private long nextNumber;
+    private long congestedUntilUs;
+
+    public Asker(HomeLink link, Reach reach) {
+        this.link = link;
+        this.reach = reach;
+        this.nextNumber = link.env().wallMs() * NUMBERS_PER_MS;
+    }
+
+    /** An ask for no boxes, to be filled in and then given to {@link #send}. */
+    public AskEncoder begin(long segment) {
+        AskEncoder ask = link.begin(new AskEncoder()).number(nextNumber).segment(segment);
+        ask.chunks(0).count((short) 0).connected((short) 0).neededUs(0).lineBytesPerS(0);
+        ask.flags().clear();
+        reach.write(ask.candidates());
+        return ask;
+    }
+
+    /** @param grants the most that the answer may have */
+    public void send(long shard, AskEncoder ask, long segment, int grants, List<Long> avoid, Listener listener) {
+        long now = link.nowUs();
+        while (!open.isEmpty()
+                && (open.size() >= MAX_OPEN_ASKS || now - open.getFirst().sentUs > Sizes.GRANT_START_US)) {
+            open.removeFirst();
+        }
+        open.addLast(new Open(nextNumber++, now, shard, SegmentKey.rendition(segment), listener));
+        AskEncoder.AvoidEncoder avoided = ask.avoidCount(avoid.size());
+        avoid.forEach(source -> avoided.next().source(source));
+        List<Review> due = reviews.reversed().stream()
+                .filter(review -> review.shard == shard)
+                .limit(Sizes.MAX_REVIEWS)
+                .toList();
+        reviews.removeIf(review -> review.shard == shard);
+        AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
+        due.forEach(review -> write(review, group.next().review()));
+        link.sendPadded(shard, ask, Sizes.answerBytes(grants));
+        link.counters().increment(isAbroad(shard) ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
+    }
+
+    /** @param hurried whether a second ask is worth more than the load that it would add */
+    public long overdueUs(long shard, boolean hurried) {
+        long usualUs = (isAbroad(shard) ? abroad : atHome).overdueUs();
+        return hurried && link.nowUs() >= congestedUntilUs ? usualUs : usualUs + QUEUE_US;
+    }
+
+    public void suspect(long shard) {
+        remember(suspectUntilUs, shard, link.nowUs() + SUSPECT_US);
+    }
+
+    public boolean isSuspect(long shard) {
+        return !suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs();
+    }
+
+    /** The newest segment of a live rendition that any answer has mentioned, or -1. */
+    public int liveEdge(int rendition) {
+        return edges.getOrDefault(rendition, -1);
+    }
+
+    public boolean onMessage(Inbound inbound) {
+        switch (inbound.type()) {
+            case AnswerDecoder.TEMPLATE_ID -> onAnswer(inbound.read(new AnswerDecoder()));
+            case StaleDecoder.TEMPLATE_ID ->
+                nextNumber = Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    String router() { return reach.router().name().substring(0, 3) + (link.env().ownAddresses().size() > 1 ? "+6" : ""); }
+
+ boolean isAbroad(long shard) {
+        return !link.ownRegion().shards().contains(shard);
+    }
+
+    /** Notes what became of a grant. Only wrong bytes are worth a datagram; the rest goes with the next ask of that shard. */
+    void review(Grant grant, long shard, Outcome outcome, double bytesPerS) {
+        Review review = new Review(grant, shard, outcome, (float) bytesPerS);
+        if (outcome == Outcome.CORRUPT) {
+            ReportEncoder report = link.begin(new ReportEncoder());
+            write(review, report.review());
+            link.send(shard, report);
+            return;
+        }
+        if (outcome == Outcome.UNREACHABLE && !isAbroad(shard)) {
+            reach.onUnanswered(shard);
+        }
+        reviews.add(review);
+        if (reviews.size() > 4 * Sizes.MAX_REVIEWS) {
+            reviews.removeFirst();
+        }
+    }
+
+    private void onAnswer(AnswerDecoder answer) {
+        long now = link.nowUs();
+        Open ask = open.stream().filter(one -> one.number == answer.number()).findFirst().orElse(null);
+        if (ask == null) {
+            return;
+        }
+        open.remove(ask);
+        (isAbroad(ask.shard) ? abroad : atHome).sample(now - ask.sentUs);
+        congestedUntilUs = answer.flags().congested() ? now + SUSPECT_US : congestedUntilUs;
+        List<Long> shards = link.ownRegion().shards();
+        for (long down = isAbroad(ask.shard) ? 0 : answer.down(); down != 0; down &= down - 1) {
+            remember(suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 4 * SUSPECT_US);
+        }
+        suspectUntilUs.remove(ask.shard);
+        if (answer.liveEdge() > liveEdge(ask.rendition)) {
+            remember(edges, ask.rendition, answer.liveEdge());
+        }
+        ask.listener.onAnswer(ask.shard, answer);
+    }
+
+    private static void write(Review review, ReviewEncoder into) {
+        into.box(review.grant.box())
+                .grant(review.grant.number())
+                .mint(review.grant.mint())
+                .outcome(review.outcome)
+                .bytesPerS(review.bytesPerS);
+    }
+
+    static <K, V> void remember(SequencedMap<K, V> map, K key, V value) {
+        map.putLast(key, value);
+        if (map.size() > MAX_REMEMBERED) {
+            map.pollFirstEntry();
+        }
+    }
+}

@@ -1,0 +1,446 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.Backoff;
+import hearthcast.core.HomeCounter;
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.transfer.Assembly;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Segment;
+import hearthcast.core.transfer.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One segment on one rung. Chunks that nobody is sending, or that will come late, go to another box of the pool, and
+ * failing that to an origin. A first request, a hedge and a retry are therefore one step, {@link #dial}.
+ *
+ * <p>Subclasses say how much the segment matters, and so how hard to try.
+ */
+public abstract class Download {
+    private static final int MOST_SOURCES = 10;
+
+    /** After so many origins have said so, a segment that no box has does not exist. */
+    private static final int MOST_MISSING = 3;
+
+    public final Pool pool;
+    public final int rung;
+    public final int sequence;
+    public final long segment;
+
+    protected final Pools home;
+    protected long dueUs;
+
+    final Assembly assembly;
+
+    private final int wanted;
+    private final List<Range> ranges = new ArrayList<>(4);
+    private double chunkBytes;
+    private int verified;
+    private int centralBytes;
+    private int dials;
+    private int misses;
+    private int originRefusals;
+    private int originMisses;
+    private boolean leased;
+    private long uncoveredUs = Times.NEVER;
+    private long originRestsUntilUs;
+
+    protected Download(Pools home, Pool pool, int rung, int sequence, long dueUs) {
+        this.home = home;
+        this.pool = pool;
+        this.rung = rung;
+        this.sequence = sequence;
+        this.dueUs = dueUs;
+        segment = pool.reel.segment(rung, sequence);
+        assembly = home.transport.assemble(segment);
+        wanted = pool.reel.chunks(rung, pool.stripe);
+        verified = ~wanted;
+        chunkBytes = pool.reel.bytes(rung) / Chunks.COUNT;
+    }
+
+    /** What it tells sources. */
+    protected abstract Rank rank(long nowUs);
+
+    /** How long a range should take, and so how many boxes share the segment. */
+    protected abstract double spanS(long nowUs);
+
+    /** Chunks that a source will not have sent in this time go to another. */
+    protected abstract double horizonS(long nowUs);
+
+    /** @param waitedUs how long some chunks have had no source that sends */
+    protected abstract boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs);
+
+    /** No box is free, and no origin is asked. */
+    protected abstract void onStuck(long waitedUs, long nowUs);
+
+    /** Whether the home's line has room for another source. */
+    protected boolean mayAddSource(long nowUs) {
+        return true;
+    }
+
+    /** Whether it is so short of time that two sources should race for the same chunks. */
+    protected boolean isPressed(long nowUs) {
+        return false;
+    }
+
+    /** Whether it is behind its plan. */
+    protected boolean isLate() {
+        return false;
+    }
+
+    /** A box has delivered a range, or was full. */
+    protected void onTried(Rank rank, boolean busy) {}
+
+    public final long dueUs() {
+        return dueUs;
+    }
+
+    public final boolean isDone() {
+        return verified == -1;
+    }
+
+    public final boolean isMoving() {
+        return !ranges.isEmpty();
+    }
+
+    /** Whether any source has ever begun to send. */
+    public final boolean wasLeased() {
+        return leased;
+    }
+
+    /** Whether no box has it, and origins say that they do not either. */
+    public final boolean isMissing() {
+        return originMisses >= MOST_MISSING && !isMoving() && holders() == 0;
+    }
+
+    /** How many boxes have the rarest of the chunks that it needs. */
+    public final int holders() {
+        return pool.holders(rung, sequence, ~verified);
+    }
+
+    public final double heldBytes() {
+        return chunkBytes * Integer.bitCount(verified & wanted);
+    }
+
+    public final double missingBytes() {
+        return chunkBytes * Integer.bitCount(~verified);
+    }
+
+    public final int centralBytes() {
+        return centralBytes;
+    }
+
+    /** The chunks that it fetches. */
+    public final int wanted() {
+        return wanted;
+    }
+
+    public final Segment content() {
+        return wanted == -1 ? assembly.segment() : assembly.part(Chunks.first(wanted), Chunks.rangeEnd(wanted));
+    }
+
+    /** What its sources send together. One that has just been asked counts at the speed that it is known for. */
+    public final double expectedBytesPerS() {
+        double sum = 0;
+        for (Range range : ranges) {
+            sum += range.link == null ? range.rate() : range.speed();
+        }
+        return sum;
+    }
+
+    /** When it will be whole at its sources' present speeds, if ever. */
+    public final long etaUs(long nowUs) {
+        int covered = verified;
+        double longestS = 0;
+        double bytesPerS = 0;
+        for (Range range : ranges) {
+            bytesPerS += range.rate();
+            if (range.hasBegun() && (range.chunks() & ~covered) != 0) {
+                covered |= range.chunks();
+                longestS = Math.max(longestS, range.secondsTo(range.end(), chunkBytes));
+            }
+        }
+        if (covered != -1 && bytesPerS == 0) {
+            return Times.NEVER;
+        }
+        double leftS = covered == -1 ? longestS : Math.max(longestS, missingBytes() / bytesPerS);
+        return nowUs + (long) (1e6 * Math.min(leftS, 1e6)) + (covered == -1 ? 0 : 2 * home.roundTripUs());
+    }
+
+    /** Ends every transfer, blaming nobody. */
+    public final void hangUp() {
+        while (!ranges.isEmpty()) {
+            close(ranges.getLast());
+        }
+        uncoveredUs = Times.NEVER;
+    }
+
+    /** Finds sources for the chunks that are not on their way in good time. */
+    public final void dial(long nowUs) {
+        int free = uncovered(nowUs);
+        while (free != 0 && (ranges.isEmpty() || mayAddSource(nowUs))) {
+            uncoveredUs = Math.min(uncoveredUs, nowUs);
+            boolean pressed = isPressed(nowUs) && home.link.tuning().hedging();
+            Link box = choose(free, nowUs);
+            if (mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs) && dialOrigin(free, nowUs)) {
+                if (box != null && pressed) {
+                    originRestsUntilUs = nowUs + 1;
+                } else {
+                    free &= ~Chunks.head(free, Chunks.COUNT);
+                }
+            } else if (box != null) {
+                int most = Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
+                int taken = dialBox(box, free, most, nowUs);
+                free &= ~taken;
+                Link rival = pressed ? choose(taken, nowUs) : null;
+                if (rival != null) {
+                    dialBox(rival, taken, Chunks.COUNT, nowUs);
+                }
+            } else {
+                if (ranges.size() < MOST_SOURCES) {
+                    onStuck(nowUs - uncoveredUs, nowUs);
+                }
+                return;
+            }
+        }
+        int sending = verified;
+        for (Range range : ranges) {
+            sending |= range.hasBegun() ? range.chunks() : 0;
+        }
+        uncoveredUs = sending == -1 || home.line.isFull() ? Times.NEVER : uncoveredUs;
+    }
+
+    /** How often it has bid for a lease. */
+    public final int dials() {
+        return dials;
+    }
+
+    /** How many of its boxes were full or silent. */
+    protected final int misses() {
+        return misses;
+    }
+
+    public final int originRefusals() {
+        return originRefusals;
+    }
+
+    /** When it may next ask an origin. */
+    public final long originRestsUntilUs() {
+        return originRestsUntilUs;
+    }
+
+    public final int rangesAtOrigin() {
+        int count = 0;
+        for (Range range : ranges) {
+            count += range.link == null ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Reads its transfers, and returns how many are sending. */
+    final int sample(long nowUs) {
+        int sending = 0;
+        for (Range range : ranges) {
+            range.sample(nowUs);
+            keep(range);
+            sending += range.rate() > 0 ? 1 : 0;
+        }
+        return sending;
+    }
+
+    /** Drops silent sources, and takes from each what a later one has begun to send. */
+    final void review(long nowUs) {
+        int later = verified;
+        for (int at = ranges.size() - 1; at >= 0; at--) {
+            Range range = ranges.get(at);
+            int next = range.reached();
+            int end = range.end();
+            // The chunk in hand is given up only once it is in.
+            while (end > next && ((end - 1 > next ? later : verified) >>> (end - 1) & 1) != 0) {
+                end--;
+            }
+            if (isOutrun(at, next)) {
+                close(range);
+                home.count(HomeCounter.SOURCES_SLOW);
+                if (range.link != null) {
+                    range.link.onBusy(Rank.RESCUE, true, nowUs + restUs(nowUs));
+                }
+            } else if (end <= next || range.hasExpired(nowUs)) {
+                close(range);
+            } else if (range.isSilent(nowUs)) {
+                onSilent(range);
+            } else {
+                if (end < range.end()) {
+                    home.count(HomeCounter.HEDGES);
+                    range.shorten(end);
+                }
+                later |= range.hasBegun() ? Chunks.mask(next, end) : 0;
+            }
+        }
+    }
+
+    final void onEnd(Range range, Transfer.End how) {
+        long now = home.nowUs();
+        close(range);
+        Link box = range.link;
+        if (box == null) {
+            onOriginEnd(range, how, now);
+        } else if (how == Transfer.End.COMPLETE) {
+            box.busy = 0;
+            onTried(range.rank, false);
+        } else if (how == Transfer.End.CORRUPT) {
+            home.count(HomeCounter.SOURCES_CORRUPT);
+            box.onCorrupt(now + restUs(now));
+            pool.poke();
+        } else if (!range.hasExpired(now)) {
+            boolean turnedAway = how == Transfer.End.TURNED_AWAY;
+            home.count(turnedAway ? HomeCounter.SOURCES_TURNED_AWAY : HomeCounter.SOURCES_BROKEN);
+            misses++;
+            box.onBusy(rank(now), !turnedAway, now + restUs(now));
+            onTried(rank(now), true);
+        }
+    }
+
+    private void onOriginEnd(Range range, Transfer.End how, long nowUs) {
+        if (how == Transfer.End.COMPLETE) {
+            home.origins.onServed();
+            pool.edge.onSeen(sequence, nowUs);
+            return;
+        }
+        boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
+        if (how == Transfer.End.MISSING) {
+            // A live segment may be a moment late, or the stream may have ended.
+            originRestsUntilUs = nowUs + Backoff.jittered(100_000, Math.min(2 * originMisses++, 7), home.random());
+        } else {
+            originRefusals++;
+            originRestsUntilUs = nowUs + (restUs(nowUs) << (home.forCopy && rung > 0 ? Math.min(2, originRefusals / 2) : 0));
+            if (range.rank.isAbove(Rank.COPY) || originRefusals > 2) {
+                home.origins.onTrouble();
+            }
+            if (!pool.reel.isLive()) {
+                home.origins.onRefused(!home.forCopy ? 2_000_000 : range.rank == Rank.RESCUE ? 400_000 : 8_000_000);
+            }
+        }
+        if (!busy && home.origins.onFailed(Objects.requireNonNull(range.access))) {
+            pool.onShort();
+        }
+    }
+
+    private void onSilent(Range range) {
+        close(range);
+        home.count(HomeCounter.SOURCES_SILENT);
+        misses++;
+        if (range.link != null) {
+            home.onSilent(pool, range.link, range.isLeased());
+        } else {
+            home.origins.onTrouble();
+            if (home.origins.onFailed(Objects.requireNonNull(range.access))) {
+                pool.onShort();
+            }
+        }
+    }
+
+    /** Whether an earlier source will send all of this one's chunks sooner. */
+    private boolean isOutrun(int place, int next) {
+        Range range = ranges.get(place);
+        for (Range other : ranges.subList(0, place)) {
+            boolean comparable = range.rate() > 0 || (range.dialledUs == other.dialledUs && range.hasBegun());
+            if (comparable && other.hasBegun() && other.first <= next && other.end() >= range.end()
+                    && other.secondsTo(range.end(), chunkBytes) < range.secondsTo(range.end(), chunkBytes)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The chunks that are not on their way in good time. A source is never blamed for the home's own line. */
+    private int uncovered(long nowUs) {
+        long leftUs = dueUs - nowUs;
+        double horizonS = home.link.tuning().hedging() ? horizonS(nowUs) : Double.POSITIVE_INFINITY;
+        boolean lineIsExcuse = home.line.isKnown() || home.line.seconds(missingBytes()) < 0.5e-6 * (double) leftUs;
+        int covered = verified;
+        for (Range range : ranges) {
+            int end = range.end();
+            if (range.rate() > 0 && !(lineIsExcuse && home.line.limits(range.rate()))) {
+                end = range.first + (int) Math.min(end - range.first, (range.bytes() + range.rate() * horizonS) / chunkBytes);
+            } else if (!range.hasBegun() && range.rank.isAbove(Rank.COPY) && Double.isFinite(horizonS)
+                    && nowUs - range.dialledUs > range.firstByteUs() + leftUs / 4) {
+                end = range.first;
+            }
+            covered |= Chunks.mask(range.first, end);
+        }
+        return ~covered;
+    }
+
+    private @Nullable Link choose(int chunks, long nowUs) {
+        // A box is of use if it can send one chunk in most of the time left, and within a lease.
+        double leastBytesPerS = chunkBytes * 1e6 / Math.clamp((dueUs - nowUs) * 7 / 10, 200_000, 4_000_000);
+        return ranges.size() < MOST_SOURCES ? pool.choose(rung, sequence, chunks, rank(nowUs), leastBytesPerS, nowUs) : null;
+    }
+
+    private int dialBox(Link box, int free, int most, long nowUs) {
+        int chunks = Chunks.head(free & box.offers(rung, sequence), most);
+        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs), isLate());
+        dials++;
+        ranges.add(new Range(home, this, box, null, ticket, chunks));
+        return chunks;
+    }
+
+    private boolean mayTryOrigin(long nowUs) {
+        return nowUs >= originRestsUntilUs && ranges.size() < 2 * MOST_SOURCES && (pool.reel.isLive() || originMisses < MOST_MISSING);
+    }
+
+    private boolean dialOrigin(int free, long nowUs) {
+        Origins.Access access = home.origins.access(pool.reel.title().id());
+        if (access == null) {
+            if (!pool.isNew()) {
+                pool.onShort();
+            }
+            return false;
+        }
+        int chunks = Chunks.head(free, Chunks.COUNT);
+        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs));
+        dials++;
+        ranges.add(new Range(home, this, null, access, ticket, chunks));
+        return true;
+    }
+
+    private void close(Range range) {
+        ranges.remove(range);
+        keep(range);
+        int bytes = range.close();
+        centralBytes += range.link == null ? bytes : 0;
+    }
+
+    /** Segments differ in size, and the first chunk shows this one's. */
+    private void keep(Range range) {
+        leased |= range.isLeased();
+        if (range.reached() > range.first) {
+            verified |= Chunks.mask(range.first, range.reached());
+            chunkBytes = Math.max(1, range.chunkBytes());
+        }
+    }
+
+    private int leftUs(long nowUs) {
+        return Math.clamp(dueUs - nowUs, 0, Integer.MAX_VALUE);
+    }
+
+    /** How long a source that failed is left alone: a tenth of the time that remains. */
+    private long restUs(long nowUs) {
+        return Backoff.spread(Math.clamp((dueUs - nowUs) / REST_DIV, REST_LEAST, 2_000_000), home.random());
+    }
+
+    private static final long REST_DIV = (long) K.d("restDiv", 10);
+    private static final long REST_LEAST = (long) K.d("restLeast", 100_000);
+
+    @Override
+    public String toString() {
+        return SegmentKey.format(segment) + " got " + Integer.bitCount(verified) + " holders " + holders() + " conn " + pool.connected() + " dials " + dials + " misses " + misses + " originRef " + originRefusals + " central " + (int) (centralBytes / chunkBytes) + " ranges " + ranges.stream().map(r -> (r.link == null ? "o" : r.link.far ? "f" : "b") + r.reached() + "-" + r.end() + "@" + (int) (r.rate() / 125)).toList();
+    }
+}

@@ -1,0 +1,42 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.Times;
+
+/** The newest segment of a channel that a home knows of, and so when the next ones are to be expected. */
+public final class Edge {
+    /** A segment reaches most relays this soon after it is published. */
+    private static final long SPREADING_US = 3_000_000;
+
+    private final long periodUs;
+    private int sequence = -1;
+    private long publishedUs;
+
+    Edge(long periodUs) {
+        this.periodUs = periodUs;
+    }
+
+    /** -1 if none is known. */
+    public int sequence() {
+        return sequence;
+    }
+
+    /** When the segment was or should be published. Without an edge, long ago. */
+    public long publishedUs(int other) {
+        return sequence < 0 ? Times.LONG_AGO : publishedUs + (other - sequence) * periodUs;
+    }
+
+    /** A server says so. */
+    public void onPublished(int newest, long atUs) {
+        if (newest >= Math.max(0, sequence)) {
+            sequence = newest;
+            publishedUs = atUs;
+        }
+    }
+
+    /** A source has it. One that claims to be far ahead of the clock is not believed. */
+    void onSeen(int seen, long nowUs) {
+        if (sequence >= 0 && seen > sequence && publishedUs(seen) <= nowUs + periodUs) {
+            onPublished(seen, Math.clamp(publishedUs(seen), nowUs - SPREADING_US, nowUs));
+        }
+    }
+}

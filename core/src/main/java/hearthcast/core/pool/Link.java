@@ -1,0 +1,347 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.HomeCounter;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Plea;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Run;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.reach.Way;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.GreetEncoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.PunchDecoder;
+import hearthcast.wire.Stage;
+import java.util.Arrays;
+
+/** One box of a pool: the grant, the way to it, what it has, and how it has done. */
+final class Link {
+    /** So many greetings go unanswered before the box is given up. */
+    private static final int TRIES = 3;
+
+    /** A box of another region is expected to give this share of its speed. */
+    private static final double FAR_SHARE = 0.5;
+
+    final Grant grant;
+    final boolean far;
+    final long endUs;
+
+    /** Whether a range is on its way from it. A grant has one lease at a time. */
+    boolean inUse;
+
+    int stripe;
+    int viewers;
+    int faults;
+
+    /** How often in a row it was full. */
+    int busy;
+
+    private final Pools home;
+    private final Pool pool;
+    private final Key key;
+    private final long shard;
+    private final Way way;
+    private final double advertisedBytesPerS;
+    private final int[] held;
+    private int first;
+    private long token;
+    private int heardSerial = -1;
+    private int serial;
+    private int leases;
+    private int leasesTaken;
+    private boolean connected;
+    private boolean everConnected;
+    private boolean proven;
+    private boolean reviewed;
+    private int greetings;
+    private long greetUs;
+    private long greetedUs = Times.LONG_AGO;
+    private long echoedUs;
+    private long sentUs;
+    private double bytesPerS;
+    private long measuredUs = Times.LONG_AGO;
+    private long restsUntilUs;
+    private long busyUntilUs;
+    private Rank busyRank = Rank.BACKGROUND;
+
+    Link(Pools home, Pool pool, long shard, Grant grant, AnswerDecoder.GrantsDecoder field) {
+        long now = home.nowUs();
+        this.home = home;
+        this.pool = pool;
+        this.shard = shard;
+        this.grant = grant;
+        key = home.link.mac().wrap(new Key(field.key0(), field.key1()), grant.term(), grant.number(), grant.mint());
+        far = home.asker.isAbroad(shard);
+        way = new Way(Fields.address(field.address()), Fields.address(field.alternate()));
+        endUs = now + grant.lifeUs();
+        advertisedBytesPerS = Math.max(1, field.kilobytesPerS()) * 1e3;
+        first = pool.reel.first();
+        held = new int[pool.reel.top() + 1];
+        Arrays.fill(held, 0, Math.min(held.length, field.shelved()), -1);
+        stripe = field.shelved() > 0 ? -1 : 0;
+        echoedUs = now - 1;
+        sentUs = now;
+        greetUs = now;
+        if (field.open() == 0) {
+            way.forEach(home.link::openTo);
+            greetUs += Punching.OPENING_US;
+        }
+    }
+
+    boolean isConnected() {
+        return connected;
+    }
+
+    /** Whether it has not answered yet, and still may. */
+    boolean isConnecting() {
+        return !everConnected && greetUs != Times.NEVER;
+    }
+
+    /** Whether a new grant on the same box might do better, as after this home's router has given it another port. */
+    boolean isLost() {
+        return everConnected && !connected && greetUs == Times.NEVER;
+    }
+
+    /** Whether its grant will last until then, and has some leases to spare. */
+    boolean lasts(long untilUs) {
+        return untilUs < endUs && leases < Run.leases(grant.mint()) * 7 / 8;
+    }
+
+    boolean isOver(long nowUs) {
+        return !inUse && (nowUs >= endUs || leases >= Run.leases(grant.mint()));
+    }
+
+    /** The chunks of this segment that it can be asked for. */
+    int offers(int rung, int sequence) {
+        int place = sequence - first;
+        boolean has = connected && place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
+        return has ? pool.reel.chunks(rung, stripe) : 0;
+    }
+
+    /** As measured, or else as its like have been. */
+    double bytesPerS() {
+        return measuredUs != Times.LONG_AGO
+                ? bytesPerS
+                : advertisedBytesPerS * Math.min(1, 1.2 * home.neighbours.realShare()) * (far ? FAR_SHARE : 1);
+    }
+
+    /** What it could give all its viewers together. */
+    double capacity() {
+        return Math.max(bytesPerS(), advertisedBytesPerS * home.neighbours.realShare());
+    }
+
+    /** Whether it is worth a try. One that was full is, for a higher rank; one that was too slow, after a while. */
+    boolean isReady(Rank rank, double leastBytesPerS, long nowUs) {
+        return !inUse
+                && !isOver(nowUs)
+                && nowUs >= restsUntilUs
+                && (nowUs >= busyUntilUs || rank.isAbove(busyRank))
+                && (bytesPerS >= leastBytesPerS || nowUs - measuredUs > Neighbours.SPEED_VALID_US);
+    }
+
+    long address() {
+        return way.address();
+    }
+
+    Ticket ticket(long segment, int chunks, Rank rank, int dueUs, boolean late) {
+        sentUs = home.nowUs();
+        Ticket ticket = grant.ticket(leases++, segment, chunks);
+        return ticket.signed(new Plea(++serial, rank, dueUs, late), home.link.mac(key), token);
+    }
+
+    void onSpeed(double measured, long nowUs) {
+        boolean isFirst = measuredUs == Times.LONG_AGO;
+        if (far) {
+            home.neighbours.onFarSpeed(measured, nowUs);
+        } else if (isFirst) {
+            home.neighbours.onFirstSpeed(measured / advertisedBytesPerS);
+        }
+        bytesPerS = isFirst ? measured : (bytesPerS + measured) / 2;
+        measuredUs = nowUs;
+    }
+
+    /** @param leased whether it took the lease up, and then cut it off */
+    void onBusy(Rank rank, boolean leased, long untilUs) {
+        leases = leased ? leases : Math.max(leasesTaken, leases - 1);
+        busy++;
+        busyRank = rank;
+        busyUntilUs = untilUs;
+    }
+
+    void onCorrupt(long untilUs) {
+        faults += 2;
+        restsUntilUs = untilUs;
+        reviewed = false;
+        review(Outcome.CORRUPT);
+    }
+
+    void onSilent(long untilUs) {
+        restsUntilUs = untilUs;
+        bytesPerS *= 0.7;
+    }
+
+    /** It must answer before it is used again. */
+    void doubt() {
+        connected = false;
+        greetings = 0;
+        way.onSilence();
+        greet();
+    }
+
+    /** Takes over what was learned under an earlier grant on the same box. */
+    void inherit(Link earlier) {
+        bytesPerS = earlier.bytesPerS;
+        measuredUs = earlier.measuredUs;
+        faults = earlier.faults;
+    }
+
+    /** Sends what is due, and returns when it next has to. */
+    long tend(long nowUs) {
+        if (nowUs >= greetUs && greetings >= TRIES) {
+            greetUs = Times.NEVER;
+            if (!connected) {
+                home.count(everConnected ? HomeCounter.SOURCES_SILENT : HomeCounter.SOURCES_UNREACHABLE);
+            }
+        } else if (nowUs >= greetUs) {
+            greet();
+            // The shard should hear of it with the ask that this is about to cause.
+            if (!connected && greetings == 2) {
+                review(everConnected ? Outcome.SILENT : Outcome.UNREACHABLE);
+            }
+        } else if (connected && nowUs - sentUs >= Sizes.KEEP_OPEN_US) {
+            sentUs = nowUs;
+            home.link.openTo(way.address());
+        } else if (isLost() && nowUs - sentUs >= Sizes.KEEP_OPEN_US / 2) {
+            send(pool.stage());
+        }
+        return Math.min(greetUs, everConnected ? sentUs + Sizes.KEEP_OPEN_US / (connected ? 1 : 2) : Times.NEVER);
+    }
+
+    /** Tells the box of a change in the pool's wishes, if it is listening. */
+    void update() {
+        if (connected) {
+            greetings = pool.reel.isLive() ? 0 : TRIES - 1;
+            greet();
+        }
+    }
+
+    void leave() {
+        if (connected && pool.stage() == Stage.PLAYING) {
+            send(Stage.LEFT);
+        }
+        if (measuredUs != Times.LONG_AGO) {
+            review(Outcome.DELIVERED);
+        }
+    }
+
+    boolean isSealed(Inbound inbound) {
+        return inbound.isSealed(home.link.mac(key));
+    }
+
+    /** A punch may be a copy, so it only saves the wait for a first answer. */
+    void onPunch(PunchDecoder punch, long from) {
+        if (!everConnected) {
+            token = punch.token();
+            onHeard();
+            if (way.onHeard(from, false) || greetUs == Times.NEVER) {
+                greetings = 0;
+                greet();
+            }
+        } else if (heardSerial < 0 && way.onHeard(from, false)) {
+            greet();
+        }
+    }
+
+    /** Returns false for one that is late or repeated. */
+    boolean onHave(HaveDecoder have, long from) {
+        long now = home.nowUs();
+        if (have.serial() <= heardSerial || have.stampUs() > greetedUs) {
+            return false;
+        }
+        heardSerial = have.serial();
+        boolean isAnswer = have.stampUs() > echoedUs;
+        if (isAnswer) {
+            echoedUs = have.stampUs();
+            greetUs = Times.NEVER;
+            greetings = 0;
+            if (!far) {
+                home.neighbours.onRoundTrip(now - echoedUs);
+            }
+        }
+        way.onHeard(from, isAnswer);
+        proven &= token == have.token();
+        token = have.token();
+        leasesTaken = have.leases();
+        leases = Math.max(leases, leasesTaken);
+        stripe = have.stripe();
+        viewers = have.viewers();
+        first = have.first();
+        int rung = 0;
+        for (HaveDecoder.RungsDecoder field : have.rungs()) {
+            if (rung < held.length) {
+                held[rung++] = field.segments();
+            }
+        }
+        onHeard();
+        // The box sends its news only to an address that has echoed its token.
+        if (!proven && stripe != 0 && held[held.length - 1] != -1) {
+            greet();
+        }
+        return true;
+    }
+
+    /** The newest segment that it has on any rung, or -1. */
+    int newest() {
+        int all = 0;
+        for (int segments : held) {
+            all |= segments;
+        }
+        return all == 0 ? -1 : first + Integer.SIZE - 1 - Integer.numberOfLeadingZeros(all);
+    }
+
+    private void onHeard() {
+        if (!everConnected) {
+            home.count(HomeCounter.SOURCES_CONNECTED);
+        }
+        connected = true;
+        everConnected = true;
+    }
+
+    private void review(Outcome outcome) {
+        if (!reviewed) {
+            reviewed = true;
+            home.asker.review(grant, shard, outcome, bytesPerS);
+        }
+    }
+
+    private void greet() {
+        send(pool.stage());
+        long waitUs = home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
+        greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
+    }
+
+    private void send(Stage stage) {
+        sentUs = home.nowUs();
+        greetedUs = Math.max(sentUs, greetedUs + 1);
+        proven = token != 0;
+        way.forEach(address -> {
+            GreetEncoder greet = home.link.begin(new GreetEncoder())
+                    .holder(grant.holder())
+                    .stampUs(greetedUs)
+                    .token(token)
+                    .stage(stage)
+                    .rungs(pool.rungs())
+                    .sequence(pool.sequence())
+                    .shardIsYoung((short) (home.isShardYoung() ? 1 : 0));
+            Fields.write(grant, greet.permit());
+            home.link.sendToPeer(address, grant.box(), key, greet, Sizes.haveBytes(held.length));
+        });
+    }
+}

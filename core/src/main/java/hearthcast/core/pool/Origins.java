@@ -1,0 +1,102 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.Backoff;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Key;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.auth.Plea;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** A home's passes for origins, and how welcome it has lately been there. */
+public final class Origins {
+    /** After a refusal that mattered, the origin is not counted on for this long. */
+    private static final long WARY_US = 15_000_000;
+
+    /** The origin stands in for boxes only while it has this many times a rung's rate to spare. */
+    private static final double SPARE_TIMES = 3;
+
+    private static final long FIRST_REST_US = 150_000;
+
+    /** @param place the origin's, in the directory */
+    record Access(Pass pass, Key key, int place, long address, long endUs) {}
+
+    private final HomeLink link;
+    private final SequencedMap<Integer, Access> byTitle = new LinkedHashMap<>(2);
+    private int serial;
+    private int refusals;
+    private int failedPlace = -1;
+    private double spareBytesPerS;
+    private long restsUntilUs;
+    private long troubledUs = Times.LONG_AGO;
+
+    Origins(HomeLink link) {
+        this.link = link;
+    }
+
+    /** Whether an origin would stand in for missing boxes at this rate. */
+    public boolean willDo(double bytesPerS) {
+        return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
+    }
+
+    /** Until when whatever can wait should leave the origin alone. */
+    public long restsUntilUs() {
+        return restsUntilUs;
+    }
+
+    @Nullable
+    Access access(int title) {
+        Access access = byTitle.get(title);
+        return access != null && link.nowUs() < access.endUs ? access : null;
+    }
+
+    Ticket ticket(Access access, long segment, int chunks, Rank rank, int dueUs) {
+        serial++;
+        return access.pass.ticket(serial, segment, chunks).signed(new Plea(serial, rank, dueUs, false), link.mac(access.key), 0);
+    }
+
+    /** The place of an origin that the next pass should not be for, or -1. */
+    int failedPlace() {
+        return failedPlace;
+    }
+
+    void onPass(int title, AnswerDecoder.PassDecoder field) {
+        List<Long> origins = link.directory().topology().origins();
+        if (field.origin() < origins.size()) {
+            Pass pass = new Pass(link.me().id(), link.me().epoch(), title, field.standing(), field.expiresUs());
+            Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), title, pass.standing());
+            long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
+            Asker.remember(byTitle, title, new Access(pass, key, field.origin(), origins.get(field.origin()), endUs));
+            spareBytesPerS = field.spareBytesPerS();
+        }
+    }
+
+    void onServed() {
+        refusals = 0;
+        failedPlace = -1;
+    }
+
+    /** @param mostUs the longest rest */
+    void onRefused(long mostUs) {
+        long restUs = Math.min(mostUs, FIRST_REST_US << Math.min(6, refusals++));
+        restsUntilUs = link.nowUs() + Backoff.spread(restUs, link.env().random());
+    }
+
+    /** The origin has failed a fetch that mattered, or everyone is about to turn to it. */
+    void onTrouble() {
+        troubledUs = link.nowUs();
+    }
+
+    /** It is silent, or lacks a segment. Returns whether there is another to ask for. */
+    boolean onFailed(Access access) {
+        failedPlace = access.place;
+        return link.directory().topology().origins().size() > 1;
+    }
+}

@@ -1,0 +1,371 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The boxes that a home has grants on for one reel, and what they have between them. */
+public final class Pool {
+    /** So many boxes carry a run through a failure or two. Whoever cannot read ahead needs twice as many. */
+    static final int ENOUGH = (int) K.d("enough", 4);
+
+    /** And so many relays of each stripe, or sources of a copy. */
+    private static final int ENOUGH_RELAYS = (int) K.d("enoughRelays", 2);
+
+    private static final int MOST_LINKS = (int) K.d("mostLinks", 40);
+
+    /** Grants are replaced between one and two times this long before they end, so that a crowd's asks spread out. */
+    private static final long RENEW_US = 10_000_000;
+
+    /** Another region's box is drawn this much less often, and for what can wait only if it gives this share of the rung. */
+    private static final double FAR_WEIGHT = 0.05;
+
+    private static final double FAR_LEAST_SHARE = 0.15;
+
+    public final Reel reel;
+    public final Edge edge;
+
+    /** The chunks that the home wants of each segment: all, or a relay's stripe. */
+    final int stripe;
+
+    private final Pools home;
+    private final Search search;
+    private final List<Link> links = new ArrayList<>();
+    private final long renewUs;
+    private Stage stage = Stage.COMING;
+    private int rungs = 1;
+    private int sequence;
+    private long neededUs;
+    private long untilUs = Times.NEVER;
+    private long tendUs;
+    private boolean starved;
+
+    Pool(Pools home, Reel reel, int stripe) {
+        this.home = home;
+        this.reel = reel;
+        this.stripe = stripe;
+        edge = new Edge(reel.periodUs());
+        sequence = reel.first();
+        renewUs = RENEW_US + home.random().nextLong(RENEW_US);
+        search = new Search(home, this);
+    }
+
+    /** Says which segment the home needs next and by when, and when it will have no more use for the pool. */
+    public void expect(int next, long atUs, long lastUs) {
+        tendUs = atUs < neededUs || lastUs > untilUs + reel.periodUs() ? 0 : tendUs;
+        sequence = next;
+        neededUs = atUs;
+        untilUs = lastUs;
+    }
+
+    /** Says which rungs the home would like, a bit for each. Relays carry what their pools like. */
+    public void like(int wanted) {
+        if (rungs != (wanted | 1)) {
+            rungs = wanted | 1;
+            if (reel.isLive()) {
+                links.forEach(Link::update);
+                poke();
+            }
+        }
+    }
+
+    /** Says whether a copy has waited too long for any of its boxes to have what it needs. */
+    public void setStarved(boolean now) {
+        if (starved != now) {
+            starved = now;
+            poke();
+        }
+    }
+
+    /** A download that matters has waited too long for a source. */
+    public void onShort() {
+        if (search.onShort()) {
+            while (links.size() >= MOST_LINKS && forgetWorst()) {}
+            poke();
+        }
+    }
+
+    /** Whether no shard has answered yet. */
+    public boolean isNew() {
+        return search.isNew();
+    }
+
+    /** Whether the first boxes may still be about to answer. */
+    public boolean isConnecting() {
+        return search.isBeginning();
+    }
+
+    public boolean isUnanswered() {
+        return search.isUnanswered();
+    }
+
+    public boolean isOverLimit() {
+        return search.isOverLimit();
+    }
+
+    public int connected() {
+        int count = 0;
+        for (Link link : links) {
+            count += link.isConnected() ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** How many boxes have the rarest of these chunks. */
+    public int holders(int rung, int number, int chunks) {
+        int fewest = Integer.MAX_VALUE;
+        for (int part = 0; part < parts(); part++) {
+            int count = 0;
+            int mask = part(part) & chunks;
+            for (Link link : links) {
+                count += (link.offers(rung, number) & mask) == 0 ? 0 : 1;
+            }
+            fewest = mask == 0 ? fewest : Math.min(fewest, count);
+        }
+        return fewest;
+    }
+
+    /**
+     * How fast the segment could come, by its worst stripe.
+     *
+     * @param shared whether to count only this home's part of each box, among its other viewers
+     */
+    public double supply(int rung, int number, boolean shared) {
+        double least = Double.MAX_VALUE;
+        for (int part = 0; part < parts(); part++) {
+            double near = 0;
+            double far = 0;
+            for (Link link : links) {
+                int offers = link.offers(rung, number);
+                if ((offers & part(part)) != 0) {
+                    double own = shared ? link.capacity() / Math.max(1, link.viewers) : link.bytesPerS();
+                    double whole = own * Chunks.COUNT / Integer.bitCount(offers);
+                    near += link.far ? 0 : whole;
+                    far += link.far ? whole / 2 : 0;
+                }
+            }
+            double trunk = 2 * home.neighbours.farBytesPerS(60_000_000, home.nowUs());
+            least = Math.min(least, near + Math.min(far, trunk));
+        }
+        return least;
+    }
+
+    Stage stage() {
+        return stage;
+    }
+
+    int rungs() {
+        return rungs;
+    }
+
+    /** The best of the rungs that the home would like. */
+    int bestRung() {
+        return Math.min(reel.top(), Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rungs));
+    }
+
+    int sequence() {
+        return sequence;
+    }
+
+    long neededUs() {
+        return neededUs;
+    }
+
+    boolean isStarved() {
+        return starved;
+    }
+
+    /** Whether the home will have a use for it after then. */
+    boolean outlasts(long atUs) {
+        return untilUs > atUs;
+    }
+
+    long renewUs() {
+        return renewUs;
+    }
+
+    void poke() {
+        tendUs = 0;
+        home.soon();
+    }
+
+    /** Sends what is due, and returns when it next has to. */
+    long tend(long nowUs) {
+        if (nowUs < tendUs) {
+            return tendUs;
+        }
+        links.removeIf(link -> link.isOver(nowUs));
+        // Boxes count their viewers, and tell each how many share them.
+        long playingUs = stage == Stage.PLAYING ? Times.NEVER : neededUs - 1_000_000;
+        if (nowUs >= playingUs) {
+            stage = Stage.PLAYING;
+            playingUs = Times.NEVER;
+            if (!home.forCopy) {
+                links.forEach(Link::update);
+            }
+        }
+        tendUs = playingUs;
+        for (Link link : links) {
+            tendUs = Math.min(tendUs, link.tend(nowUs));
+        }
+        tendUs = Math.min(tendUs, search.tend(nowUs));
+        return tendUs;
+    }
+
+    /** The chunks for which it has too few boxes that will last. */
+    int lacking(long nowUs) {
+        int lacking = 0;
+        long byUs = Math.min(nowUs + renewUs, untilUs);
+        for (int part = 0; part < parts() && nowUs < untilUs && !reel.isOfKeys(); part++) {
+            int count = 0;
+            double bytesPerS = 0;
+            for (Link link : links) {
+                if (link.isConnected() && link.faults == 0 && link.lasts(byUs) && (link.stripe & part(part)) != 0) {
+                    count++;
+                    bytesPerS += link.bytesPerS();
+                }
+            }
+            boolean enough = reel.isLive() || home.forCopy
+                    ? count >= ENOUGH_RELAYS
+                    : count >= 3 * ENOUGH
+                            || (count >= ENOUGH * (home.isBlind() ? 2 : 1) && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
+            lacking |= enough ? 0 : part(part) & stripe;
+        }
+        return lacking;
+    }
+
+    /** Whether it has so few boxes that the shard should make more. */
+    boolean isThin() {
+        int covered = ~stripe;
+        for (Link link : links) {
+            covered |= link.isConnected() ? link.stripe : 0;
+        }
+        return reel.isLive() ? covered != -1 : connected() < ENOUGH;
+    }
+
+    /** The boxes that an answer need not name. */
+    List<Long> known(long nowUs) {
+        List<Long> known = new ArrayList<>();
+        for (Link link : links.reversed()) {
+            if (known.size() < Sizes.MAX_AVOIDED - 1 && !link.isLost() && link.lasts(Math.min(nowUs + renewUs, untilUs))) {
+                known.add(link.grant.box());
+            }
+        }
+        return known;
+    }
+
+    void onGrant(long shard, Grant grant, AnswerDecoder.GrantsDecoder field) {
+        Link link = new Link(home, this, shard, grant, field);
+        for (Link earlier : links) {
+            if (earlier.grant.box() == grant.box()) {
+                link.inherit(earlier);
+            }
+        }
+        links.removeIf(earlier -> earlier.grant.box() == grant.box() && !earlier.isConnected() && !earlier.inUse);
+        links.add(link);
+    }
+
+    @Nullable
+    Link find(long box, long term, int grant) {
+        for (Link link : links) {
+            if (link.grant.box() == box && link.grant.is(term, grant)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    void onHave(Link link, HaveDecoder have, long from) {
+        boolean wasConnected = link.isConnected();
+        if (!link.onHave(have, from)) {
+            return;
+        }
+        if (reel.isLive()) {
+            edge.onSeen(link.newest(), home.nowUs());
+        }
+        if (link.stripe == 0) {
+            links.remove(link);
+        } else if (!wasConnected) {
+            // Two grants on one box would count it twice.
+            links.removeIf(other -> other.grant.box() == link.grant.box() && other.endUs < link.endUs && !other.inUse);
+        }
+        tendUs = 0;
+    }
+
+    /** A draw, weighted by speed, among the boxes that have some of these chunks and are worth a try. */
+    @Nullable
+    Link choose(int rung, int number, int chunks, Rank rank, double leastBytesPerS, long nowUs) {
+        double farLeast = Math.max(leastBytesPerS, Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE * reel.bytesPerS(rung) : 0);
+        boolean farWillDo = home.neighbours.farBytesPerS(Neighbours.SPEED_VALID_US, nowUs) >= farLeast;
+        Link best = null;
+        double bestDraw = 0;
+        for (Link link : links) {
+            if ((link.offers(rung, number) & chunks) != 0 && link.isReady(rank, leastBytesPerS, nowUs) && (farWillDo || !link.far)) {
+                double weight = link.bytesPerS() * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
+                double draw = weight / home.random().nextExponential();
+                if (draw > bestDraw) {
+                    best = link;
+                    bestDraw = draw;
+                }
+            }
+        }
+        return best;
+    }
+
+    void doubt(Link link) {
+        if (link.isConnected()) {
+            link.doubt();
+            search.onDoubt();
+            poke();
+        }
+    }
+
+    /** @param evenInUse false spares the boxes that are sending */
+    void doubtAll(boolean evenInUse) {
+        for (Link link : links) {
+            if (evenInUse || !link.inUse) {
+                doubt(link);
+            }
+        }
+    }
+
+    void greetAll() {
+        links.forEach(Link::update);
+    }
+
+    void leave() {
+        search.abandon();
+        links.forEach(Link::leave);
+    }
+
+    /** Makes room by forgetting a box that never answered, or else the one that was most often full. */
+    private boolean forgetWorst() {
+        Link worst = links.stream()
+                .filter(link -> !link.inUse)
+                .max(Comparator.comparingInt(link -> !link.isConnected() ? 100 : link.busy + (link.far ? 5 : 0)))
+                .orElse(null);
+        if (worst != null) {
+            worst.leave();
+        }
+        return links.remove(worst);
+    }
+
+    private int parts() {
+        return reel.isLive() ? Reel.STRIPES : 1;
+    }
+
+    private int part(int number) {
+        return reel.isLive() ? Reel.stripe(number) : -1;
+    }
+}

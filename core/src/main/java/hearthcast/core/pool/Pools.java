@@ -1,0 +1,198 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.HomeCounter;
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.transfer.Transport;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Inbound;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.PunchDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The pools of one of a home's two consumers, its player or its box's copies, and what they share. */
+public final class Pools {
+    /** A home earns an ask this often, and may be a few ahead for what is urgent. */
+    private static final long ASK_EVERY_US = (long) K.d("askEvery", 2_000_000);
+
+    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 4);
+
+    /** Two boxes that fall silent this close together cast doubt on all. */
+    private static final long TOGETHER_US = 2_000_000;
+
+    private static final long YOUNG_US = 5_000_000;
+    private static final double PLENTIFUL = 0.7;
+
+    public final Line line = new Line();
+    public final Origins origins;
+    public final Alarm alarm;
+
+    final HomeLink link;
+    final Transport transport;
+    final Asker asker;
+    final Neighbours neighbours = new Neighbours();
+    final boolean forCopy;
+
+    private final LongSupplier ownShard;
+    private final List<Pool> pools = new ArrayList<>(0);
+    private long asksPaidUs = Times.LONG_AGO;
+    private long silentUs = Times.LONG_AGO;
+    private long doubtedUs = Times.LONG_AGO;
+    private long youngUs = Times.LONG_AGO;
+    private double plenty = PLENTIFUL;
+    private boolean blind;
+
+    /** @param ownShard for copies, the shard that the box has joined, or 0; null for a player */
+    public Pools(HomeLink link, Transport transport, Asker asker, @Nullable LongSupplier ownShard) {
+        this.link = link;
+        this.transport = transport;
+        this.asker = asker;
+        this.forCopy = ownShard != null;
+        this.ownShard = ownShard != null ? ownShard : () -> 0;
+        origins = new Origins(link);
+        alarm = new Alarm(link.env());
+    }
+
+    /** A new pool, for these chunks of the reel's segments. It first asks at the next {@link #review}. */
+    public Pool open(Reel reel, int stripe) {
+        Pool pool = new Pool(this, reel, stripe);
+        pools.add(pool);
+        return pool;
+    }
+
+    public void close(Pool pool) {
+        if (pools.remove(pool)) {
+            pool.leave();
+        }
+    }
+
+    /** Tends the pools, reads the downloads' progress, and drops sources that have gone silent. */
+    public void review(List<? extends Download> downloads) {
+        long now = nowUs();
+        if (now - line.sampledUs() >= Line.SAMPLE_US) {
+            int sending = 0;
+            for (Download download : downloads) {
+                sending += download.sample(now);
+            }
+            line.onSampled(sending, !forCopy, now);
+        }
+        for (Download download : downloads) {
+            download.review(now);
+        }
+        for (Pool pool : pools) {
+            alarm.wakeAt(pool.tend(now));
+        }
+    }
+
+    /** Takes a framed punch or have whose seal has not been checked, and returns whether it was for one of these pools. */
+    public boolean onPeerMessage(Inbound inbound, long from) {
+        boolean isPunch = inbound.type() == PunchDecoder.TEMPLATE_ID;
+        // A have begins as a punch does.
+        PunchDecoder head = inbound.read(new PunchDecoder());
+        for (Pool pool : pools) {
+            Link box = pool.find(head.box(), head.term(), head.grant());
+            if (box != null && box.isSealed(inbound)) {
+                if (isPunch) {
+                    box.onPunch(head, from);
+                } else {
+                    pool.onHave(box, inbound.read(new HaveDecoder()), from);
+                }
+                // Boxes that were introduced together answer together.
+                alarm.wakeAt(nowUs() + 2_000);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether recent first lists had enough boxes. */
+    public boolean isPlentiful() {
+        return plenty > PLENTIFUL;
+    }
+
+    /** Whether the player must name a rung before anything of it may be fetched. */
+    public boolean isBlind() {
+        return blind;
+    }
+
+    public void setBlind(boolean now) {
+        blind = now;
+    }
+
+    /** To a box nearby. */
+    public long roundTripUs() {
+        return neighbours.roundTripUs();
+    }
+
+    public long nowUs() {
+        return link.nowUs();
+    }
+
+    public RandomGenerator random() {
+        return link.env().random();
+    }
+
+    /** Has the home wake once the events that have come together are in. */
+    public void soon() {
+        alarm.wakeAt(nowUs() + 500);
+    }
+
+    public String describe() { return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v" + (link.me().id() & 0xffffff) + " r" + link.region() + " " + asker.router(); }
+
+ boolean has(Pool pool) {
+        return pools.contains(pool);
+    }
+
+    long ownShard() {
+        return ownShard.getAsLong();
+    }
+
+    void count(HomeCounter counter) {
+        link.counters().increment(counter);
+    }
+
+    long mayAskUs(boolean urgent) {
+        return asksPaidUs - (urgent ? URGENT_ASKS : 1) * ASK_EVERY_US;
+    }
+
+    void onAsked() {
+        link.witness().askSent(forCopy);
+        asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
+    }
+
+    void onFirstList(boolean enough) {
+        plenty = enough ? (1 + plenty) / 2 : plenty / 4;
+    }
+
+    /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
+    void onSilent(Pool pool, Link box, boolean hadBegun) {
+        long now = nowUs();
+        box.onSilent(now + TOGETHER_US / 4);
+        pool.doubt(box);
+        if (now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
+            doubtedUs = now;
+            origins.onTrouble();
+            pools.forEach(each -> each.doubtAll(!hadBegun));
+        }
+        silentUs = now;
+    }
+
+    /** Boxes would notice a restarted shard only at their next beat, unless their viewers told them. */
+    void onYoungShard() {
+        if (nowUs() - youngUs > YOUNG_US && NUDGE) {
+            youngUs = nowUs();
+            pools.forEach(Pool::greetAll);
+        }
+    }
+
+    private static final boolean NUDGE = K.on("nudge");
+
+    boolean isShardYoung() {
+        return nowUs() - youngUs < YOUNG_US / 5;
+    }
+}

@@ -1,0 +1,186 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.K;
+import hearthcast.core.Tuning;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Transfer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Some chunks of a segment on their way from one box or an origin, from the bid for a lease to the proof. */
+final class Range implements Transfer.Listener {
+    /** The transport repeats a lost packet within this, so a longer pause is its source's. */
+    private static final long SILENCE_US = (long) K.d("silence", 150_000);
+
+    /** An origin queues a transfer for up to this long. */
+    private static final long ORIGIN_QUEUE_US = 500_000;
+
+    /** A new reading of the speed replaces the old one in full after this long. */
+    private static final double SMOOTHING_US = K.d("smooth", 80_000);
+
+    /** Null for an origin. */
+    final @Nullable Link link;
+
+    final Origins.@Nullable Access access;
+    final int first;
+    final Rank rank;
+    final long dialledUs;
+
+    private final Pools home;
+    private final Download download;
+    private final Ticket ticket;
+    private final Transfer transfer;
+    private int end;
+    private int bytes;
+    private boolean leased;
+    private long sampledUs;
+    private long progressUs;
+    private double rate;
+
+    Range(Pools home, Download download, @Nullable Link link, Origins.@Nullable Access access, Ticket ticket, int chunks) {
+        this.home = home;
+        this.download = download;
+        this.link = link;
+        this.access = access;
+        this.ticket = ticket;
+        rank = ticket.plea().rank();
+        first = Chunks.first(chunks);
+        end = Chunks.rangeEnd(chunks);
+        dialledUs = home.nowUs();
+        sampledUs = dialledUs;
+        progressUs = dialledUs;
+        home.line.onOpened(dialledUs);
+        if (link != null) {
+            link.inUse = true;
+        }
+        long address = link != null ? link.address() : Objects.requireNonNull(access).address();
+        transfer = download.assembly.fetch(address, ticket, first, end, this);
+    }
+
+    /** The box counts the lease from later, so the holder lets go first. */
+    @Override
+    public void onStart() {
+        leased = true;
+        sampledUs = home.nowUs();
+        progressUs = sampledUs;
+        if (link != null && sampledUs < expiresUs()) {
+            home.link.witness().leaseArrived(ticket, expiresUs());
+        }
+    }
+
+    @Override
+    public void onEnd(Transfer.End how) {
+        download.onEnd(this, how);
+        home.soon();
+    }
+
+    int end() {
+        return end;
+    }
+
+    int chunks() {
+        return Chunks.mask(first, end);
+    }
+
+    /** The next chunk that it has to deliver. */
+    int reached() {
+        return first + transfer.verifiedChunks();
+    }
+
+    /** The mean size of its verified chunks, or 0. */
+    double chunkBytes() {
+        return (double) transfer.verifiedBytes() / Math.max(1, transfer.verifiedChunks());
+    }
+
+    /** As of the last reading. */
+    int bytes() {
+        return bytes;
+    }
+
+    boolean isLeased() {
+        return leased;
+    }
+
+    boolean hasBegun() {
+        return bytes > 0;
+    }
+
+    /** As measured, or 0. */
+    double rate() {
+        return rate;
+    }
+
+    /** As measured, or else as expected. */
+    double speed() {
+        return rate > 0 ? rate : link != null ? link.bytesPerS() : Math.max(download.pool.reel.bytesPerS(download.rung), home.line.bytesPerS() / 2);
+    }
+
+    /** How long it needs to reach this chunk. */
+    double secondsTo(int chunk, double chunkBytes) {
+        return ((chunk - first) * chunkBytes - bytes) / speed();
+    }
+
+    long firstByteUs() {
+        return link == null ? 2 * home.roundTripUs() + 50_000 : home.neighbours.overdueUs(link.far);
+    }
+
+    boolean isSilent(long nowUs) {
+        long roundTripUs = home.roundTripUs();
+        long patienceUs = link == null
+                ? 3 * roundTripUs + ORIGIN_QUEUE_US
+                : leased ? Math.max(SILENCE_US, 2 * roundTripUs) : firstByteUs() + roundTripUs / 2 + SILENCE_US;
+        boolean hedges = home.link.tuning().hedging();
+        return sampledUs - progressUs >= (hedges ? patienceUs + 2 * home.alarm.lateUs(nowUs) : home.link.tuning().maxLeaseUs());
+    }
+
+    boolean hasExpired(long nowUs) {
+        return link != null && nowUs >= expiresUs();
+    }
+
+    void shorten(int newEnd) {
+        end = newEnd;
+        transfer.shorten(newEnd);
+    }
+
+    void sample(long nowUs) {
+        long elapsedUs = nowUs - sampledUs;
+        int more = transfer.receivedBytes() - bytes;
+        if (leased && elapsedUs >= Line.SAMPLE_US / 2 && (bytes > 0 || link != null)) {
+            double recent = more * 1e6 / (double) elapsedUs;
+            rate += (recent - rate) * (rate == 0 ? 1 : Math.min(1, (double) elapsedUs / SMOOTHING_US));
+            // While the line is the limit, a transfer shows only the least that its box can do.
+            Line line = home.line;
+            boolean byBox = !line.isFull() && (line.bytesPerS() == 0 || rate < 0.85 * line.bytesPerS());
+            if (link != null && more > 0 && (byBox || rate > link.bytesPerS())) {
+                link.onSpeed(rate, nowUs);
+            }
+        }
+        bytes += more;
+        home.line.onReceived(more);
+        sampledUs = nowUs;
+        progressUs = more > 0 ? nowUs : progressUs;
+    }
+
+    /** Proves the chunks that were verified, whatever became of the rest. Returns their size. */
+    int close() {
+        int verified = transfer.verifiedBytes();
+        home.line.onReceived(transfer.receivedBytes() - bytes);
+        home.line.onClosed();
+        if (link == null) {
+            transfer.close(0, 0);
+        } else {
+            link.inUse = false;
+            transfer.close(verified, home.link.mac().proof(ticket.mint(), ticket.number(), verified));
+            if (leased) {
+                home.link.witness().leaseGivenUp(ticket);
+            }
+        }
+        return verified;
+    }
+
+    private long expiresUs() {
+        return dialledUs + Tuning.discountDrift(home.link.tuning().maxLeaseUs());
+    }
+}

@@ -1,0 +1,322 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.Backoff;
+import hearthcast.core.HomeCounter;
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.auth.Credentials;
+import hearthcast.core.auth.Grant;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.reach.Punching;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.AnswerFlagsDecoder;
+import hearthcast.wire.AskEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Whom one pool asks for boxes, and when: its region's two shards for the reel, then other regions', then the rest. It asks
+ * only while it has too few, and one ask is open at a time.
+ *
+ * <p>Work must not grow with failure. So each round of the shards is followed by a longer pause, and all of a home's pools
+ * share one allowance of asks.
+ */
+final class Search {
+    /** How many boxes an answer should name: for a run, for one that is short, for each stripe, and for a copy. */
+    private static final int LIST = (int) K.d("list", 7);
+
+    private static final int LONG_LIST = (int) K.d("longList", 10);
+    private static final int PER_STRIPE = 3;
+    private static final int FOR_COPY = 4;
+
+    private static final int OTHER_REGIONS = 2;
+    private static final long URGENT_US = 3_000_000;
+    private static final long GAP_US = (long) K.d("gap", 0);
+
+    /** A shard counts a viewer again after this long, when it comes back for new grants. */
+    private static final long COUNTED_US = Sizes.GRANT_LIFE_US * 6L / 10;
+
+    private final Pools home;
+    private final Pool pool;
+    private final List<Long> shards = new ArrayList<>(4);
+    private long[] countedUs = {};
+    private int near;
+    private int place;
+    private int asks;
+    private int rounds;
+    private int unanswered;
+    private int shorts;
+    private long askedUs = Times.LONG_AGO;
+    private long overdueUs = Times.NEVER;
+    private long answeredUs = Times.LONG_AGO;
+    private long grantedUs = Times.LONG_AGO;
+    private long againUs;
+    private long shortUs = Times.LONG_AGO;
+    private long undecidedUs = Times.NEVER;
+    private boolean isShort;
+    private boolean crowd;
+    private boolean judged;
+    private boolean overLimit;
+
+    Search(Pools home, Pool pool) {
+        this.home = home;
+        this.pool = pool;
+        listShards();
+    }
+
+    boolean isNew() {
+        return answeredUs == Times.LONG_AGO;
+    }
+
+    boolean isBeginning() {
+        boolean settling = home.nowUs() - answeredUs < home.neighbours.overdueUs(false);
+        return asks == 0 || (asks <= near && (overdueUs != Times.NEVER || settling));
+    }
+
+    /** Whether the latest asks have had no answer at all. A single one may still be on its way. */
+    boolean isUnanswered() {
+        return unanswered > 0 && unanswered >= Math.min(asks, 2);
+    }
+
+    boolean isOverLimit() {
+        return overLimit;
+    }
+
+    /** Returns whether this is news. It is heeded ever less often while it goes on. */
+    boolean onShort() {
+        long now = home.nowUs();
+        if (now - shortUs <= 500_000L << Math.min(4, shorts)) {
+            return false;
+        }
+        shorts = now - shortUs > 16_000_000 ? 0 : shorts + 1;
+        shortUs = now;
+        isShort = true;
+        return true;
+    }
+
+    /** Boxes may have gone, so the nearest shards are worth asking again, once those that are left have answered. */
+    void onDoubt() {
+        long now = home.nowUs();
+        long answerUs = home.neighbours.overdueUs(false);
+        place = overdueUs == Times.NEVER && (place >= near || pool.reel.isLive()) ? 0 : place;
+        rounds = Math.min(rounds, 1);
+        againUs = Math.max(Math.clamp(againUs, now + answerUs + 1, now + 2 * answerUs), askedUs + GAP_US);
+    }
+
+    /** Asks if that is due, and returns when it next has to look. */
+    long tend(long nowUs) {
+        if (nowUs >= overdueUs) {
+            onOverdue(nowUs);
+        }
+        if (overdueUs != Times.NEVER) {
+            return overdueUs;
+        }
+        int lacking = pool.lacking(nowUs);
+        judge(lacking, nowUs);
+        long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
+        // A copy that has tried the nearest shards makes do, until it starves.
+        boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
+        if (asks > 0 && !wanting && !isShort && !pool.isStarved() && !(nowUs >= renewUs && pool.outlasts(nowUs + pool.renewUs()))) {
+            if (nowUs - askedUs > 10_000_000) {
+                rounds = 0;
+                place = pool.reel.isLive() || home.forCopy || place >= near ? 0 : place;
+            }
+            return Math.min(judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
+        }
+        boolean urgent = pool.neededUs() - nowUs < URGENT_US;
+        boolean free = asks < (urgent ? FREE_ASKS : 1);
+        long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(urgent));
+        if (nowUs < dueUs) {
+            return dueUs;
+        }
+        ask(lacking, urgent, nowUs);
+        return overdueUs;
+    }
+
+    private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
+
+    void abandon() {
+        if (undecidedUs != Times.NEVER) {
+            undecidedUs = Times.NEVER;
+            home.link.witness().undecided();
+        }
+    }
+
+    /** Tells the home, once, whether this run was easy to find. */
+    private void judge(int lacking, long nowUs) {
+        if (!judged && asks > 0) {
+            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH;
+            judged = enough || ((asks >= near || lacking == 0) && nowUs >= againUs);
+            if (judged && !pool.reel.isLive() && pool.reel.top() > 0) {
+                home.onFirstList(enough);
+            }
+        }
+    }
+
+    private void ask(int lacking, boolean urgent, long nowUs) {
+        for (int left = shards.size(); left > 0 && home.asker.isSuspect(shards.get(place)); left--) {
+            place = (place + 1) % shards.size();
+        }
+        boolean live = pool.reel.isLive();
+        int chunks = live && lacking != 0 ? lacking : pool.stripe;
+        int count = count(lacking != 0);
+        long segment = pool.reel.segment(pool.bestRung(), pool.sequence());
+        AskEncoder ask = home.asker.begin(segment)
+                .chunks(chunks)
+                .count((short) count)
+                .connected((short) Math.min(Byte.MAX_VALUE, pool.connected()))
+                .neededUs(Math.clamp(pool.neededUs() - nowUs, 0, Integer.MAX_VALUE))
+                .lineBytesPerS((float) home.line.bytesPerS());
+        boolean fresh = nowUs - countedUs[place] > COUNTED_US;
+        countedUs[place] = fresh ? nowUs : countedUs[place];
+        ask.flags()
+                .urgent(urgent)
+                .forCopy(home.forCopy)
+                .fresh(fresh)
+                .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
+                .thin(asks >= near && pool.isThin())
+                .crowd(crowd);
+        List<Long> avoid = pool.known(nowUs);
+        if (home.origins.failedPlace() >= 0) {
+            avoid.add((long) ~home.origins.failedPlace());
+        }
+        int grants = Math.min(Sizes.MAX_GRANTS, live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
+        home.asker.send(shards.get(place), ask, segment, grants, avoid, this::onAnswer);
+        home.onAsked();
+        undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
+        askedUs = nowUs;
+        overdueUs = nowUs + home.asker.overdueUs(shards.get(place), asks == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
+        asks++;
+        unanswered++;
+    }
+
+    private int count(boolean lacking) {
+        if (pool.reel.isOfKeys()) {
+            return 0;
+        } else if (home.forCopy) {
+            return FOR_COPY;
+        } else if (pool.reel.isLive()) {
+            return lacking ? PER_STRIPE : PER_STRIPE - 1;
+        }
+        return isShort || home.isBlind() || !home.isPlentiful() ? LONG_LIST : LIST;
+    }
+
+    /** A channel's second shard has no relays, so one lost datagram is no reason to go there. */
+    private void onOverdue(long nowUs) {
+        home.count(HomeCounter.ASKS_OVERDUE);
+        overdueUs = Times.NEVER;
+        if (unanswered > 1 || !pool.reel.isLive()) {
+            if (unanswered > 1 || asks > 1) {
+                home.asker.suspect(shards.get(place));
+            }
+            isShort |= isNew();
+            moveOn(nowUs);
+        }
+    }
+
+    private void onAnswer(long shard, AnswerDecoder answer) {
+        if (!home.has(pool)) {
+            return;
+        }
+        long now = home.nowUs();
+        if (undecidedUs != Times.NEVER) {
+            home.link.witness().decided(now - undecidedUs);
+            undecidedUs = Times.NEVER;
+        }
+        AnswerFlagsDecoder flags = answer.flags();
+        overLimit = flags.overLimit();
+        pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
+        int granted = take(shard, answer);
+        unanswered = 0;
+        answeredUs = now;
+        grantedUs = now;
+        if (flags.young()) {
+            home.onYoungShard();
+        }
+        if (flags.crowd() && !crowd) {
+            crowd = true;
+            asks = 0;
+            overdueUs = Times.NEVER;
+            listShards();
+        } else if (overdueUs != Times.NEVER && (shard == shards.get(place) || granted > 0)) {
+            overdueUs = Times.NEVER;
+            isShort &= granted == 0 && place < shards.size() - 1;
+            pause(granted > 0, home.asker.isAbroad(shard), now);
+            if (!flags.more() || home.forCopy) {
+                moveOn(Math.max(now, againUs));
+            }
+        }
+        pool.poke();
+    }
+
+    /** Returns how many grants it had. */
+    private int take(long shard, AnswerDecoder answer) {
+        Credentials me = home.link.me();
+        AnswerDecoder.GrantsDecoder grants = answer.grants();
+        for (AnswerDecoder.GrantsDecoder field : grants) {
+            Grant grant = new Grant(field.box(), field.term(), field.number(), me.id(), me.epoch(), answer.segment(), field.startByUs(), answer.lifeUs(), field.mint());
+            pool.onGrant(shard, grant, field);
+        }
+        for (AnswerDecoder.PassDecoder field : answer.pass()) {
+            home.origins.onPass(pool.reel.title().id(), field);
+        }
+        return grants.count();
+    }
+
+    /** Gives the new boxes time to answer, and what is not needed yet more. */
+    private void pause(boolean granted, boolean far, long nowUs) {
+        long leftUs = pool.neededUs() - nowUs;
+        boolean urgent = leftUs < URGENT_US;
+        long settleUs = granted ? (home.neighbours.overdueUs(far) + Punching.OPENING_US) * (urgent && pool.connected() == 0 ? 1 : 3) : 0;
+        long calmUs = urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
+        againUs = nowUs + Math.max(settleUs + calmUs, asks > 1 ? GAP_US : 0);
+    }
+
+    private void moveOn(long fromUs) {
+        place = (place + 1) % shards.size();
+        if (place == 0) {
+            boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
+            long mostUs = desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
+            long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));
+            againUs = fromUs + Backoff.spread(pauseUs, home.random());
+        }
+    }
+
+    /** While boxes are plentiful, viewers spread over a shelf's two shards. Otherwise all start at one, which sees the whole crowd. */
+    private void listShards() {
+        Reel reel = pool.reel;
+        HomeLink link = home.link;
+        long key = reel.isLive() ? ~reel.title().id() : Shelf.of(reel.key());
+        int swap = !reel.isLive() && !home.forCopy && home.isPlentiful() ? home.random().nextInt(2) : 0;
+        shards.clear();
+        add(home.ownShard());
+        add(link.shard(crowd ? link.me().id() : key, swap));
+        add(link.shard(crowd ? link.me().id() : key, 1 - swap));
+        near = shards.size();
+        List<Region> regions = link.directory().topology().regions();
+        int others = link.ownRegion().inboundBytesPerS() == 0 ? 0 : regions.size() - 1;
+        int start = others == 0 ? 0 : home.random().nextInt(others);
+        for (int rank = 0; rank < 2; rank++) {
+            for (int nth = 0; nth < Math.min(others, OTHER_REGIONS); nth++) {
+                Region region = regions.get((link.region() + 1 + (start + nth) % others) % regions.size());
+                add(region.shards().isEmpty() ? 0 : region.shards().get(region.choice(key, rank)));
+            }
+            add(link.shard(key, crowd ? rank : rank + 2));
+        }
+        place = 0;
+        countedUs = new long[shards.size()];
+        Arrays.fill(countedUs, Times.LONG_AGO);
+    }
+
+    private void add(long shard) {
+        if (shard != 0 && !shards.contains(shard)) {
+            shards.add(shard);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package hearthcast.core.scheduler;
+
+/** A run that a box has copied, or a stripe that it relays, as it was ordered or as the box last said. */
+final class Carried {
+    final Member box;
+    final Crowd crowd;
+    final int stripe;
+
+    /** The best that it carries. */
+    int rung;
+
+    boolean root;
+    boolean gone;
+    long confirmedUs;
+
+    Carried(Member box, Crowd crowd, int stripe) {
+        this.box = box;
+        this.crowd = crowd;
+        this.stripe = stripe;
+    }
+}

@@ -1,0 +1,163 @@
+package hearthcast.core.scheduler;
+
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Sizes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One reel's viewers on this shard, and the boxes that carry it besides shelves. */
+final class Crowd {
+    /** The audience is counted in so many parts of the time for which a viewer stays away. */
+    private static final int PARTS = 8;
+
+    /** Copies take a moment to be of use, so those who join in so long at the present rate are counted too. */
+    private static final double FORESIGHT_S = K.d("foresight", 6);
+
+    private static final double JOINING_US = 2_000_000;
+
+    /** Sums are made afresh at most this often, so the cost of an ask does not grow with the crowd. */
+    private static final long RECOUNT_US = 1_000_000;
+
+    /** A box that has been silent for this long has left with its copy. */
+    private static final long GONE_US = 60_000_000;
+
+    /** A relay passes on this share of its capacity, or the smaller if it is full while others are not. */
+    private static final double RELAY_USE = 0.8;
+
+    private static final double FULL_RELAY_USE = 0.4;
+
+    /** The boxes that carry one stripe, and what the usable ones add up to. */
+    static final class Carriers {
+        final List<Carried> all = new ArrayList<>(0);
+        int count;
+        int upper;
+        int roots;
+        int upperRoots;
+        double bytesPerS;
+        double upperBytesPerS;
+    }
+
+    final Reel reel;
+
+    /** How far behind a channel's edge its viewers start, and the newest segment that its roots were told of. */
+    int behind;
+
+    int announced = -1;
+
+    private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1];
+    private final int[] joined = new int[PARTS];
+    private final long partUs;
+    private long part;
+    private double joining;
+    private long joinedUs;
+    private long countedUs = Times.LONG_AGO;
+
+    Crowd(Reel reel, long nowUs) {
+        this.reel = reel;
+        // A live viewer comes back for new grants, and any other moves on to the next run.
+        partUs = (reel.isLive() ? Sizes.GRANT_LIFE_US : Math.max(20_000_000, Shelf.RUN * reel.periodUs())) / PARTS;
+        part = nowUs / partUs;
+        joinedUs = nowUs;
+    }
+
+    /** What a relay of this stripe takes in. */
+    static double relayBytesPerS(Reel reel, int rung, int stripe) {
+        double low = reel.bytesPerS(0) * Integer.bitCount(reel.chunks(0, stripe));
+        return (low + (rung == 0 ? 0 : reel.bytesPerS(rung) * Integer.bitCount(reel.chunks(rung, stripe)))) / Chunks.COUNT;
+    }
+
+    void onViewer(long nowUs) {
+        turn(nowUs);
+        joined[(int) (part % PARTS)]++;
+        joining = joining(nowUs) + 1;
+        joinedUs = nowUs;
+    }
+
+    /** Those that are here, and those that are about to be. */
+    double viewers(long nowUs) {
+        turn(nowUs);
+        int sum = 0;
+        for (int count : joined) {
+            sum += count;
+        }
+        return sum + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US;
+    }
+
+    /** @param stripe one of the reel's, or all chunks */
+    Carriers carriers(int stripe) {
+        int at = stripe == -1 ? Reel.STRIPES : Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT;
+        Carriers carriers = byStripe[at];
+        if (carriers == null) {
+            carriers = new Carriers();
+            byStripe[at] = carriers;
+        }
+        return carriers;
+    }
+
+    /** Each copy that is known, for a caller that is in no hurry. */
+    void forEach(Consumer<Carried> action) {
+        for (Carriers carriers : byStripe) {
+            if (carriers != null) {
+                carriers.all.stream().filter(copy -> !copy.gone).forEach(action);
+            }
+        }
+    }
+
+    boolean isIdle(long nowUs) {
+        return nowUs - joinedUs > PARTS * partUs && Arrays.stream(byStripe).allMatch(each -> each == null || each.all.isEmpty());
+    }
+
+    /** @param busy whether the shard's boxes are, so that a full relay is no worse than others */
+    void recount(Roster roster, boolean busy, long nowUs) {
+        if (nowUs - countedUs < RECOUNT_US) {
+            return;
+        }
+        countedUs = nowUs;
+        for (Carriers carriers : byStripe) {
+            if (carriers != null) {
+                carriers.all.removeIf(copy -> copy.gone |= copy.box.left || nowUs - copy.box.heardUs > GONE_US);
+                carriers.count = 0;
+                carriers.upper = 0;
+                carriers.roots = 0;
+                carriers.upperRoots = 0;
+                carriers.bytesPerS = 0;
+                carriers.upperBytesPerS = 0;
+                carriers.all.stream().filter(copy -> roster.isUsable(copy.box, nowUs)).forEach(copy -> count(copy, roster, busy));
+            }
+        }
+    }
+
+    void count(Carried copy, Roster roster, boolean busy) {
+        Carriers carriers = carriers(copy.stripe);
+        double bytesPerS = roster.capacity(copy.box);
+        if (reel.isLive()) {
+            double use = copy.box.load > 0.85 && !busy ? FULL_RELAY_USE : RELAY_USE;
+            bytesPerS = use * bytesPerS / Math.max(1, copy.box.relays) - relayBytesPerS(reel, copy.rung, copy.stripe);
+        }
+        carriers.count++;
+        carriers.roots += copy.root ? 1 : 0;
+        carriers.bytesPerS += bytesPerS;
+        if (copy.rung > 0) {
+            carriers.upper++;
+            carriers.upperRoots += copy.root ? 1 : 0;
+            carriers.upperBytesPerS += bytesPerS;
+        }
+    }
+
+    private double joining(long nowUs) {
+        return joining == 0 ? 0 : joining * StrictMath.exp((double) (joinedUs - nowUs) / JOINING_US);
+    }
+
+    private void turn(long nowUs) {
+        for (part = Math.max(part, nowUs / partUs - PARTS); part < nowUs / partUs; ) {
+            joined[(int) (++part % PARTS)] = 0;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package hearthcast.core.scheduler;
+
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.BeatDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The reels that are watched or carried on this shard. What is carried is rebuilt from boxes' beats. */
+final class Crowds {
+    private static final int MOST_CROWDS = 1 << 18;
+
+    /** Every crowd is looked at once in this many ticks. */
+    private static final int SWEEP_TICKS = 200;
+
+    /** An order may still be on its way to a box whose beat does not mention it. */
+    private static final long ORDER_US = 1_000_000;
+
+    private final Roster roster;
+    private final Directory directory;
+    private final Long2ObjectHashMap<Crowd> byKey = new Long2ObjectHashMap<>();
+    private final ArrayDeque<Crowd> sweep = new ArrayDeque<>();
+    private final List<Crowd> channels = new ArrayList<>();
+
+    Crowds(Roster roster, Directory directory) {
+        this.roster = roster;
+        this.directory = directory;
+    }
+
+    @Nullable
+    Crowd find(Reel reel) {
+        Crowd crowd = byKey.get(reel.key());
+        return crowd != null && crowd.reel.isLive() == reel.isLive() ? crowd : null;
+    }
+
+    /** Past the limit, a crowd is made and not kept. */
+    Crowd of(Reel reel, long nowUs) {
+        Crowd crowd = find(reel);
+        if (crowd == null) {
+            crowd = new Crowd(reel, nowUs);
+            if (sweep.size() < MOST_CROWDS) {
+                byKey.put(reel.key(), crowd);
+                sweep.add(crowd);
+                if (reel.isLive()) {
+                    channels.add(crowd);
+                }
+            }
+        }
+        return crowd;
+    }
+
+    void recount(Crowd crowd, boolean busy, long nowUs) {
+        crowd.recount(roster, busy, nowUs);
+    }
+
+    /** How many relays there are, of all channels or of one title's. */
+    int relays(IntPredicate titles) {
+        int count = 0;
+        for (Crowd channel : channels) {
+            for (int part = 0; part <= Reel.STRIPES && titles.test(channel.reel.title().id()); part++) {
+                count += channel.carriers(part == Reel.STRIPES ? -1 : Reel.stripe(part)).all.size();
+            }
+        }
+        return count;
+    }
+
+    static @Nullable Carried carried(Member box, Crowd crowd) {
+        for (Carried copy : box.copies) {
+            if (copy.crowd.equals(crowd) && !copy.gone) {
+                return copy;
+            }
+        }
+        return null;
+    }
+
+    /** Records that the box carries this, or is about to. */
+    Carried carry(Member box, Crowd crowd, int stripe, int rung, boolean root, long nowUs) {
+        Carried copy = carried(box, crowd);
+        if (copy == null || copy.stripe != stripe) {
+            copy = new Carried(box, crowd, stripe);
+            box.copies = box.copies.isEmpty() ? new ArrayList<>(2) : box.copies;
+            box.copies.add(copy);
+            box.relays += crowd.reel.isLive() ? 1 : 0;
+            crowd.carriers(stripe).all.add(copy);
+            roster.rescore(box, nowUs);
+        }
+        copy.rung = rung;
+        copy.root |= root;
+        copy.confirmedUs = nowUs;
+        return copy;
+    }
+
+    void onBeat(Member box, BeatDecoder beat, long nowUs) {
+        box.roomBytes = beat.roomBytes();
+        BeatDecoder.CopiesDecoder listed = beat.copies();
+        for (int left = Sizes.MAX_COPIES; left > 0 && listed.hasNext(); left--) {
+            Reel reel = Reel.of(directory.catalog(), listed.next().segment());
+            int stripe = listed.stripe();
+            if (reel != null && (stripe == -1 || (reel.isLive() && stripe == Reel.stripe(Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT % Reel.STRIPES)))) {
+                carry(box, of(reel, nowUs), stripe, reel.rung(listed.segment()), listed.root() != 0, nowUs);
+            }
+        }
+        if (!box.copies.isEmpty()) {
+            box.copies.removeIf(copy -> copy.gone |= nowUs - copy.confirmedUs > ORDER_US);
+            box.relays = (int) box.copies.stream().filter(copy -> copy.crowd.reel.isLive()).count();
+            roster.rescore(box, nowUs);
+        }
+    }
+
+    void onTick(long nowUs) {
+        for (int left = Math.ceilDiv(sweep.size(), SWEEP_TICKS); left > 0; left--) {
+            Crowd crowd = sweep.remove();
+            crowd.recount(roster, false, nowUs);
+            if (!crowd.isIdle(nowUs)) {
+                sweep.add(crowd);
+            } else if (byKey.remove(crowd.reel.key(), crowd) | crowd.reel.isLive()) {
+                channels.remove(crowd);
+            }
+        }
+    }
+}

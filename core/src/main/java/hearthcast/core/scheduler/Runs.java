@@ -1,0 +1,108 @@
+package hearthcast.core.scheduler;
+
+import hearthcast.core.K;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Shelf;
+
+/**
+ * Names holders of an on-demand run, and orders copies of one that is thin, hot or cold, lowest rung first. It orders none
+ * in a warm fleet's shortage, where a copy would only take the uplink that viewers lack.
+ */
+final class Runs {
+    /** A run is thin for a viewer who can reach fewer holders than this. */
+    private static final int THIN = (int) K.d("thin", 4);
+
+    /** It is hot while its holders' uplink is less than so many times what its viewers take. */
+    private static final double HOT_LOWEST = K.d("hotLow", 3);
+
+    private static final double HOT_UPPER = K.d("hot", 2);
+
+    /** Above these shares of the slots in use, no upper rung is copied, and then none at all. */
+    private static final double BUSY = 0.6;
+
+    private static final double BUSIEST = 0.75;
+
+    private static final int MOST_ORDERS = 4;
+
+    /** In a cold fleet this share of each cache is kept for lowest rungs. */
+    private static final double LOWEST_SHARE = 0.5;
+
+    private final ShelfIndex index;
+    private final Census census;
+    private final Crowds crowds;
+    private final Orders orders;
+    private double unheldShare;
+    private int asks;
+    private boolean unsettled;
+
+    Runs(ShelfIndex index, Census census, Crowds crowds, Orders orders) {
+        this.index = index;
+        this.census = census;
+        this.crowds = crowds;
+        this.orders = orders;
+    }
+
+    /** Whether shelves lack most of what viewers ask for. */
+    boolean isCold() {
+        return unheldShare > 0.5;
+    }
+
+    /** While boxes are coming back, or many have just gone, every run looks thin. */
+    void setUnsettled(boolean now) {
+        unsettled = now;
+    }
+
+    /**
+     * Returns whether there are more holders than it named.
+     *
+     * @param mayOrder whether the asker is one of this region's viewers, and the shard has datagrams to spare
+     */
+    boolean name(Question ask, Reel reel, int count, boolean mayOrder, Shortlist list) {
+        int rung = reel.rung(ask.segment);
+        Crowd crowd = ask.forCopy ? crowds.find(reel) : crowds.of(reel, ask.nowUs);
+        list.beginDraw(count);
+        list.sample(index.holders(Shelf.of(ask.segment)), reel, rung);
+        if (crowd != null) {
+            list.sample(crowd.carriers(-1).all, rung);
+        }
+        boolean more = list.endDraw() >= count;
+        if (crowd != null && !ask.forCopy && ask.fresh) {
+            crowd.onViewer(ask.nowUs);
+            // Until the boxes have listed their shelves, nothing is known of them.
+            if (!unsettled && census.boxes() > 0 && !census.isGrowing()) {
+                asks = Math.min(32, asks + 1);
+                unheldShare += ((list.held ? 0 : 1) - unheldShare) / Math.max(4, asks);
+            }
+        }
+        if (crowd != null && mayOrder && (isCold() || (!unsettled && census.load() < BUSIEST)) && COPIES) {
+            order(ask, crowd, rung, list);
+        }
+        return more;
+    }
+
+    private static final boolean COPIES = K.on("copies");
+
+    private void order(Question ask, Crowd crowd, int rung, Shortlist list) {
+        Reel reel = crowd.reel;
+        boolean cold = isCold();
+        double viewers = crowd.viewers(ask.nowUs);
+        Crowd.Carriers copies = crowd.carriers(-1);
+        crowds.recount(crowd, false, ask.nowUs);
+        for (int nth = 0; nth < MOST_ORDERS; nth++) {
+            boolean thin = nth < 2 && list.size() + ask.connected < THIN && (ask.thin || cold || reel.title().popularity() == 0);
+            boolean lowShort = viewers > 2 && list.lowBytesPerS + copies.bytesPerS < HOT_LOWEST * viewers * reel.bytesPerS(0);
+            boolean upperShort = rung > 0
+                    && (viewers > 2 || cold)
+                    && census.load() < BUSY
+                    && copies.upper < THIN - 1 + viewers
+                    && (list.wishedBytesPerS + copies.upperBytesPerS < HOT_UPPER * viewers * reel.bytesPerS(rung) || (cold && !list.held && copies.upper < THIN));
+            boolean wantsLow = (thin || lowShort) && list.holders + copies.count <= 2 * (THIN + viewers);
+            Member box = upperShort ? orders.copy(crowd, ask, rung, true, cold ? LOWEST_SHARE : 0) : null;
+            box = box == null && wantsLow ? orders.copy(crowd, ask, 0, lowShort, 0) : box;
+            if (box == null) {
+                return;
+            }
+            list.add(box, -1);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package hearthcast.core.viewer;
+
+import hearthcast.core.Times;
+import hearthcast.core.pool.Line;
+import hearthcast.core.pool.Pool;
+import hearthcast.core.pool.Pools;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Gives the home's line to its fetches in turn, the earliest first. */
+final class Turns {
+    private static final int MOST_MOVING = 3;
+
+    /** The first fetches, and then one in so many, probe a line that is not known to be ample. */
+    private static final int PROBE_EVERY = 6;
+
+    private static final double AMPLE = 4;
+    private static final long LEAST_TICK_US = 50_000;
+    private static final long URGENT_TICK_US = 125_000;
+    private static final long CALM_TICK_US = 350_000;
+
+    private final Pools home;
+    private final Steering steering;
+    private final List<Fetch> fetches = new ArrayList<>(2);
+    private long urgentUs = Fetch.URGENT_US;
+    private long reviewedUs;
+    private int started;
+
+    Turns(Pools home, Steering steering) {
+        this.home = home;
+        this.steering = steering;
+    }
+
+    /** A fetch with no more time than this is urgent. */
+    long urgentUs() {
+        return urgentUs;
+    }
+
+    /** Requests are being given this long. */
+    void allow(long timeUs) {
+        urgentUs = Math.min(Fetch.URGENT_US, timeUs);
+    }
+
+    Fetch start(Pool pool, int rung, int sequence, long dueUs) {
+        Fetch fetch = new Fetch(home, steering, this, pool, rung, sequence, dueUs);
+        if (pool.reel.top() > 0) {
+            boolean ample = home.line.bytesPerS() >= AMPLE * pool.reel.bytesPerS(pool.reel.top());
+            fetch.probing = !ample && (started < PROBE_EVERY || started % PROBE_EVERY == 0);
+            started++;
+        }
+        fetches.add(fetch);
+        return fetch;
+    }
+
+    void stop(Fetch fetch) {
+        fetch.hangUp();
+        fetches.remove(fetch);
+    }
+
+    double expectedBytesPerS() {
+        double sum = 0;
+        for (Fetch fetch : fetches) {
+            sum += fetch.expectedBytesPerS();
+        }
+        return sum;
+    }
+
+    /** Takes in what has come, and lets go of the fetches that are whole. */
+    void review() {
+        long now = home.nowUs();
+        home.review(fetches);
+        for (int at = fetches.size() - 1; at >= 0; at--) {
+            Fetch fetch = fetches.get(at);
+            fetch.activeUs += fetch.active ? now - reviewedUs : 0;
+            if (fetch.isDone()) {
+                stop(fetch);
+                steering.learn(fetch);
+            }
+        }
+        reviewedUs = now;
+    }
+
+    void dial() {
+        long now = home.nowUs();
+        Line line = home.line;
+        fetches.sort(Comparator.comparingLong(Fetch::dueUs));
+        long tickUs = Times.NEVER;
+        int moving = 0;
+        boolean reserved = false;
+        for (Fetch fetch : fetches) {
+            long leftUs = fetch.dueUs() - now;
+            boolean urgent = fetch.isUrgent(now);
+            boolean smallRescue = urgent && fetch.must && fetch.rung == 0 && line.seconds(fetch.bytes()) < 0.25e-6 * (double) leftUs;
+            if (reserved && !smallRescue) {
+                fetch.hangUp();
+                fetch.active = false;
+                continue;
+            }
+            boolean hasRoom = moving == 0 || (moving < MOST_MOVING && (fetch.must || expectedBytesPerS() < 0.9 * line.bytesPerS()));
+            boolean mayDial = urgent || hasRoom || fetch.isMoving();
+            if (mayDial) {
+                fetch.dial(now);
+            }
+            boolean supplied = fetch.isMoving() || fetch.holders() > 0;
+            fetch.active = supplied && mayDial && fetch.dials() > 0;
+            moving += supplied ? 1 : 0;
+            boolean watched = (fetch.probing || fetch.hurried) && fetch.isMoving();
+            tickUs = Math.min(tickUs, watched ? LEAST_TICK_US : leftUs < Fetch.URGENT_US ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US) : CALM_TICK_US);
+            reserved |= needsLine(fetch, supplied, now);
+        }
+        if (tickUs != Times.NEVER) {
+            home.alarm.wakeAt(Math.max(line.sampledUs() + tickUs, now + tickUs / 2));
+        }
+    }
+
+    /** What must come soon has the line to itself, if it needs much of it. */
+    private boolean needsLine(Fetch fetch, boolean supplied, long nowUs) {
+        Line line = home.line;
+        long leftUs = fetch.dueUs() - nowUs;
+        boolean urgent = fetch.isUrgent(nowUs);
+        if (fetch.hurried || (urgent && fetch.must && line.isFull() && fetch.isMoving())) {
+            return true;
+        }
+        return leftUs < 2 * Fetch.URGENT_US
+                && (fetch.must || urgent)
+                && (fetch.holders() > 0 || fetch.expectedBytesPerS() > 0)
+                && (fetch.missingBytes() > 0.25e-6 * line.bytesPerS() * (double) leftUs
+                        || (line.isFull() && fetch.etaUs(nowUs) > nowUs + leftUs / 2));
+    }
+}

@@ -1,0 +1,158 @@
+package hearthcast.core.viewer;
+
+import hearthcast.core.K;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.pool.Pool;
+import hearthcast.core.pool.Pools;
+import org.jspecify.annotations.Nullable;
+
+/** One segment that the player has asked for or is expected to: the rung that is tried, and the lowest as insurance. */
+final class Want {
+    final int sequence;
+    final Pool pool;
+    long dueUs;
+
+    /** Null until a rung is chosen. */
+    @Nullable
+    Fetch best;
+
+    @Nullable
+    Fetch low;
+
+    /** Both null while the segment is only being read ahead. */
+    @Nullable
+    Requester requester;
+
+    @Nullable
+    Deadline deadline;
+
+    /** Whether its rung is fixed: the player has been told it, or will take no other. */
+    boolean fixed;
+
+    boolean upgraded;
+
+    private final Pools home;
+    private final Steering steering;
+    private final Turns turns;
+
+    Want(Pools home, Steering steering, Turns turns, Pool pool, int sequence) {
+        this.home = home;
+        this.steering = steering;
+        this.turns = turns;
+        this.pool = pool;
+        this.sequence = sequence;
+    }
+
+    void dueAt(long atUs) {
+        dueUs = atUs;
+        if (best != null) {
+            best.dueAt(atUs);
+        }
+        if (low != null) {
+            low.dueAt(atUs - 1);
+        }
+    }
+
+    /** Fetches this rung and no other, keeping whatever it has of it. */
+    Fetch take(int rung) {
+        Fetch kept = best != null && best.rung == rung ? best : low != null && low.rung == rung ? low : null;
+        if (best != null && best.rung != rung) {
+            turns.stop(best);
+        }
+        if (low != null && low.rung != rung) {
+            turns.stop(low);
+        }
+        low = null;
+        best = kept != null ? kept : turns.start(pool, rung, sequence, dueUs);
+        best.dueAt(dueUs);
+        best.must = rung == 0;
+        return best;
+    }
+
+    Fetch fix(int rung) {
+        Fetch fetch = take(rung);
+        fetch.must = true;
+        fixed = true;
+        return fetch;
+    }
+
+    /** Tries for a better rung than the one that it holds. */
+    void upgrade(int rung) {
+        low = best;
+        best = turns.start(pool, rung, sequence, dueUs);
+        upgraded = true;
+    }
+
+    /** The better rung was tried, and will not come. */
+    void giveUp(Fetch fetch) {
+        steering.learn(fetch);
+        steering.onTrouble();
+    }
+
+    /** The fetch that would be played now, if any. */
+    @Nullable
+    Fetch playable(boolean lastChance) {
+        return best != null && best.isDone() ? best : lastChance && low != null && low.isDone() ? low : null;
+    }
+
+    void stop() {
+        if (best != null) {
+            turns.stop(best);
+        }
+        if (low != null) {
+            turns.stop(low);
+        }
+    }
+
+    /** How long before it is due a segment gives way to the lowest rung. */
+    long reserveUs() {
+        Reel reel = pool.reel;
+        double line = home.line.bytesPerS();
+        double lowS = reel.bytes(0) / Math.clamp(line, 1.5 * reel.bytesPerS(0), 4 * reel.bytesPerS(0));
+        if (line > 0) {
+            lowS = Math.min(lowS, 1.5 * reel.bytes(0) / Math.min(line, Math.max(steering.rate(), 500_000)));
+        }
+        return (long) (1e6 * lowS) + 5 * home.roundTripUs() + RESERVE_US;
+    }
+
+    private static final long RESERVE_US = (long) K.d("reserve", 600_000);
+    private static final double STEADY = K.d("steady", 1);
+
+    /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
+    void insure(Fetch upper, boolean readsAhead, long nowUs) {
+        long reserveUs = reserveUs();
+        long leftUs = dueUs - nowUs;
+        long etaUs = upper.etaUs(nowUs);
+        long roundTripUs = home.roundTripUs();
+        boolean scarce = !pool.isConnecting() && upper.holders() < 2 && (upper.originRefusals() > 0 || pool.reel.isLive());
+        boolean troubled = scarce || steering.isTroubled();
+        long fromUs = troubled ? 2 * reserveUs + (readsAhead ? pool.reel.periodUs() : 0) : reserveUs * 13 / 10;
+        boolean tooEarly = requester != null && upper.activeUs < 2 * roundTripUs + 100_000 && leftUs > reserveUs && !troubled;
+        boolean hopeless = upper.activeUs > steering.allowedUs() / 4 + 2 * roundTripUs
+                && upper.paceUs() > 4.0 * (double) leftUs
+                && etaUs > dueUs
+                && leftUs < steering.allowedUs() + pool.reel.periodUs();
+        long slackUs = Math.min(reserveUs, leftUs * 6 / 10);
+        // On a full line a second fetch would only slow the first, which is as safe as the line is.
+        if (home.line.isFull() && STEADY > 0 && etaUs < dueUs - leftUs / 10) {
+            return;
+        }
+        if (low == null && (hopeless || (leftUs < fromUs && !tooEarly && etaUs > dueUs - slackUs))) {
+            // It hurries whichever has less to come.
+            upper.must = upper.missingBytes() < pool.reel.bytes(0) && upper.holders() > 1 && TAIL;
+            if (!upper.must) {
+                low = turns.start(pool, 0, sequence, dueUs - 1);
+                low.must = true;
+                low.requested = requester != null;
+            }
+            steering.onTrouble();
+        }
+        boolean tooLong = leftUs < fromUs && upper.missingBytes() > home.line.bytesPerS() * (double) leftUs / 1e6 && upper.activeUs > 400_000;
+        if (low != null && (hopeless || tooLong)) {
+            giveUp(upper);
+            take(0);
+        }
+    }
+
+    private static final boolean TAIL = K.on("tail");
+}
