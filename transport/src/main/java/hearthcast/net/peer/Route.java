@@ -22,7 +22,7 @@ final class Route {
     /** How long a queue that other routes measured is believed. */
     private static final int HEARSAY_US = 10_000_000;
 
-    /** Within the 30 s for which WebRTC trusts a peer's consent (RFC 7675). */
+    
     
 
     /** The least of a few samples ignores a holder's short pauses. */

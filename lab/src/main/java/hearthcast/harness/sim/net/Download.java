@@ -233,12 +233,13 @@ final class Download extends Flow<Download> implements Transfer {
             }
             aim();
             holder().add(this);
-        }
-        holder().shareDownlink();
+process.call(this::onStarted);
+}
+holder().shareDownlink();
     }
 
-    void onTurnedAway() {
-        finish(End.TURNED_AWAY);
+    void onTurnedAway(End how) {
+finish(how);
     }
 
     /** A reset that comes just behind the last byte spoils nothing. */
@@ -272,7 +273,13 @@ final class Download extends Flow<Download> implements Transfer {
         setGoal(Math.min(positionOf(chunk), lastPosition(fault)));
     }
 
-    private void finish(End how) {
+    private void onStarted() {
+if (!ended) {
+listener.onStart();
+}
+}
+
+private void finish(End how) {
         if (isReceiving()) {
             stop();
             process.call(() -> {

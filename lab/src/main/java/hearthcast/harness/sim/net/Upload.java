@@ -1,6 +1,7 @@
 package hearthcast.harness.sim.net;
 
 import hearthcast.core.transfer.Source;
+import hearthcast.core.transfer.Transfer;
 import hearthcast.harness.record.Measure;
 import hearthcast.harness.world.Goodput;
 import hearthcast.harness.world.UploadFault;
@@ -154,9 +155,10 @@ final class Upload extends Flow<Upload> {
         }
         Source core = process.source();
         slot = core == null ? null : core.open(download.ticket, download.first, download.requestedEnd, this::reset);
-        if (slot == null) {
-            stopped = true;
-            tellLastWord(download::onTurnedAway);
+        if (slot == null || slot.equals(Source.Upload.MISSING)) {
+Transfer.End how = slot == null ? Transfer.End.TURNED_AWAY : Transfer.End.MISSING;
+stopped = true;
+tellLastWord(() -> download.onTurnedAway(how));
         } else if (!download.transfers.stock.has(
                 source, download.ticket.segment(), download.first, download.requestedEnd)) {
             lane.recorder().count(Measure.UPLOADS_NOT_HELD, download.holder().region, lane.nowUs(), 1);
