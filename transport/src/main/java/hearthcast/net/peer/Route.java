@@ -11,12 +11,12 @@ import java.util.Arrays;
  */
 final class Route {
     /** Above the uplink's, so that it bites only on a queue at the holder's end. */
-    private static final int TARGET_US = 2 * Uplink.TARGET_US;
+    private static final int TARGET_US = 2 * Target.MOST_US;
 
     private static final int ASSUMED_ROUND_TRIP_US = 100_000;
     private static final int LEAST_TIMEOUT_MARGIN_US = 15_000;
 
-    /** The least round trip is that of this period and the last, so that a longer route is accepted in the end. */
+    /** The least round trip is that of this period and the last, so that any longer route is accepted in the end. */
     private static final int PERIOD_US = 120_000_000;
 
     /** How long a queue that other routes measured is believed. */
@@ -33,7 +33,10 @@ final class Route {
 
     private static final int LOSS_MEMORY_PACKETS = 200;
 
+    private static final int JITTER_MEMORY_SAMPLES = 32;
+
     final Throttle throttle;
+    final Detour detour = new Detour();
 
     /** What the holder will call its next transfer, or 0. */
     long nextTransfer;
@@ -51,7 +54,10 @@ final class Route {
     private double smoothedUs = ASSUMED_ROUND_TRIP_US;
     private double deviationUs = ASSUMED_ROUND_TRIP_US / 2.0;
     private double withoutQueueUs = ASSUMED_ROUND_TRIP_US;
+    private double jitterUs;
+    private double peakQueueUs;
     private double loss;
+    private boolean hasNewLoss;
     private int reorderEighths = 1;
 
     /** @param standingUs the queue that the first sample will meet, which it cannot tell from distance */
@@ -64,8 +70,9 @@ final class Route {
      * Returns whether a new least delay is being sought, which needs a moment with an empty queue.
      *
      * @param oneWayUs between the two clocks
+     * @param ownQueueUs the longest queue that a pause clears of the box's own packets
      */
-    boolean onSample(long roundTripUs, long oneWayUs, long nowUs) {
+    boolean onSample(long roundTripUs, long oneWayUs, long ownQueueUs, long nowUs) {
         boolean newPeriod = nowUs >= periodEndsUs;
         if (newPeriod) {
             lastLeastUs = leastUs;
@@ -73,9 +80,10 @@ final class Route {
             periodEndsUs = nowUs + PERIOD_US;
         }
         leastUs = Math.min(leastUs, roundTripUs);
-        long queueUs = Math.clamp(
+        long delayUs = Math.clamp(
                 samples == 0 ? 0 : oneWayUs - leastOneWayUs, 0, roundTripUs - Math.min(leastUs, lastLeastUs));
-        leastOneWayUs = oneWayUs - queueUs;
+        leastOneWayUs = oneWayUs - delayUs;
+        long queueUs = detour.queueUs(delayUs, jitterUs(), nowUs - roundTripUs, delayUs <= ownQueueUs);
         if (samples == 0) {
             assumedLeastUs = roundTripUs - standingUs;
             assumedUntilUs = nowUs + HEARSAY_US;
@@ -90,13 +98,25 @@ final class Route {
             Arrays.fill(queuesUs, queueUs);
         }
         queuesUs[Math.floorMod(samples++, SAMPLES)] = queueUs;
+        jitterUs += ((double) Math.min(Target.MOST_US, queueUs - measuredQueueUs()) - jitterUs) / JITTER_MEMORY_SAMPLES;
+        peakQueueUs =
+                Math.max((double) queueUs, peakQueueUs * Math.exp((double) (sampledUs - nowUs) / (1 + smoothedUs)));
         sampledUs = nowUs;
         return newPeriod && samples > 1;
     }
 
-    /** Loss at a long queue is no news: the queue has already been answered. */
+    /** Loss at a long queue is no news: the queue has already been answered. A box at its least rate forgets slowly. */
     void onFate(boolean lost) {
         loss += ((lost && queueUs() < 2 * TARGET_US ? 1 : 0) - loss) / LOSS_MEMORY_PACKETS;
+        loss = Math.min(loss, 3 * RANDOM_LOSS);
+        hasNewLoss |= lost;
+    }
+
+    /** Whether a packet has been lost since the last call. */
+    boolean pollLoss() {
+        boolean had = hasNewLoss;
+        hasNewLoss = false;
+        return had;
     }
 
     /** A packet that was given up for lost has arrived. */
@@ -126,6 +146,16 @@ final class Route {
         return least;
     }
 
+    /** About the longest queue of the last round trip, which is the one that a lost packet met. */
+    double peakQueueUs() {
+        return peakQueueUs;
+    }
+
+    /** How far a sample lies above the least of the last few, on average. */
+    long jitterUs() {
+        return (long) jitterUs;
+    }
+
     double roundTripUs() {
         return withoutQueueUs;
     }
@@ -135,7 +165,7 @@ final class Route {
         return loss > 0.2 / LOSS_MEMORY_PACKETS;
     }
 
-    /** Rises once loss is too heavy to be random, as behind a policer or a very short buffer. */
+    /** Rises once loss is too heavy to be random, as behind a policer. */
     double lossPressure() {
         return Math.max(0, loss / RANDOM_LOSS - 1);
     }

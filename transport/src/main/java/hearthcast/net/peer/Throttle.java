@@ -21,9 +21,25 @@ final class Throttle {
     /** How late a burst may be without loss of rate. */
     private static final int SLACK_US = 4_000;
 
-    private final int targetUs;
+    /** A sender with a quarter of the line must cut four times as deep to shorten the queue as much. Deeper did no good. */
+    private static final double MOST_WEIGHT = 4;
+
+    /** In round trips: how soon a faster line is believed, and a slower one, which may be only the household's doing. */
+    private static final double LEARNING_ROUNDS = 20;
+
+    private static final double FORGETTING_ROUNDS = 10_000;
+
+    /** Longer than jitter keeps up the look of a queue. */
+    private static final double STANDING_ROUNDS = 5;
+
+    private double targetUs;
     private double bytesPerS;
+
+    /** The rate at which the queue stands at its target when nothing else uses the line, or 0. */
+    private double fullBytesPerS;
+
     private double emptyRounds;
+    private double queuedRounds;
     private long nextBurstUs;
 
     Throttle(int targetUs, double bytesPerS) {
@@ -33,6 +49,27 @@ final class Throttle {
 
     double bytesPerS() {
         return bytesPerS;
+    }
+
+    double targetUs() {
+        return targetUs;
+    }
+
+    void aimAt(double queueUs) {
+        targetUs = queueUs;
+    }
+
+    boolean isHeldBack() {
+        return bytesPerS < fullBytesPerS / 2;
+    }
+
+    /** Whether a queue stands although the rate is held back. */
+    boolean isCrowded() {
+        return isHeldBack() && queuedRounds > STANDING_ROUNDS;
+    }
+
+    boolean isNearlyStopped() {
+        return bytesPerS < 2 * LEAST_BYTES_PER_S;
     }
 
     long nextBurstUs() {
@@ -61,7 +98,13 @@ final class Throttle {
         double horizonUs = roundTripUs + targetUs;
         double delayUs = (double) queueUs + lossPressure * targetUs;
         emptyRounds = delayUs < targetUs / 3.0 ? emptyRounds + rounds : 0;
-        double growth = GAIN * Math.max(-1, (targetUs - delayUs) / horizonUs) + BOLDNESS * emptyRounds;
+        queuedRounds = delayUs > targetUs / 2 ? queuedRounds + rounds : 0;
+        if (Math.abs(delayUs - targetUs) < targetUs / 2) {
+            double memory = bytesPerS > fullBytesPerS ? LEARNING_ROUNDS : FORGETTING_ROUNDS;
+            fullBytesPerS += (bytesPerS - fullBytesPerS) * rounds / memory;
+        }
+        double weight = delayUs > targetUs ? Math.clamp(fullBytesPerS / bytesPerS, 1, MOST_WEIGHT) : 1;
+        double growth = GAIN * Math.max(-1, weight * (targetUs - delayUs) / horizonUs) + BOLDNESS * emptyRounds;
         bytesPerS = Math.clamp(
                 bytesPerS * (1 + rounds * Math.min(GAIN, growth)),
                 LEAST_BYTES_PER_S,

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * follows that, and outlives the uploads. Each route has another, so that a viewer on a slow line holds back only itself.
  */
 final class Uplink {
-    /** Below the queue that a sender such as BBR keeps, so that the box gives way even to that. */
-    static final int TARGET_US = 10_000;
-
     /** With IPv6's and UDP's headers, 1,280 bytes, which every path carries. Many drop a larger packet without a word. */
     private static final int DATAGRAM_BYTES = 1_232;
 
@@ -43,7 +40,7 @@ final class Uplink {
     private static final int MOST_ROUTES = 64;
 
     /** A longer queue than this is someone else's. */
-    private static final int LONGEST_OWN_QUEUE_US = 3 * TARGET_US;
+    private static final int LONGEST_OWN_QUEUE_US = 3 * Target.MOST_US;
 
     /** Or a holder that kept changing its port could keep the box paused. */
     private static final int DRAIN_AT_MOST_EVERY_US = 200_000;
@@ -53,7 +50,8 @@ final class Uplink {
     private final Env env;
     private final Budget budget;
     private final int usualBurstUs;
-    private final Throttle throttle = new Throttle(TARGET_US, FIRST_BYTES_PER_S);
+    private final Target target = new Target();
+    private final Throttle throttle = new Throttle(Target.MOST_US, FIRST_BYTES_PER_S);
 
     /** Whoever has waited longest is first. */
     private final List<Upload> uploads = new ArrayList<>(2);
@@ -100,7 +98,10 @@ final class Uplink {
     }
 
     void onSample(Route route, long roundTripUs, long oneWayUs) {
-        if (route.onSample(roundTripUs, oneWayUs, env.nowUs())) {
+        long now = env.nowUs();
+        boolean stopped = throttle.isNearlyStopped() || route.throttle.isNearlyStopped();
+        if (route.onSample(roundTripUs, oneWayUs, stopped ? Long.MAX_VALUE : LONGEST_OWN_QUEUE_US, now)
+                || route.detour.wantsProbe(throttle.isHeldBack(), now)) {
             drain();
         }
     }
@@ -108,17 +109,27 @@ final class Uplink {
     void onAcknowledged(Route route, int bytes) {
         long now = env.nowUs();
         long queueUs = route.queueUs();
+        long jitterUs = route.jitterUs();
         double lossPressure = route.lossPressure();
         for (Upload upload : uploads) {
             if (upload.route().isFresh(now)) {
                 queueUs = Math.min(queueUs, upload.route().queueUs());
+                jitterUs = Math.min(jitterUs, upload.route().jitterUs());
                 lossPressure = Math.min(lossPressure, upload.route().lossPressure());
             }
         }
+        // A loss at a queue that other routes do not share is the holder's own affair.
+        if (route.pollLoss() && route.queueUs() - queueUs < Target.MOST_US / 2) {
+            target.onLoss(route, throttle.isHeldBack(), now);
+        }
+        throttle.aimAt(target.us(jitterUs, now));
         throttle.onAcknowledged(
                 bytes, route.roundTripUs(), queueUs, lossPressure, HEADROOM * (double) budget.bytesPerS());
         route.throttle.onAcknowledged(
                 bytes, route.roundTripUs(), route.queueUs(), route.lossPressure(), HEADROOM * throttle.bytesPerS());
+        if (throttle.isCrowded()) {
+            route.detour.onCrowded(now);
+        }
     }
 
     /** Sends what may be sent, and asks to be woken when there may be more. */
@@ -156,7 +167,9 @@ final class Uplink {
         }
         if (!uploads.isEmpty() && now >= mayDrainUs) {
             mayDrainUs = now + DRAIN_AT_MOST_EVERY_US;
-            throttle.holdUntil(now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + 3 * BURST_US / 2);
+            long untilUs = now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + 3 * BURST_US / 2;
+            throttle.holdUntil(untilUs);
+            uploads.forEach(upload -> upload.route().detour.onPause(untilUs));
         }
         long standingUs = Math.min(leastUs, mostMeasuredUs);
         return standingUs > LONGEST_OWN_QUEUE_US ? standingUs : 0;
@@ -176,9 +189,10 @@ final class Uplink {
                     idle = false;
                     budget.onIdle(now);
                 }
+                Route route = upload.route();
                 long atUs =
-                        Math.max(throttle.nextBurstUs(), upload.route().throttle.nextBurstUs());
-                if (atUs <= now + burstUs(upload.route()) / 2) {
+                        Math.max(throttle.nextBurstUs(), route.detour.isProbeDue() ? 0 : route.throttle.nextBurstUs());
+                if (atUs <= now + burstUs(route) / 2) {
                     return upload;
                 }
                 env.wakeAt(atUs);
@@ -187,9 +201,13 @@ final class Uplink {
         return null;
     }
 
-    /** Heavy loss may come from a buffer that is shorter than a burst. */
+    /** A burst is a queue of its own, so it shrinks with the target, and under heavy loss. A probe goes alone. */
     private int burstUs(Route route) {
-        return route.lossPressure() > 0 ? BURST_US / 4 : usualBurstUs;
+        if (route.detour.isProbeDue()) {
+            return 0;
+        }
+        int burstUs = (int) (usualBurstUs * throttle.targetUs() / Target.MOST_US);
+        return route.lossPressure() > 0 ? Math.min(burstUs, BURST_US / 4) : burstUs;
     }
 
     private boolean hasRoom(Upload upload, double load) {
@@ -199,6 +217,7 @@ final class Uplink {
             onRoute += other.route() == route ? other.flight.bytes() : 0;
         }
         return upload.flight.isProbeDue()
+                || route.detour.isProbeDue()
                 || upload.hasParity()
                 || (load < 1 && route.throttle.load(onRoute, route.roundTripUs()) < 1);
     }
@@ -222,6 +241,7 @@ final class Uplink {
         }
         paidBytes -= cost;
         upload.sendBurst(packets);
+        upload.route().detour.onSent();
         throttle.onSent(cost, now);
         upload.route().throttle.onSent(cost, now);
         return true;

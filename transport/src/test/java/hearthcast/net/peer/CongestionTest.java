@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In virtual time, so the figures are the same on any machine. */
@@ -44,6 +45,59 @@ class CongestionTest {
         long before = played();
         street.run(5 * SECOND);
         assertThat(played() - before).isGreaterThan((long) (0.85 * 5 * LINE));
+    }
+
+    /** A buffer of 0 stands for CoDel. */
+    @ParameterizedTest
+    @ValueSource(ints = {7_000, 12_000, 20_000, 0})
+    void aHouseholdThatCanBuildNoLongQueueIsGivenWayToAllTheSame(int bufferUs) {
+        Street quiet = new Street(LINE, LINE);
+        for (Street each : List.of(street, quiet)) {
+            each.uplink.bufferUs = bufferUs == 0 ? each.uplink.bufferUs : bufferUs;
+            each.uplink.coDel = bufferUs == 0 ? new CoDel() : null;
+        }
+        playTwo();
+        assertThat(shareOfLine(8)).isGreaterThan(0.8);
+        assertThat((double) cubic(street, 20) / cubic(quiet, 20)).isGreaterThan(0.8);
+        street.run(3 * SECOND);
+        assertThat(shareOfLine(4)).isGreaterThan(0.8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.001, 0", "0.01, 0", "0.01, 2000", "0.01, 5000"})
+    void randomLossIsNotTakenForAShortBufferAndCostsFewWakeUps(double loss, int turnsEveryUs) {
+        street.loss = loss;
+        street.turnsEveryUs = turnsEveryUs;
+        int[] pulls = {0};
+        street.passes = datagram -> (pulls[0] += datagram.to() == Street.BOX ? 1 : 0) >= 0;
+        playTwo();
+        assertThat(shareOfLine(20)).isGreaterThan(0.75);
+        assertThat(pulls[0] / 20).as("pulls a second").isLessThan(400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8000, 0", "15000, 0", "15000, 2000", "60000, 0"})
+    void aRouteThatGetsLongerIsSoonFilledAgain(int detourUs, int turnsEveryUs) {
+        street.turnsEveryUs = turnsEveryUs;
+        playTwo();
+        street.run(3 * SECOND);
+        street.detourUs = detourUs;
+        street.run(15 * SECOND);
+        assertThat(shareOfLine(5)).isGreaterThan(0.8);
+
+        street.detourUs = 0;
+        assertThat(queueAtP95Us(3)).as("once it is short again").isLessThan(detourUs + 30_000);
+        assertThat(queueAtP95Us(3)).isLessThan(30_000);
+    }
+
+    @Test
+    void theSteadyQueueOfAnUploadWithAFixedWindowIsNotTakenForALongerRoute() {
+        playTwo();
+        street.run(3 * SECOND);
+        HouseholdUpload household = new HouseholdUpload(street, FOREVER);
+        household.mostWindow = 60;
+        street.run(40 * SECOND);
+        assertThat(household.deliveredBytes).isGreaterThan((long) (0.9 * 40 * LINE));
     }
 
     @Test
@@ -122,6 +176,25 @@ class CongestionTest {
     private Host viewer(int roundTripUs) {
         viewers.add(street.viewer(roundTripUs));
         return viewers.getLast();
+    }
+
+    private void playTwo() {
+        viewer(40_000).play(LEASE, FOREVER);
+        viewer(44_000).play(LEASE, FOREVER);
+    }
+
+    private double shareOfLine(int seconds) {
+        long before = played();
+        street.run((long) seconds * SECOND);
+        return (double) (played() - before) / seconds / LINE;
+    }
+
+    private static long cubic(Street on, int seconds) {
+        HouseholdUpload household = new HouseholdUpload(on, on.nowUs + (long) seconds * SECOND);
+        household.roundTripUs = 30_000;
+        household.increase = 0.53;
+        on.run((long) seconds * SECOND);
+        return household.deliveredBytes;
     }
 
     private long played() {

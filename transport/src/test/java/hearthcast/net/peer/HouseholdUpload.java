@@ -3,9 +3,14 @@ package hearthcast.net.peer;
 /** An upload that fills the buffer and backs off on loss, as TCP Reno does with CUBIC's factor. */
 final class HouseholdUpload {
     private static final int PACKET_BYTES = 1_500;
-    private static final int ROUND_TRIP_US = 20_000;
 
     long deliveredBytes;
+    int roundTripUs = 20_000;
+
+    /** In packets a round trip. Reno's is 1, and CUBIC's 0.53. */
+    double increase = 1;
+
+    int mostWindow = Integer.MAX_VALUE;
 
     private final Street street;
     private final long untilUs;
@@ -22,15 +27,15 @@ final class HouseholdUpload {
     private void fill() {
         for (; inFlight < window && street.nowUs < untilUs; inFlight++) {
             long sentUs = street.nowUs;
-            if (!street.uplink.carry(PACKET_BYTES, () -> street.after(ROUND_TRIP_US, this::onAcknowledged))) {
-                street.after(street.uplink.queueUs() + ROUND_TRIP_US, () -> onLost(sentUs));
+            if (!street.uplink.carry(PACKET_BYTES, () -> street.after(roundTripUs, this::onAcknowledged))) {
+                street.after(street.uplink.queueUs() + roundTripUs, () -> onLost(sentUs));
             }
         }
     }
 
     private void onAcknowledged() {
         deliveredBytes += PACKET_BYTES;
-        window += recoveredUs < 0 ? 1 : 1 / window;
+        window = Math.min(mostWindow, window + (recoveredUs < 0 ? 1 : increase / window));
         inFlight--;
         fill();
     }

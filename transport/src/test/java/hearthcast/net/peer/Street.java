@@ -49,6 +49,13 @@ final class Street implements Source {
     Predicate<Datagram> passes = _ -> true;
     double loss;
     int jitterUs;
+
+    /** Added to the way out. */
+    int detourUs;
+
+    /** As on Wi-Fi, packets leave together and in order, after gaps of this mean length. */
+    int turnsEveryUs;
+
     boolean admits = true;
     boolean provesAddress = true;
     long nowUs;
@@ -57,6 +64,7 @@ final class Street implements Source {
             new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
     private final List<Host> viewers = new ArrayList<>();
     private long order;
+    private long turnUs;
 
     Street(int lineBytesPerS, int limitBytesPerS) {
         uplink = new Line(lineBytesPerS);
@@ -109,12 +117,19 @@ final class Street implements Source {
         viewers.stream().filter(viewer -> viewer.address == viewerAt).forEach(viewer -> {
             int bytes = datagram.bytes.length + HEADER_BYTES;
             if (datagram.from == BOX) {
-                uplink.carry(
-                        bytes, () -> travel(viewer, () -> viewer.downlink.carry(bytes, () -> viewer.hear(datagram))));
+                Runnable arrival = () -> viewer.downlink.carry(bytes, () -> viewer.hear(datagram));
+                uplink.carry(bytes, () -> after(detourUs + untilTurnUs(), () -> travel(viewer, arrival)));
             } else {
                 travel(viewer, () -> box.hear(datagram));
             }
         });
+    }
+
+    private long untilTurnUs() {
+        if (turnUs < nowUs) {
+            turnUs = nowUs + (long) (turnsEveryUs == 0 ? 0 : turnsEveryUs * random.nextExponential());
+        }
+        return turnUs - nowUs;
     }
 
     private void travel(Host viewer, Runnable arrival) {
@@ -127,6 +142,7 @@ final class Street implements Source {
     final class Line {
         final int bytesPerS;
         int bufferUs = BUFFER_US;
+        CoDel coDel;
         private long freeAtUs;
 
         Line(int bytesPerS) {
@@ -138,7 +154,7 @@ final class Street implements Source {
         }
 
         boolean carry(int bytes, Runnable through) {
-            if (queueUs() > bufferUs) {
+            if (queueUs() > bufferUs || (coDel != null && coDel.drops(queueUs(), nowUs + queueUs()))) {
                 return false;
             }
             freeAtUs = nowUs + queueUs() + (long) bytes * SECOND / bytesPerS;
@@ -259,7 +275,7 @@ final class Street implements Source {
         public void wakeAt(long atUs) {
             if (atUs < wakeUs) {
                 wakeUs = atUs;
-                after(1 + (long) ((atUs - nowUs()) / clockRate), () -> {
+                after((long) Math.ceil((atUs - nowUs()) / clockRate), () -> {
                     if (wakeUs == atUs) {
                         wakeUs = Long.MAX_VALUE;
                         path.onWake();
