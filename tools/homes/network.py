@@ -2,6 +2,7 @@
 import contextlib
 import ctypes
 import itertools
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -32,7 +33,7 @@ RULES = {
 FIREWALL = """table inet firewall { chain through { type filter hook forward priority -10;
     iifname "wan" ct status dnat accept; iifname "wan" ct state new,invalid drop; }; }"""
 
-numbers = itertools.count(1)
+numbers, machines = itertools.count(1), itertools.count(1)
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -76,35 +77,61 @@ def enter(namespace):
 
 
 class Router(Namespace):
-    """The round trip and the loss, which applies each way, are those of its line to the hop."""
+    """The round trip and the loss, which applies each way, are those of its line to the hop. One behind another has no line."""
 
-    def __init__(self, kind, round_trip_ms=0, loss=0, uplink_mbps=None, ipv6=False):
+    def __init__(self, kind, round_trip_ms=0, loss=0, uplink_mbps=None, ipv6=False, lan="192.168.1", behind=None):
         self.number = number = next(numbers)
         super().__init__(f"router{number}")
-        self.kind, self.ipv6, self.hosts, self.public = kind, ipv6, itertools.count(2), 2
+        self.kind, self.ipv6, self.lan, self.hosts, self.public = kind, ipv6, lan, itertools.count(2), 2
         outer, inner = f"to{number}", f"wan{number}"
-        if round_trip_ms or loss:
-            line = [sys.executable, Path(__file__).with_name("line.py"), outer, inner, str(round_trip_ms / 2), str(loss)]
-            subprocess.Popen(line, stdout=subprocess.PIPE).stdout.readline()
+        if behind:
+            behind.plug(self, "wan")
         else:
-            shell(f"ip link add {outer} type veth peer name {inner}")
-        shell(f"""ip link set {inner} netns {self.name} name wan
-            ip address add 198.18.{number}.1/24 dev {outer}; ip link set {outer} up""")
-        self.shell(f"""{forward()}; ip link set wan up; {self.connect()}
-            ip link add lan type bridge; ip address add 192.168.1.1/24 dev lan; ip link set lan up""")
+            if round_trip_ms or loss:
+                line = [sys.executable, Path(__file__).with_name("line.py"), outer, inner]
+                self.line = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                self.change(round_trip_ms=round_trip_ms, loss=loss)
+            else:
+                shell(f"ip link add {outer} type veth peer name {inner}")
+            shell(f"""ip link set {inner} netns {self.name} name wan
+                ip address add 198.18.{number}.1/24 dev {outer}; ip link set {outer} up""")
+            self.shell(f"ip link set wan up; {self.connect()}")
+        self.shell(f"{forward()}; ip link add lan type bridge; ip address add {lan}.1/24 dev lan; ip link set lan up")
         masquerade = "masquerade fully-random" if kind == "symmetric" else "masquerade"
         self.shell("nft -f -", f"""table ip nat {{
             chain after {{ type nat hook postrouting priority 100; oifname "wan" {masquerade}; }}
             {RULES[kind]}
             }}
             {FIREWALL}""")
-        if uplink_mbps:
-            self.shell(f"tc qdisc add dev wan root tbf rate {uplink_mbps}mbit burst 4k latency {BUFFER_MS}ms")
+        self.shape(uplink_mbps, BUFFER_MS)
         if ipv6:
             shell(f"""ip address add 2001:db8:{number}:f::1/64 dev {outer} nodad
                 ip route add 2001:db8:{number}::/64 via 2001:db8:{number}:f::2""")
             self.shell(f"""ip address add 2001:db8:{number}:f::2/64 dev wan nodad
                 ip address add 2001:db8:{number}::1/64 dev lan nodad; ip route add ::/0 via 2001:db8:{number}:f::1""")
+
+    def change(self, **settings):
+        """See line.py."""
+        print(json.dumps(settings), file=self.line.stdin, flush=True)
+        self.line.stdout.readline()
+
+    def shape(self, uplink_mbps, buffer_ms):
+        queue = f"tbf rate {uplink_mbps}mbit burst 4k latency {buffer_ms}ms" if uplink_mbps else "pfifo limit 1000"
+        self.shell(f"tc qdisc replace dev wan root {queue}")
+
+    def narrow(self, mtu):
+        """TCP still works, since the router clamps its segments, as home routers do."""
+        self.change(mtu=mtu)
+        self.filter("clamp", f"tcp flags & syn == syn tcp option maxseg size set {mtu - 60}")
+
+    def filter(self, name, rule):
+        self.shell("nft -f -", f"table inet {name} {{ chain through {{ type filter hook forward priority 0; {rule}; }}; }}")
+
+    @contextlib.contextmanager
+    def dropping(self, match):
+        self.filter("dropping", f"{match} drop")
+        yield
+        self.shell("nft delete table inet dropping")
 
     def connect(self):
         return f"ip address add 198.18.{self.number}.{self.public}/24 dev wan; ip route add default via 198.18.{self.number}.1"
@@ -115,17 +142,21 @@ class Router(Namespace):
         self.shell(f"ip -4 address flush dev wan; {self.connect()}")
 
     def refuse_tcp(self, port):
-        rule = f"type filter hook forward priority 0; tcp dport {port} reject with tcp reset;"
-        self.shell("nft -f -", f"table inet refuse {{ chain through {{ {rule} }}; }}")
+        self.filter("refuse", f"tcp dport {port} reject with tcp reset")
+
+    def plug(self, machine, device, ipv4=True):
+        """Connects a machine to the router's LAN, and returns its number there."""
+        last = next(self.hosts)
+        self.shell(f"ip link add lan{last} type veth peer name {device} netns {machine.name}; ip link set lan{last} master lan up")
+        machine.shell(f"ip link set {device} up")
+        if ipv4:
+            machine.shell(f"ip address add {self.lan}.{last}/24 dev {device}; ip route add default via {self.lan}.1")
+        return last
 
     def host(self, ipv4=True):
         """A new machine on the router's LAN."""
-        last = next(self.hosts)
-        host = Namespace(f"home{self.number}-{last}")
-        self.shell(f"ip link add lan{last} type veth peer name eth0 netns {host.name}; ip link set lan{last} master lan up")
-        host.shell("ip link set eth0 up")
-        if ipv4:
-            host.shell(f"ip address add 192.168.1.{last}/24 dev eth0; ip route add default via 192.168.1.1")
+        host = Namespace(f"home{next(machines)}")
+        last = self.plug(host, "eth0", ipv4)
         if self.ipv6:
             lan = f"2001:db8:{self.number}:"
             host.shell(f"ip address add {lan}:{last}/64 dev eth0 nodad; ip route add ::/0 via {lan}:1")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from network import SERVER_IPV4, SERVER_IPV6
 
-ORIGIN_PORT = 7400
+ORIGIN_PORT, SHARD_PORTS = 7400, (7500, 7510)
 SERVER_FLAGS = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx400m"
 PATIENCE_S = 240
 
@@ -44,7 +44,7 @@ class Cluster:
         self.program, self.folder, self.path = program, folder, folder / "cluster"
         self.homes = itertools.count()
         host = json.dumps([SERVER_IPV4, SERVER_IPV6] if ipv6 else SERVER_IPV4)
-        roles = {"control": (7000, 3), "ledger": (7200, 3), "origin": (ORIGIN_PORT, 1), "region.scheduler": (7500, 2)}
+        roles = {"control": (7000, 3), "ledger": (7200, 3), "origin": (ORIGIN_PORT, 1), "region.scheduler": (SHARD_PORTS[0], len(SHARD_PORTS))}
         toml = '[central]\ncap_mbps = 400\n[[region]]\nname = "town"\n'
         for role, (port, count) in roles.items():
             toml += "".join(f"[[{role}]]\nhost = {host}\nport = {port + 10 * index}\n" for index in range(count))

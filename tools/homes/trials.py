@@ -190,7 +190,5 @@ def lossy(cluster):
     yield "goodput, % of the line", goodput_percent(players, began), 75, None
 
 
-TRIALS = {
-    trial.__name__.replace("_", "-"): trial
-    for trial in (short, port_restricted, mixed, ipv6, same_router, rebind, idle, uplink_live, uplink_on_demand, own_upload, lossy)
-}
+TRIALS = short, port_restricted, mixed, ipv6, same_router, rebind, idle, uplink_live, uplink_on_demand, own_upload, lossy
+WITH_IPV6 = (ipv6,)

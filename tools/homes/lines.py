@@ -1,0 +1,96 @@
+"""Trials on awkward lines and routers. Each yields its figures as in trials.py."""
+import time
+
+import household
+from network import SERVER_IPV4, Router
+from product import SHARD_PORTS, wait_for
+from trials import LINE_MBPS, MEASURE_S, SEGMENT_S, crowd, goodput_percent, hosts, routers, sources, stock, watch
+
+
+def short_queues(cluster):
+    """The household uploads over CUBIC behind 5 ms of buffer, 10 ms, and CoDel, alone and beside its box."""
+    router = Router("cone", 30)
+    laptop = router.host()
+    queues = {"5 ms": 5, "10 ms": 10, "CoDel": None}
+
+    def use(buffer_ms):
+        router.shape(buffer_ms and LINE_MBPS, buffer_ms)
+        router.change(codel_mbps=0 if buffer_ms else LINE_MBPS)
+
+    alone = {}
+    for name, buffer_ms in queues.items():
+        use(buffer_ms)
+        alone[name] = household.upload_mbps(laptop, 10, "cubic")
+    _, players = crowd(cluster, router, [Router("port-restricted", 10) for _ in range(2)])
+    for name, buffer_ms in queues.items():
+        use(buffer_ms)
+        began = time.monotonic()
+        time.sleep(MEASURE_S)
+        yield f"{name}: the box alone, % of the line", goodput_percent(players, began + MEASURE_S / 3), 70, None
+        yield f"{name}: the household keeps, %", 100 * household.upload_mbps(laptop, 20, "cubic") / alone[name], 80, None
+
+
+def longer_route(cluster):
+    """The way out of a busy box's home becomes 15 ms longer, and later 60 ms."""
+    (router,) = routers("cone")
+    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
+    time.sleep(10)
+    for detour_ms in 15, 60:
+        router.change(detour_ms=detour_ms)
+        time.sleep(20)
+        began = time.monotonic()
+        time.sleep(15)
+        yield f"goodput from 20 s after {detour_ms} ms, % of the line", goodput_percent(players, began), 80, None
+
+
+def narrow(cluster):
+    """Viewers' lines drop packets over 1,400 and 1,280 bytes without a word, by IPv4 and by IPv6."""
+    street = routers("port-restricted", "port-restricted", ipv6=True)
+    ways = {"1,400: ": (1400, True), "1,280: ": (1280, True), "1,280 by IPv6: ": (1280, False)}
+    homes = []
+    for mtu, ipv4 in ways.values():
+        (router,) = routers("port-restricted", ipv6=not ipv4)
+        router.narrow(mtu)
+        homes.append(router.host(ipv4))
+    _, viewers = stock(cluster, hosts(street), homes)
+    for label, viewer in zip(ways, viewers):
+        yield from sources(watch([viewer], 10), 100, label)
+
+
+def lost_notice(cluster):
+    """The only box, behind a bare Linux router, hears no scheduler while its first viewer starts. Three more follow."""
+    street = routers("bare", *["port-restricted"] * 4)
+    _, viewers = stock(cluster, hosts(street[:1]), hosts(street[1:]), size=100_000)
+    with street[0].dropping(f"ip saddr {SERVER_IPV4} udp sport {{ {', '.join(map(str, SHARD_PORTS))} }}"):
+        wait_for("the playlist", lambda: viewers[0].segments("film"))
+        time.sleep(0.3)
+    watch(viewers[:1], 30 // SEGMENT_S)
+    yield from sources(watch(viewers[1:], 20), 95, "30 s later: ")
+
+
+def copied_punch(cluster):
+    """Each box's first datagram reaches the viewer from another address too, and sooner."""
+    street = routers("port-restricted", "symmetric", "cone")
+    street[2].change(copies=True)
+    _, viewers = stock(cluster, hosts(street[:2]), hosts(street[2:]))
+    yield from sources(watch(viewers, 20), 98)
+    yield from connections(viewers)
+
+
+def carrier_nat(cluster):
+    """Two viewers and two boxes are neighbours behind one carrier's NAT. Two more boxes are elsewhere."""
+    (carrier,) = routers("port-restricted", lan="100.64.0", uplink_mbps=None)
+    neighbours = [Router("port-restricted", behind=carrier) for _ in range(4)]
+    boxes = [*neighbours[:2], *routers("port-restricted", "port-restricted")]
+    _, viewers = stock(cluster, hosts(boxes), hosts(neighbours[2:]))
+    yield from sources(watch(viewers, 30), 95)
+    yield from connections(viewers)
+
+
+def connections(viewers):
+    failed = sum(viewer.metric(f"home_sources_{how}_total") for viewer in viewers for how in ("unreachable", "silent"))
+    yield "connections that failed", failed, None, 0
+
+
+TRIALS = short_queues, longer_route, narrow, lost_notice, copied_punch, carrier_nat
+WITH_IPV6 = (narrow,)
