@@ -22,14 +22,15 @@ import org.slf4j.LoggerFactory;
  * offer early enough for the last term and its leases to run out first.
  *
  * <p>Under a monthly limit, bytes are counted on disk before they are sent, a step at a time. So neither a crash nor a
- * disk that takes no writes lets more out than the limit; a crash forfeits at most one step.
+ * disk that takes no writes lets more out than the limit; a crash forfeits at most one step. A count that is
+ * lost forfeits the rest of the month.
  */
 final class Allowance implements Budget {
     /** Why the box is lending nothing. */
     enum Pause {
         OUTSIDE_HOURS,
         MONTHLY_LIMIT,
-        /** The month's count cannot be read or written. */
+        /** The month's count cannot be written. */
         UNCOUNTED
     }
 
@@ -58,7 +59,6 @@ final class Allowance implements Budget {
     private long savedBytes;
 
     private boolean isSaving;
-    private boolean isLost;
     private @Nullable String trouble;
 
     /** Reads the file, and blocks to write it once. Later writes run on {@code saver}, which must take them. */
@@ -75,8 +75,13 @@ final class Allowance implements Budget {
         try {
             usage = Usage.read(file);
         } catch (IOException e) {
-            isLost = isLimited;
-            report("cannot read " + file + " (" + e.getMessage() + "); delete it and restart to count from 0");
+            usage.moveTo(YearMonth.now(clock));
+            usage.add(isLimited ? household.monthlyBytes() : 0);
+            LOG.warn(
+                    "Cannot read {} ({}); {}",
+                    file,
+                    e.getMessage(),
+                    isLimited ? "uploading nothing until next month, to keep the monthly limit" : "counting from 0");
         }
         save(0);
     }
@@ -163,9 +168,6 @@ final class Allowance implements Budget {
         byte[] content;
         long totalBytes;
         synchronized (this) {
-            if (isLost) {
-                return;
-            }
             monthBytes();
             content = usage.toBytes(aheadBytes);
             totalBytes = usage.totalBytes() + aheadBytes;

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,10 +101,24 @@ class AllowanceTest {
     }
 
     @Test
-    void aCountDamagedBeyondRepairStopsUploadsAndSaysSo() throws IOException {
+    void aCountThatIsCutShortAnywhereKeepsTheLimitAndLendsAgainNextMonth() throws IOException {
+        run("2027-01", 600);
+        byte[] whole = Files.readAllBytes(file());
+        for (int kept = 0; kept < whole.length; kept++) {
+            Files.write(file(), Arrays.copyOf(whole, kept));
+            assertThat(run("2027-01", 2_000)).isEqualTo(kept < whole.length / 2 ? 0 : 400);
+            assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+        }
+    }
+
+    @Test
+    void aCountDamagedBeyondRepairStopsUploadsUntilTheMonthTurns() throws IOException {
         Files.write(file(), new byte[40]);
         assertThat(run("2027-01", 600)).isZero();
-        assertThat(at(METERED, "2027-01-10T00:00:00Z").trouble()).contains("usage", "damaged");
+        assertThat(at(METERED, "2027-01-31T00:00:00Z").pause()).isEqualTo(Allowance.Pause.MONTHLY_LIMIT);
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+
+        Files.write(file(), new byte[40]);
         assertThat(at(NIGHTS, "2027-01-10T00:00:00Z").pause())
                 .as("without a monthly limit")
                 .isNull();

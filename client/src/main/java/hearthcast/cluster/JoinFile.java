@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * All that a box is given: where to enrol, the public keys to check servers by, and the enrolment token.
@@ -36,6 +39,10 @@ public record JoinFile(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Rotation> rotations) {
     static final int FORMAT = 1;
+
+    /** Of all the other fields, known or not, however they are laid out. Files of earlier versions have none. */
+    private static final String CHECKSUM = "checksum";
+
     private static final String DAMAGED = " is not a join file, or is damaged";
 
     public static JoinFile read(Path file) {
@@ -57,8 +64,16 @@ public record JoinFile(
             throw new BadInput(file + " is not a file that this user may read");
         }
         try {
-            JoinFile join = Json.MAPPER.readValue(file, JoinFile.class);
-            if (join == null || join.format != FORMAT || join.controls.isEmpty()) {
+            ObjectNode fields = Json.MAPPER.readValue(file, JsonNode.class) instanceof ObjectNode object
+                    ? object
+                    : Json.MAPPER.createObjectNode();
+            JsonNode stated = fields.remove(CHECKSUM);
+            if (stated != null && !checksum(fields).equals(stated.stringValue(""))) {
+                throw new BadInput(file + " is damaged: it does not match its checksum. Copy it again, or if you"
+                        + " changed it on purpose, remove \"checksum\".");
+            }
+            JoinFile join = Json.MAPPER.treeToValue(fields, JoinFile.class);
+            if (join.format != FORMAT || join.controls.isEmpty()) {
                 throw new BadInput(file + " is not a join file of format " + FORMAT);
             }
             return join;
@@ -127,6 +142,12 @@ public record JoinFile(
     }
 
     public void write(Path file) throws IOException {
-        DurableFiles.write(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        ObjectNode fields = Json.MAPPER.valueToTree(this);
+        fields.put(CHECKSUM, checksum(fields));
+        DurableFiles.write(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(fields));
+    }
+
+    private static String checksum(ObjectNode fields) {
+        return Sha256.hex(Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED).writeValueAsBytes(fields));
     }
 }

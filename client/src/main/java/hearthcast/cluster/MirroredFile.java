@@ -29,6 +29,18 @@ public final class MirroredFile {
                 return content;
             }
         }
+        return beforeCut(stored);
+    }
+
+    /** A file that was cut short has its halves elsewhere than in the middle, and the first may still be whole. */
+    private static byte @Nullable [] beforeCut(byte[] stored) {
+        CRC32C crc = new CRC32C();
+        for (int end = 1; end + Integer.BYTES <= stored.length; end++) {
+            crc.update(stored[end - 1]);
+            if (2 * (end + Integer.BYTES) > stored.length && ByteBuffer.wrap(stored).getInt(end) == (int) crc.getValue()) {
+                return Arrays.copyOf(stored, end);
+            }
+        }
         return null;
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,34 @@ class ClusterDirTest {
         assertThat(a.adminToken())
                 .isNotEqualTo(b.adminToken())
                 .isNotEqualTo(a.join().enrolmentToken());
+    }
+
+    @Test
+    void aJoinFileWithAnyByteChangedIsRefusedOrMeansTheSame() throws IOException {
+        Path file = NewCluster.init(temp, spec).joinFile();
+        byte[] whole = Files.readAllBytes(file);
+        String meant = Json.MAPPER.writeValueAsString(JoinFile.read(file));
+
+        for (int at = 0; at < whole.length; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= 1;
+            try {
+                assertThat(Json.MAPPER.writeValueAsString(JoinFile.read(Files.write(file, damaged)))).isEqualTo(meant);
+            } catch (BadInput refused) {
+                assertThat(refused).hasMessageContaining("damaged");
+            }
+        }
+    }
+
+    @Test
+    void aJoinFileOpensWithoutAChecksumOrLaidOutAnew() throws IOException {
+        Path file = NewCluster.init(temp, spec).joinFile();
+        String released = Json.MAPPER.writeValueAsString(JoinFile.read(file));
+        String sorted = Json.MAPPER.writeValueAsString(Json.MAPPER.readValue(file, Map.class));
+
+        for (String text : List.of(released, sorted)) {
+            assertThat(Json.MAPPER.writeValueAsString(JoinFile.read(Files.writeString(file, text)))).isEqualTo(released);
+        }
     }
 
     @Test

@@ -180,7 +180,7 @@ class ControlServerTest {
     @Test
     void aWrongRegionIsRefusedWithoutControlAndAJoinFileWithoutNamesStillWorks() throws Exception {
         Path old = temp.resolve("join.json");
-        Files.writeString(old, Files.readString(dir.joinFile()).replace("regionNames", "unknown"));
+        Files.writeString(old, Files.readString(dir.joinFile()).replace("regionNames", "unknown").replace("checksum", "absent"));
         assertThat(Enrolment.credentials(JoinFile.read(old), "north", temp.resolve("box"))
                         .id())
                 .isPositive();
