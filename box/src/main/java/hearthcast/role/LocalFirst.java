@@ -28,6 +28,7 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
         if (cache == null || !cache.has(segment) || catalog().title(SegmentKey.title(segment)) == null) {
             return fromNetwork(segment, deadline, startup, mayDowngrade);
         }
+        onPlayedFromCache(segment);
         long dueNs = System.nanoTime() + deadline.toNanos();
         CompletableFuture<Optional<Segment>> read = new CompletableFuture<>();
         cache.read(segment, stored -> read.complete(Optional.ofNullable(stored)));
@@ -73,6 +74,11 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     @Override
     public void refreshCatalog() {
         network.refreshCatalog();
+    }
+
+    @Override
+    public void onPlayedFromCache(long segment) {
+        network.onPlayedFromCache(segment);
     }
 
     @Override

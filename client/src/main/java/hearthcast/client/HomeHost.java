@@ -209,6 +209,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public void onPlayedFromCache(long segment) {
+        directory.onPlayedFromCache(SegmentKey.title(segment));
+    }
+
+    @Override
     public Catalog catalog() {
         return directory.catalog();
     }

@@ -37,6 +37,9 @@ public interface SegmentFetcher {
     /** Has the catalogue checked for changes soon, as when a live title stands still. Never blocks. */
     default void refreshCatalog() {}
 
+    /** Tells that a segment was played from a cache of the caller's, so that its edition counts as in use. Never blocks. */
+    default void onPlayedFromCache(long segment) {}
+
     /** The latest catalogue. Cheap. */
     Catalog catalog();
 }

@@ -82,6 +82,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public void onPlayedFromCache(long segment) {
+        host.onPlayedFromCache(segment);
+    }
+
+    @Override
     public Catalog catalog() {
         return host.catalog();
     }

@@ -148,6 +148,9 @@ public record JoinFile(
     }
 
     private static String checksum(ObjectNode fields) {
-        return Sha256.hex(Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED).writeValueAsBytes(fields));
+        return Sha256.hex(Json.MAPPER
+                .writer()
+                .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                .writeValueAsBytes(fields));
     }
 }

@@ -37,7 +37,8 @@ public final class MirroredFile {
         CRC32C crc = new CRC32C();
         for (int end = 1; end + Integer.BYTES <= stored.length; end++) {
             crc.update(stored[end - 1]);
-            if (2 * (end + Integer.BYTES) > stored.length && ByteBuffer.wrap(stored).getInt(end) == (int) crc.getValue()) {
+            if (2 * (end + Integer.BYTES) > stored.length
+                    && ByteBuffer.wrap(stored).getInt(end) == (int) crc.getValue()) {
                 return Arrays.copyOf(stored, end);
             }
         }

@@ -61,6 +61,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private volatile boolean heardControl;
     private volatile boolean hadCache;
     private final Supply supply;
+    private final BusyTitles playedFromCaches = new BusyTitles();
     private final @Nullable Listener homes;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
     private final CountDownLatch ready = new CountDownLatch(1);
@@ -103,6 +104,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         return listedAs(now)
                 .map(origin -> now.settings().cap().shares().get(origin.index()).granted())
                 .orElse(0L);
+    }
+
+    /** The replaced editions that homes have lately played from their own caches, and so asked no shard for. */
+    public List<Integer> playedFromCaches() {
+        return playedFromCaches.recent();
     }
 
     /** Whether this scheduler should shed its work. */
@@ -174,7 +180,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         if (homes != null) {
             Played played = new Played();
-            played.collect(homes, this);
+            played.collect(homes, this, id -> {
+                if (id >= 0 && listing().isReplaced(id)) {
+                    playedFromCaches.touch(id);
+                }
+            });
             played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
             supply.serveHomes(homes);
             homes.reportTo(admin.metrics(), "homes");

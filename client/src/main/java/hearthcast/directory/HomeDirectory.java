@@ -34,6 +34,7 @@ public final class HomeDirectory extends CachedDirectory {
     private static final Duration FIND_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration DEMANDS_APART = Duration.ofMillis(500);
     private static final Duration DOUBTS_APART = Duration.ofSeconds(30);
+    private static final Duration PLAYING_POLLS_APART = BusyTitles.REMEMBERED.dividedBy(2);
     private static final long MAX_BACKOFF_MS = 60_000;
     private static final int SOURCES_TRIED = 3;
 
@@ -42,6 +43,7 @@ public final class HomeDirectory extends CachedDirectory {
     private final Played played = new Played();
     private volatile @Nullable Credentials me;
     private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
+    private volatile long polledNs = System.nanoTime();
     private final CountDownLatch ready = new CountDownLatch(1);
     private final Semaphore demands = new Semaphore(0);
     private final AtomicReference<CompletableFuture<Boolean>> nextRefresh =
@@ -103,6 +105,17 @@ public final class HomeDirectory extends CachedDirectory {
         }
     }
 
+    /**
+     * No scheduler is asked for such a segment, so the home itself has to keep the edition from being purged once it is
+     * replaced. It polls often enough to hear of that in time. Never blocks.
+     */
+    public void onPlayedFromCache(int title) {
+        played.addEdition(title);
+        if (System.nanoTime() - polledNs > PLAYING_POLLS_APART.toNanos()) {
+            refreshSoon();
+        }
+    }
+
     /** It may be a new key's, though it is far more often a liar's. */
     @Override
     void onUnknownSignature() {
@@ -138,6 +151,7 @@ public final class HomeDirectory extends CachedDirectory {
     }
 
     private void poll() throws InterruptedException {
+        polledNs = System.nanoTime();
         demands.drainPermits();
         CompletableFuture<Boolean> refreshed = nextRefresh.getAndSet(new CompletableFuture<>());
         long waitMs = refresh();
@@ -160,7 +174,7 @@ public final class HomeDirectory extends CachedDirectory {
                     }
                     Credentials current = me;
                     if (current != null) {
-                        played.tell(client, address, current);
+                        played.tell(client, address, current, listing());
                     }
                     lastGood = source;
                     backoffMs = Supply.MIN_POLL_MS;

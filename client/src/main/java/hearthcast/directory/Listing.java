@@ -114,6 +114,12 @@ public final class Listing implements Directory {
         return named != null && named.id() == title.id();
     }
 
+    /** Whether this edition is kept only for players to finish. */
+    boolean isReplaced(int id) {
+        Title title = catalog().title(id);
+        return title != null && !isCurrent(title);
+    }
+
     /** Homes have none. */
     public Page pageOf(int title) {
         return ((OpenPages) pages).pageOf(title);

@@ -15,9 +15,14 @@ import hearthcast.core.auth.Mac;
 import java.io.IOException;
 import java.net.URI;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -35,6 +40,7 @@ public final class Played {
 
     private static final String ROUTE = "/played";
     private static final int MAX_REPORT_BYTES = 512;
+    private static final int EDITIONS_PER_REPORT = 16;
 
     /** More than a home plays between two polls. A longer backlog takes several reports. */
     private static final long MOST_PER_REPORT = 1L << 32;
@@ -54,7 +60,10 @@ public final class Played {
         }
     }
 
-    record Report(long home, int epoch, Map<Count, Long> counts) {}
+    /** @param editions replaced ones that were played from the home's own cache */
+    record Report(long home, int epoch, Map<Count, Long> counts, List<Integer> editions) {}
+
+    private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
     private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
 
@@ -63,6 +72,10 @@ public final class Played {
 
     public void add(Count count, long amount) {
         totals.addAndGet(count.ordinal(), amount);
+    }
+
+    void addEdition(int title) {
+        editions.add(title);
     }
 
     public void reportTo(Metrics metrics, String bytes, String handovers) {
@@ -76,17 +89,20 @@ public final class Played {
     }
 
     /** What is not acknowledged goes into the next report. */
-    void tell(AdminClient client, URI scheduler, Credentials me) {
+    void tell(AdminClient client, URI scheduler, Credentials me, Listing listing) {
         Map<Count, Long> news = new EnumMap<>(Count.class);
         for (Count count : Count.values()) {
             news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported[count.ordinal()]));
         }
-        if (news.values().stream().anyMatch(amount -> amount > 0)) {
-            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news));
+        editions.removeIf(id -> !listing.isReplaced(id));
+        List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
+        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
+            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse));
             String path = ROUTE + "?seal=" + seal(new Mac().use(me.key()), body);
             try {
                 client.send(scheduler.resolve(path), "POST", body, MAX_REPORT_BYTES);
                 news.forEach((count, amount) -> reported[count.ordinal()] += amount);
+                inUse.forEach(editions::remove);
             } catch (IOException | BadInput unheard) {
                 // The next poll tries again.
             }
@@ -94,7 +110,7 @@ public final class Played {
     }
 
     /** Adds up what enrolled homes report. */
-    void collect(Listener homes, Supplier<Keyring> keyring) {
+    void collect(Listener homes, Supplier<Keyring> keyring, Consumer<Integer> onEdition) {
         homes.route("POST", ROUTE, Access.ANYONE, MAX_REPORT_BYTES, request -> {
             Report report = request.json(Report.class);
             Mac mac = new Mac();
@@ -104,6 +120,7 @@ public final class Played {
                 throw new BadInput("this is no report from an enrolled home");
             }
             report.counts.forEach(this::add);
+            report.editions.stream().filter(Objects::nonNull).forEach(onEdition);
             return Reply.empty();
         });
     }

@@ -15,9 +15,11 @@ import hearthcast.control.ControlClient;
 import hearthcast.control.Enrolment;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
+import hearthcast.directory.BusyTitles;
 import hearthcast.example.SaveTrack;
 import hearthcast.media.SegmentCodec;
 import hearthcast.media.TestSegments;
+import hearthcast.media.Verifier;
 import hearthcast.net.Addresses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,7 +29,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -131,6 +135,30 @@ class RolesTest {
         assertThat(stored.resolve("0").toFile().list()).containsExactly("3");
         cluster.cluster().control().purge("match");
         eventually("the purged title is deleted", () -> !Files.exists(stored));
+    }
+
+    @Test
+    void aReplacedEditionThatPlaysOnlyFromTheHomesOwnDiskCountsAsInUse() throws Exception {
+        int old = cluster.publish("serial", 1, false);
+        int current = cluster.publish("serial", 1, false);
+        eventually("the home has both editions", () -> viewer.catalog().title(current) != null);
+        Verifier verifier = Verifier.of(cluster.dir().join().manifestPublicKey());
+        try (DiskCache cache = new DiskCache(folder.resolve("cache"), 10_000_000, verifier, viewer::catalog);
+                AdminClient admin = AdminClient.server(cluster.dir())) {
+            for (long key : List.of(SegmentKey.of(current, 0, 0), SegmentKey.of(old, 0, 0))) {
+                cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
+                assertThat(fetch(new LocalFirst(viewer, cache, (_, _) -> {}), key)
+                                .from())
+                        .isEqualTo(Fetched.From.CACHE);
+            }
+
+            Set<Integer> busy = new HashSet<>();
+            eventually("the scheduler tells control so", () -> {
+                busy.addAll(List.of(admin.get(cluster.scheduler(), BusyTitles.PATH, Integer[].class)));
+                return busy.contains(old);
+            });
+            assertThat(busy).doesNotContain(current);
+        }
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class SchedulerProcess implements AutoCloseable {
 
     private final Resources resources;
     private final List<ShardHost> shards = new CopyOnWriteArrayList<>();
+    private volatile Supplier<List<Integer>> playedFromCaches = List::of;
 
     private SchedulerProcess(Resources resources, ClusterDir cluster, Server me, Path dataDir, Wiring wiring)
             throws IOException {
@@ -44,6 +46,7 @@ public final class SchedulerProcess implements AutoCloseable {
         });
         admin.route("GET", BusyTitles.PATH, Access.SERVER, _ -> playedTitles());
         DirectorySync directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
+        playedFromCaches = directory::playedFromCaches;
         int region = cluster.spec().regionIndex(me.region());
         for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
             shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring)));
@@ -73,6 +76,7 @@ public final class SchedulerProcess implements AutoCloseable {
 
     private Reply playedTitles() {
         BitSet played = new BitSet();
+        playedFromCaches.get().forEach(played::set);
         shards.forEach(shard -> shard.ask(Shard::pollPlayedTitles).ifPresent(titles -> played.or((BitSet) titles)));
         return Reply.json(played.stream().toArray());
     }

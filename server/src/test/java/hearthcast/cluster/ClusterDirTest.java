@@ -57,7 +57,8 @@ class ClusterDirTest {
             byte[] damaged = whole.clone();
             damaged[at] ^= 1;
             try {
-                assertThat(Json.MAPPER.writeValueAsString(JoinFile.read(Files.write(file, damaged)))).isEqualTo(meant);
+                assertThat(Json.MAPPER.writeValueAsString(JoinFile.read(Files.write(file, damaged))))
+                        .isEqualTo(meant);
             } catch (BadInput refused) {
                 assertThat(refused).hasMessageContaining("damaged");
             }
@@ -71,7 +72,8 @@ class ClusterDirTest {
         String sorted = Json.MAPPER.writeValueAsString(Json.MAPPER.readValue(file, Map.class));
 
         for (String text : List.of(released, sorted)) {
-            assertThat(Json.MAPPER.writeValueAsString(JoinFile.read(Files.writeString(file, text)))).isEqualTo(released);
+            assertThat(Json.MAPPER.writeValueAsString(JoinFile.read(Files.writeString(file, text))))
+                    .isEqualTo(released);
         }
     }
 

@@ -180,7 +180,11 @@ class ControlServerTest {
     @Test
     void aWrongRegionIsRefusedWithoutControlAndAJoinFileWithoutNamesStillWorks() throws Exception {
         Path old = temp.resolve("join.json");
-        Files.writeString(old, Files.readString(dir.joinFile()).replace("regionNames", "unknown").replace("checksum", "absent"));
+        Files.writeString(
+                old,
+                Files.readString(dir.joinFile())
+                        .replace("regionNames", "unknown")
+                        .replace("checksum", "absent"));
         assertThat(Enrolment.credentials(JoinFile.read(old), "north", temp.resolve("box"))
                         .id())
                 .isPositive();
