@@ -31,7 +31,6 @@ discontinuity.
 A seeded test pauses publishers and kills them between a segment and its index. It found that a publisher that woke after a long
 pause announced a discontinuity that no player would see, before it learnt that it had been overtaken. Notices now wait for the send.
 
-## What is left
+## What was wrong
 
-Publishers try origins in the same order, so one origin decides a race. Two publishers that each reach only a different origin
-could both be accepted for as long as that lasts.
+"Origins take each key once" is no fence with two origins. See [takeover.md](takeover.md).
