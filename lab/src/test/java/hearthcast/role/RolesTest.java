@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
 import hearthcast.client.Fetched;
+import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.ViewerClient;
@@ -19,8 +20,10 @@ import hearthcast.directory.BusyTitles;
 import hearthcast.example.SaveTrack;
 import hearthcast.media.SegmentCodec;
 import hearthcast.media.TestSegments;
-import hearthcast.media.Verifier;
 import hearthcast.net.Addresses;
+import hearthcast.net.DatagramSocket;
+import hearthcast.net.Loop;
+import hearthcast.process.Resources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -141,15 +144,23 @@ class RolesTest {
     void aReplacedEditionThatPlaysOnlyFromTheHomesOwnDiskCountsAsInUse() throws Exception {
         int old = cluster.publish("serial", 1, false);
         int current = cluster.publish("serial", 1, false);
-        eventually("the home has both editions", () -> viewer.catalog().title(current) != null);
-        Verifier verifier = Verifier.of(cluster.dir().join().manifestPublicKey());
-        try (DiskCache cache = new DiskCache(folder.resolve("cache"), 10_000_000, verifier, viewer::catalog);
-                AdminClient admin = AdminClient.server(cluster.dir())) {
+        try (Resources resources = new Resources()) {
+            Loop loop = resources.add(new Loop("home"));
+            HomeHost home = resources.add(new HomeHost(
+                    loop,
+                    DatagramSocket.bind(loop, Addresses.LOOPBACK),
+                    cluster.dir().join(),
+                    null,
+                    Files.createDirectory(folder.resolve("home"))));
+            home.start(HomeHost.Extras.NONE);
+            eventually("the home has both editions", () -> home.catalog().title(current) != null);
+            DiskCache cache = resources.add(new DiskCache(
+                    folder.resolve("cache"), 10_000_000, home.directory().verifier(), home::catalog));
+            LocalFirst player = new LocalFirst(home, cache, new BoxMetrics(null, home, null, loop));
+            AdminClient admin = resources.add(AdminClient.server(cluster.dir()));
             for (long key : List.of(SegmentKey.of(current, 0, 0), SegmentKey.of(old, 0, 0))) {
                 cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
-                assertThat(fetch(new LocalFirst(viewer, cache, (_, _) -> {}), key)
-                                .from())
-                        .isEqualTo(Fetched.From.CACHE);
+                assertThat(fetch(player, key).from()).isEqualTo(Fetched.From.CACHE);
             }
 
             Set<Integer> busy = new HashSet<>();
