@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.admin.AdminClient;
 import hearthcast.client.Fetched;
+import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.ViewerClient;
@@ -15,10 +16,14 @@ import hearthcast.control.ControlClient;
 import hearthcast.control.Enrolment;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
+import hearthcast.directory.BusyTitles;
 import hearthcast.example.SaveTrack;
 import hearthcast.media.SegmentCodec;
 import hearthcast.media.TestSegments;
 import hearthcast.net.Addresses;
+import hearthcast.net.DatagramSocket;
+import hearthcast.net.Loop;
+import hearthcast.process.Resources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +32,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -131,6 +138,38 @@ class RolesTest {
         assertThat(stored.resolve("0").toFile().list()).containsExactly("3");
         cluster.cluster().control().purge("match");
         eventually("the purged title is deleted", () -> !Files.exists(stored));
+    }
+
+    @Test
+    void aReplacedEditionThatPlaysOnlyFromTheHomesOwnDiskCountsAsInUse() throws Exception {
+        int old = cluster.publish("serial", 1, false);
+        int current = cluster.publish("serial", 1, false);
+        try (Resources resources = new Resources()) {
+            Loop loop = resources.add(new Loop("home"));
+            HomeHost home = resources.add(new HomeHost(
+                    loop,
+                    DatagramSocket.bind(loop, Addresses.LOOPBACK),
+                    cluster.dir().join(),
+                    null,
+                    Files.createDirectory(folder.resolve("home"))));
+            home.start(HomeHost.Extras.NONE);
+            eventually("the home has both editions", () -> home.catalog().title(current) != null);
+            DiskCache cache = resources.add(new DiskCache(
+                    folder.resolve("cache"), 10_000_000, home.directory().verifier(), home::catalog));
+            LocalFirst player = new LocalFirst(home, cache, new BoxMetrics(null, home, null, loop));
+            AdminClient admin = resources.add(AdminClient.server(cluster.dir()));
+            for (long key : List.of(SegmentKey.of(current, 0, 0), SegmentKey.of(old, 0, 0))) {
+                cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
+                assertThat(fetch(player, key).from()).isEqualTo(Fetched.From.CACHE);
+            }
+
+            Set<Integer> busy = new HashSet<>();
+            eventually("the scheduler tells control so", () -> {
+                busy.addAll(List.of(admin.get(cluster.scheduler(), BusyTitles.PATH, Integer[].class)));
+                return busy.contains(old);
+            });
+            assertThat(busy).doesNotContain(current);
+        }
     }
 
     @Test
