@@ -2,7 +2,6 @@ package hearthcast.role;
 
 import hearthcast.cluster.MirroredFile;
 import hearthcast.core.Tuning;
-
 import hearthcast.net.Budget;
 import hearthcast.net.Rate;
 import java.io.IOException;

@@ -6,11 +6,6 @@ import hearthcast.core.HomeCounter;
 import hearthcast.core.Node;
 import hearthcast.core.Tuning;
 import hearthcast.core.Witness;
-import hearthcast.core.pool.Asker;
-import hearthcast.wire.GreetDecoder;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.wire.HelloDecoder;
-import hearthcast.wire.PunchDecoder;
 
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.Ticket;
@@ -19,6 +14,7 @@ import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.core.pool.Asker;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.reach.Reach;
 import hearthcast.core.transfer.Source;
@@ -28,6 +24,10 @@ import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
+import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.PunchDecoder;
 import hearthcast.wire.Router;
 import hearthcast.wire.WelcomeDecoder;
 import org.agrona.DirectBuffer;
@@ -40,7 +40,7 @@ public final class Home implements Node, Viewer, Source {
     private final HomeLink link;
     private final Reach reach;
     private final Asker asker;
-private final Fetcher fetcher;
+    private final Fetcher fetcher;
     private final @Nullable BoxAgent box;
 
     /** What a box offers, and what it keeps on disk. */
@@ -59,18 +59,20 @@ private final Fetcher fetcher;
         this.reach = new Reach(
                 link, env.random().nextLong(box == null ? tuning.maxLeaseUs() / 8 + 1 : 2L * tuning.maxLeaseUs()));
         this.asker = new Asker(link, reach);
-this.fetcher = new Fetcher(link, asker, transport);
+        this.fetcher = new Fetcher(link, asker, transport);
         this.box = box == null
                 ? null
-                : new BoxAgent(
-                        link, reach, asker, transport, box.offer(), box.cache(), box.history(), box.receipts());
+                : new BoxAgent(link, reach, asker, transport, box.offer(), box.cache(), box.history(), box.receipts());
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         Inbound inbound = INBOUND.get();
         // A single byte only opens its sender's router, and arrives where that is near.
-        if (length > 1 && !(inbound.frame(datagram, length) && inbound.home() == link.me().id() && isGenuine(inbound, length, from))) {
+        if (length > 1
+                && !(inbound.frame(datagram, length)
+                        && inbound.home() == link.me().id()
+                        && isGenuine(inbound, length, from))) {
             link.counters().increment(HomeCounter.DATAGRAMS_REFUSED);
         }
     }

@@ -42,6 +42,8 @@ final class SharedOrigin implements Node, Source {
     @Override
     public synchronized @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         Upload upload = core.open(ticket, first, end, cutOff);
-        return upload == null || upload.equals(Upload.MISSING) ? upload : (bytes, proof) -> with(_ -> upload.end(bytes, proof));
+        return upload == null || upload.equals(Upload.MISSING)
+                ? upload
+                : (bytes, proof) -> with(_ -> upload.end(bytes, proof));
     }
 }

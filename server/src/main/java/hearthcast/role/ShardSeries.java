@@ -51,7 +51,7 @@ final class ShardSeries {
             case BOXES_CALLED -> counter("scheduler_boxes_called", "Boxes asked whether they are still there.");
             case FILLS -> counter("scheduler_fills", "Orders to copy a shelf.");
             case ORDERS -> counter("scheduler_orders", "Orders to copy a run or to relay a stripe.");
-case NOW_BOXES -> gauge("scheduler_boxes", "Boxes that are lending.");
+            case NOW_BOXES -> gauge("scheduler_boxes", "Boxes that are lending.");
             case NOW_BOXES_REACHABLE ->
                 gauge(
                         "scheduler_boxes_reachable",

@@ -19,7 +19,7 @@ public interface Dialer {
         void onBytes(ByteBuffer body);
 
         /** @param missing whether the source lacks the segment, and is not just busy */
-void onTurnedAway(boolean missing);
+        void onTurnedAway(boolean missing);
 
         /** The connection failed or closed, perhaps after everything had arrived. */
         void onBroken();

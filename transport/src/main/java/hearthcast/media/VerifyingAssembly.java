@@ -94,7 +94,7 @@ final class VerifyingAssembly implements Assembly {
         private int end;
         private int next;
         private boolean started;
-private boolean hasManifest;
+        private boolean hasManifest;
         private boolean over;
         private int verifiedBytes;
         private int receivedBytes;
@@ -114,10 +114,10 @@ private boolean hasManifest;
 
         @Override
         public void onBytes(ByteBuffer body) {
-if (!over && !started) {
-started = true;
-listener.onStart();
-}
+            if (!over && !started) {
+                started = true;
+                listener.onStart();
+            }
 
             while (!over) {
                 int taken = Math.min(body.remaining(), pieceBytes - filled);
@@ -153,7 +153,7 @@ listener.onStart();
 
         @Override
         public void onTurnedAway(boolean missing) {
-finish(missing ? End.MISSING : End.TURNED_AWAY);
+            finish(missing ? End.MISSING : End.TURNED_AWAY);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package hearthcast.media;
 
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Transport;
 

@@ -5,7 +5,6 @@ import hearthcast.media.Dialer;
 import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
-
 import io.netty.channel.ChannelException;
 import io.netty.channel.socket.SocketChannel;
 import java.nio.ByteBuffer;

@@ -46,10 +46,10 @@ final class Response extends Flow implements UploadBytes.Listener {
         SourceEnd.Ask ask = keys.ask();
         upload = source.open(ask.ticket(), ask.first(), ask.end(), () -> turns.loop.execute(this::onCutOff));
         if (upload == null) {
-end();
-holder.turnAway(false);
-} else if (upload.equals(Source.Upload.MISSING)) {
-onMissing();
+            end();
+            holder.turnAway(false);
+        } else if (upload.equals(Source.Upload.MISSING)) {
+            onMissing();
         } else {
             SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
             bytes = new UploadBytes(reader, ask.end(), turns.loop, this);
@@ -76,7 +76,7 @@ onMissing();
     public void onMissing() {
         end();
         holder.turnAway(true);
-}
+    }
 
     @Override
     public void onFailed() {

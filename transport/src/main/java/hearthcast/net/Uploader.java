@@ -23,8 +23,8 @@ final class Uploader {
     /** An empty frame. It is not sealed, since whoever could forge it could as well reset the connection. */
     private static final byte[] BUSY = {0, 0};
 
-/** A frame of one byte. */
-private static final byte[] MISSING = {0, 1, 0};
+    /** A frame of one byte. */
+    private static final byte[] MISSING = {0, 1, 0};
 
     final Turns turns;
     private final Uploaders all;
@@ -83,7 +83,7 @@ private static final byte[] MISSING = {0, 1, 0};
             if (answer != null && !answer.isOver()) {
                 drop();
             } else if (all.turnsAway(turns)) {
-turnAway(false);
+                turnAway(false);
             } else {
                 serve(frame);
             }
@@ -131,13 +131,13 @@ turnAway(false);
 
         private final class Refusal extends Flow {
             private final byte[] frame;
-private int leftBytes;
+            private int leftBytes;
             private boolean over;
 
             Refusal(byte[] frame) {
-super(Uploader.this.turns);
-this.frame = frame;
-leftBytes = frame.length;
+                super(Uploader.this.turns);
+                this.frame = frame;
+                leftBytes = frame.length;
             }
 
             @Override
@@ -153,7 +153,7 @@ leftBytes = frame.length;
             @Override
             void send(int bytes) {
                 write(Arrays.copyOfRange(frame, frame.length - leftBytes, frame.length), bytes);
-leftBytes -= bytes;
+                leftBytes -= bytes;
             }
 
             @Override

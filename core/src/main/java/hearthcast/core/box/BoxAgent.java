@@ -36,7 +36,15 @@ public final class BoxAgent implements Source {
     private long orderTerm;
     private long fillStampUs;
 
-    public BoxAgent(HomeLink link, Reach reach, Asker asker, Transport transport, Offer offer, Cache cache, UptimeHistory history, ReceiptStore receipts) {
+    public BoxAgent(
+            HomeLink link,
+            Reach reach,
+            Asker asker,
+            Transport transport,
+            Offer offer,
+            Cache cache,
+            UptimeHistory history,
+            ReceiptStore receipts) {
         this.link = link;
         this.offer = offer;
         Wiring wiring = new Wiring();
@@ -107,7 +115,8 @@ public final class BoxAgent implements Source {
             }
             case FillDecoder.TEMPLATE_ID -> onFill(inbound.read(new FillDecoder()));
             case OrderDecoder.TEMPLATE_ID -> onOrder(inbound.read(new OrderDecoder()));
-            case PublishedDecoder.TEMPLATE_ID -> inbound.read(new PublishedDecoder()).edges().forEach(edge -> stock.copies.onPublished(edge.segment()));
+            case PublishedDecoder.TEMPLATE_ID ->
+                inbound.read(new PublishedDecoder()).edges().forEach(edge -> stock.copies.onPublished(edge.segment()));
             default -> {
                 return outbox.onMessage(inbound);
             }
@@ -205,7 +214,9 @@ public final class BoxAgent implements Source {
         public int liked(Reel reel) {
             int liked = 0;
             for (Guest guest : guests.all()) {
-                liked |= guest.reel.key() == reel.key() && !guest.isForCopy() && guest.stage != Stage.LEFT ? guest.rungs : 0;
+                liked |= guest.reel.key() == reel.key() && !guest.isForCopy() && guest.stage != Stage.LEFT
+                        ? guest.rungs
+                        : 0;
             }
             return liked;
         }
@@ -217,7 +228,8 @@ public final class BoxAgent implements Source {
 
         @Override
         public void write(BeatEncoder beat) {
-            stock.copies.write(beat.loadPercent((short) (100 * slots.load(link.nowUs()))).grants(guests.all().size()));
+            stock.copies.write(beat.loadPercent((short) (100 * slots.load(link.nowUs())))
+                    .grants(guests.all().size()));
         }
     }
 }

@@ -1,8 +1,7 @@
 package hearthcast.core.box;
 
-import java.util.List;
-
 import hearthcast.core.transfer.Segment;
+import java.util.List;
 import java.util.Map;
 
 /**

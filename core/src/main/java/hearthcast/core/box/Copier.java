@@ -66,7 +66,9 @@ final class Copier {
             }
             boolean supplied = download.isMoving() || download.holders() > 0;
             moving += supplied ? 1 : 0;
-            long tickUs = supplied ? (live ? LIVE_TICK_US : TICK_US) : Math.clamp(download.originUs() - now, LIVE_TICK_US, IDLE_TICK_US);
+            long tickUs = supplied
+                    ? (live ? LIVE_TICK_US : TICK_US)
+                    : Math.clamp(download.originUs() - now, LIVE_TICK_US, IDLE_TICK_US);
             home.alarm.wakeAt(now + tickUs);
         }
     }

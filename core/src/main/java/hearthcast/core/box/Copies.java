@@ -72,12 +72,18 @@ final class Copies {
         long now = link.nowUs();
         Reel reel = Reel.of(link.directory().catalog(), order.segment());
         int rung = reel == null ? -1 : reel.rung(order.segment());
-        if (reel == null || rung >= Integer.SIZE || reel.end() <= reel.first() || order.stripe() != Chunks.head(order.stripe(), Chunks.COUNT)) {
+        if (reel == null
+                || rung >= Integer.SIZE
+                || reel.end() <= reel.first()
+                || order.stripe() != Chunks.head(order.stripe(), Chunks.COUNT)) {
             return;
         }
         Copy known = find(reel);
-        Copy copy = known != null ? known : reel.isLive() ? new Relay(copier, cache, reel, order.stripe()) : new RunCopy(copier, store, reel);
-        long extraBytes = copy instanceof RunCopy run ? run.bytesWith(rung) - (known == null ? 0 : run.bytesWith(0)) : 0;
+        Copy copy = known != null
+                ? known
+                : reel.isLive() ? new Relay(copier, cache, reel, order.stripe()) : new RunCopy(copier, store, reel);
+        long extraBytes =
+                copy instanceof RunCopy run ? run.bytesWith(rung) - (known == null ? 0 : run.bytesWith(0)) : 0;
         if (!makeRoom(extraBytes, known == null ? 1 : 0, each -> !each.equals(copy) && isStale(each))) {
             listener.onListChanged();
             return;
@@ -129,10 +135,15 @@ final class Copies {
 
     /** Tells the shard what is carried, and how much more could be. */
     void write(BeatEncoder beat) {
-        long staleBytes = copies.stream().filter(this::isStale).mapToLong(Copies::bytes).sum();
-        BeatEncoder.CopiesEncoder group = beat.roomBytes(freeBytes() + staleBytes).copiesCount(copies.size());
+        long staleBytes =
+                copies.stream().filter(this::isStale).mapToLong(Copies::bytes).sum();
+        BeatEncoder.CopiesEncoder group =
+                beat.roomBytes(freeBytes() + staleBytes).copiesCount(copies.size());
         for (Copy copy : copies) {
-            group.next().segment(copy.reel.segment(copy.bestRung(), copy.reel.first())).stripe(copy.stripe).root((short) (copy.root ? 1 : 0));
+            group.next()
+                    .segment(copy.reel.segment(copy.bestRung(), copy.reel.first()))
+                    .stripe(copy.stripe)
+                    .root((short) (copy.root ? 1 : 0));
         }
     }
 
@@ -158,13 +169,17 @@ final class Copies {
     }
 
     private void tidy(Copy copy, long nowUs) {
-        boolean published = link.directory().catalog().title(copy.reel.title().id()) instanceof Title title && title.live() == copy.reel.isLive();
+        boolean published = link.directory().catalog().title(copy.reel.title().id()) instanceof Title title
+                && title.live() == copy.reel.isLive();
         if (!published || (copy instanceof Relay relay && nowUs - copy.usedUs > relay.idleUs())) {
             drop(copy);
         } else if (copy instanceof Relay relay) {
             int unwanted = relay.unwanted(nowUs);
             relay.stopCarrying(unwanted == 0 ? 0 : unwanted & ~listener.liked(copy.reel));
-        } else if (copy instanceof RunCopy run && !run.isWhole() && !store.isBare() && nowUs - copy.usedUs > 2 * STALE_US) {
+        } else if (copy instanceof RunCopy run
+                && !run.isWhole()
+                && !store.isBare()
+                && nowUs - copy.usedUs > 2 * STALE_US) {
             drop(copy);
         }
     }
@@ -172,7 +187,10 @@ final class Copies {
     /** Drops the least recently used of these copies until so many more bytes and copies fit. */
     private boolean makeRoom(long bytes, int count, Predicate<Copy> expendable) {
         while ((bytes > 0 || !copies.isEmpty()) && freeBytes() < bytes || copies.size() + count > Sizes.MAX_COPIES) {
-            Copy oldest = copies.stream().filter(expendable).min(Comparator.comparingLong(copy -> copy.usedUs)).orElse(null);
+            Copy oldest = copies.stream()
+                    .filter(expendable)
+                    .min(Comparator.comparingLong(copy -> copy.usedUs))
+                    .orElse(null);
             if (oldest == null) {
                 return bytes == 0 && copies.size() + count <= Sizes.MAX_COPIES;
             }
@@ -183,7 +201,9 @@ final class Copies {
 
     /** Nothing in use is evicted, and in a bare cache never the first copy of a run. */
     private boolean isStale(Copy copy) {
-        return copy instanceof RunCopy && !(copy.root && store.isBare()) && link.nowUs() - copy.usedUs > STALE_US * (store.isBare() ? 4 : 1);
+        return copy instanceof RunCopy
+                && !(copy.root && store.isBare())
+                && link.nowUs() - copy.usedUs > STALE_US * (store.isBare() ? 4 : 1);
     }
 
     private long freeBytes() {

@@ -118,7 +118,9 @@ abstract sealed class Copy permits RunCopy, Relay {
         boolean any = false;
         for (int at = coming.size() - 1; at >= 0; at--) {
             Copying download = coming.get(at);
-            fedUs = download.isDone() || download.holders() > 0 || (download.isMoving() && download.heldBytes() > 0) ? nowUs : fedUs;
+            fedUs = download.isDone() || download.holders() > 0 || (download.isMoving() && download.heldBytes() > 0)
+                    ? nowUs
+                    : fedUs;
             if (download.isDone()) {
                 coming.remove(at);
                 held[download.rung] |= 1 << (download.sequence - first);

@@ -14,14 +14,14 @@ final class Copying extends Download {
 
     final long begunUs;
 
-private final Copier copier;
+    private final Copier copier;
     private Rank rank = Rank.BACKGROUND;
     private long originFromUs = Times.NEVER;
 
     Copying(Copier copier, Pool pool, int rung, int sequence) {
         super(copier.home, pool, rung, sequence, 0);
         this.copier = copier;
-begunUs = home.nowUs();
+        begunUs = home.nowUs();
     }
 
     /** @param fromUs when it may first ask an origin */
@@ -33,7 +33,8 @@ begunUs = home.nowUs();
 
     /** When it may next ask an origin. */
     long originUs() {
-        return Math.max(Math.max(originFromUs, originRestsUntilUs()), pool.reel.isLive() ? 0 : home.origins.restsUntilUs());
+        return Math.max(
+                Math.max(originFromUs, originRestsUntilUs()), pool.reel.isLive() ? 0 : home.origins.restsUntilUs());
     }
 
     @Override

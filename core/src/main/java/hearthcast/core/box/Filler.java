@@ -50,7 +50,9 @@ final class Filler {
         }
         Catalog catalog = link.directory().catalog();
         cellsLeft = cells & Shelf.cells(ordered, catalog) & ~shelves.cells(ordered);
-        if (!Shelf.isStriped(ordered) && shelves.makeRoom(ordered, cellsLeft, displace) && stock.yieldToShelves(Shelf.bytes(ordered, cellsLeft, catalog))) {
+        if (!Shelf.isStriped(ordered)
+                && shelves.makeRoom(ordered, cellsLeft, displace)
+                && stock.yieldToShelves(Shelf.bytes(ordered, cellsLeft, catalog))) {
             shelf = ordered;
             seed = fromOrigin;
             shelves.setFilling(true);
@@ -63,7 +65,9 @@ final class Filler {
 
     /** The room that the fill in hand will take. */
     long reservedBytes() {
-        return shelf == Shelves.NONE ? 0 : Shelf.bytes(shelf, cellsLeft | cell, link.directory().catalog());
+        return shelf == Shelves.NONE
+                ? 0
+                : Shelf.bytes(shelf, cellsLeft | cell, link.directory().catalog());
     }
 
     /** Whether the segment is in, as part of the cell in hand. */

@@ -157,7 +157,10 @@ final class Guests {
     /** Its last lease may still be running, and that lease's proof comes later yet. */
     private void end(Guest guest) {
         open.remove(guest);
-        outbox.mayLease(guest.grant.term(), guest.grant.number(), link.nowUs() + link.tuning().maxLeaseUs());
+        outbox.mayLease(
+                guest.grant.term(),
+                guest.grant.number(),
+                link.nowUs() + link.tuning().maxLeaseUs());
     }
 
     private boolean admit(Guest guest) {
@@ -165,7 +168,10 @@ final class Guests {
         boolean admitted = grant.term() == host.term()
                 && link.nowUs() <= grant.startByUs()
                 && open.size() < Sizes.MAX_OPEN_GRANTS
-                && outbox.mayLease(grant.term(), grant.number(), grant.endUs() + link.tuning().maxLeaseUs());
+                && outbox.mayLease(
+                        grant.term(),
+                        grant.number(),
+                        grant.endUs() + link.tuning().maxLeaseUs());
         if (admitted) {
             open.add(guest);
             link.counters().increment(HomeCounter.RUNS);

@@ -132,7 +132,9 @@ public final class Membership {
     /** What the box carries has changed. */
     public void beatSoon() {
         if (state == State.MEMBER && unanswered == 0) {
-            dueUs = Math.min(dueUs, link.nowUs() + Backoff.spread(2 * RETRY_US, link.env().random()));
+            dueUs = Math.min(
+                    dueUs,
+                    link.nowUs() + Backoff.spread(2 * RETRY_US, link.env().random()));
             link.env().wakeAt(dueUs);
         }
     }
@@ -221,8 +223,8 @@ public final class Membership {
             dueUs = now + link.env().random().nextLong(state == State.JOINING ? beatUs / 8 : beatUs * 7 / 8, beatUs);
         }
         boolean hasNews = state == State.JOINING && workload.hasCopies();
- state = State.MEMBER;
- checking = false;
+        state = State.MEMBER;
+        checking = false;
         heardUs = now;
         unanswered = 0;
         if (hasNews || ack.standing() == Standing.ROLL_CALL) {
@@ -293,7 +295,7 @@ public final class Membership {
                 .slots((short) offer.slots())
                 .uplinkBytesPerS(offer.uplinkBytesPerS())
                 .cacheBytes(offer.cacheBytes());
-reach.write(join.candidates());
+        reach.write(join.candidates());
         write(join.habits());
         link.send(shard, join);
         retry(nowUs, unanswered);
@@ -327,11 +329,10 @@ reach.write(join.candidates());
                 .term(term)
                 .clockUs(link.nowUs())
                 .wantsAck((short) (wantsAck ? 1 : 0))
-                
                 .leaving((short) (leaving ? 1 : 0));
         write(beat.habits());
-workload.write(beat);
-link.send(shard, beat);
+        workload.write(beat);
+        link.send(shard, beat);
     }
 
     private void write(HabitsEncoder habits) {

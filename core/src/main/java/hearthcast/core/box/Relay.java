@@ -20,9 +20,9 @@ final class Relay extends Copy {
     private static final int MOST_KEPT = 24;
 
     private static final int USUALLY_KEPT = 8;
-private static final double MOST_BYTES = 24 << 20;
+    private static final double MOST_BYTES = 24 << 20;
 
-/** A relay's segment is due this soon, which sets how long it stays with a slow source. */
+    /** A relay's segment is due this soon, which sets how long it stays with a slow source. */
     private static final long DUE_US = 2_500_000;
 
     /** It waits about this long after a segment is published before it asks an origin: half as long for the lowest rung. */
@@ -127,7 +127,9 @@ private static final double MOST_BYTES = 24 << 20;
                 copier.stop(coming.remove(at));
                 continue;
             }
-            long waitUs = root ? (download.sequence > edge.sequence() ? GRACE_US : 0) : (long) (patience * PATIENCE_US) / (lowest ? 2 : 1);
+            long waitUs = root
+                    ? (download.sequence > edge.sequence() ? GRACE_US : 0)
+                    : (long) (patience * PATIENCE_US) / (lowest ? 2 : 1);
             long sinceUs = Math.max(edge.publishedUs(download.sequence), download.begunUs);
             long dueUs = nowUs + DUE_US + (lowest ? 0 : 1_000) + download.sequence - first;
             download.plan(lowest ? Rank.RESCUE : Rank.COPY, dueUs, sinceUs + waitUs);
@@ -147,10 +149,10 @@ private static final double MOST_BYTES = 24 << 20;
     }
 
     private int kept() {
-return Math.min(most(), Math.max(USUALLY_KEPT, behind + 4));
-}
+        return Math.min(most(), Math.max(USUALLY_KEPT, behind + 4));
+    }
 
-private int most() {
+    private int most() {
         double bytes = 0;
         for (int rung = 0; rung < held.length; rung++) {
             bytes += (rungs >>> rung & 1) * Chunks.bytes((int) reel.bytes(rung), reel.chunks(rung, stripe));

@@ -148,7 +148,8 @@ final class RunCopy extends Copy {
                     continue;
                 }
                 long originUs = root ? 0 : storedUs + (rung == 0 ? LOW_PATIENCE_US : PATIENCE_US);
-                boolean begins = pool.holders(rung, sequence, -1) > 0 ? offered++ < 2 : unoffered++ < 1 && nowUs >= originUs;
+                boolean begins =
+                        pool.holders(rung, sequence, -1) > 0 ? offered++ < 2 : unoffered++ < 1 && nowUs >= originUs;
                 download = download == null && begins && !store.isBusy() ? start(rung, sequence) : download;
                 if (download != null) {
                     time(download, nth, originUs, nowUs);
@@ -161,11 +162,14 @@ final class RunCopy extends Copy {
     }
 
     private void time(Copying download, int nth, long originUs, long nowUs) {
-        boolean unwanted = download.sequence < from || (!store.isBare() && nowUs - Math.max(usedUs, neededUs) > PATIENCE_US);
+        boolean unwanted =
+                download.sequence < from || (!store.isBare() && nowUs - Math.max(usedUs, neededUs) > PATIENCE_US);
         long leftUs = unwanted ? 4 * PRESSING_US : Math.max(4_000_000, neededUs + nth * reel.periodUs() - nowUs);
         boolean lowest = download.rung == 0;
         leftUs += lowest ? 0 : 3_000_000;
-        Rank rank = pressing && leftUs <= PRESSING_US ? (lowest ? Rank.RESCUE : Rank.COPY) : lowest ? Rank.SOON : Rank.AHEAD;
+        Rank rank = pressing && leftUs <= PRESSING_US
+                ? (lowest ? Rank.RESCUE : Rank.COPY)
+                : lowest ? Rank.SOON : Rank.AHEAD;
         download.plan(unwanted ? Rank.BACKGROUND : rank, nowUs + leftUs + nth, originUs);
     }
 

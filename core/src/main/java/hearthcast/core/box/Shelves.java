@@ -39,7 +39,7 @@ final class Shelves {
         cache.shelves().forEach((shelf, cells) -> {
             cellsByShelf.put((int) shelf, (int) cells);
             digest += digest(shelf, cells);
-});
+        });
     }
 
     boolean holds(long segment) {
@@ -47,11 +47,11 @@ final class Shelves {
     }
 
     long usedBytes() {
- followCatalog();
- return usedBytes;
- }
+        followCatalog();
+        return usedBytes;
+    }
 
- int cells(int shelf) {
+    int cells(int shelf) {
         return cellsByShelf.get(shelf);
     }
 
@@ -65,8 +65,9 @@ final class Shelves {
         }
         listedTerm = membership.term();
         listedUs = link.nowUs();
-        int[] shelves = Arrays.stream(sorted()).filter(shelf -> !Shelf.isStriped(shelf)).toArray();
-for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
+        int[] shelves =
+                Arrays.stream(sorted()).filter(shelf -> !Shelf.isStriped(shelf)).toArray();
+        for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
             send(
                     at / Sizes.SHELVES_PER_PAGE,
                     Arrays.copyOfRange(shelves, at, Math.min(shelves.length, at + Sizes.SHELVES_PER_PAGE)));
@@ -164,7 +165,9 @@ for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
     private long stripedBytes() {
         long bytes = 0;
         for (int shelf : cellsByShelf.keySet()) {
-            bytes += Shelf.isStriped(shelf) ? Shelf.bytes(shelf, cells(shelf), link.directory().catalog()) : 0;
+            bytes += Shelf.isStriped(shelf)
+                    ? Shelf.bytes(shelf, cells(shelf), link.directory().catalog())
+                    : 0;
         }
         return bytes;
     }

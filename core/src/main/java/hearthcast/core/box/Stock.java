@@ -21,12 +21,19 @@ final class Stock implements RunCopy.Store {
     private final Cache cache;
     private final Copier copier;
 
-    Stock(HomeLink link, Pools pools, Membership membership, Cache cache, LongSupplier cacheBytes, Copies.Listener listener) {
+    Stock(
+            HomeLink link,
+            Pools pools,
+            Membership membership,
+            Cache cache,
+            LongSupplier cacheBytes,
+            Copies.Listener listener) {
         this.cache = cache;
         copier = new Copier(link, pools);
         shelves = new Shelves(link, membership, cache, cacheBytes);
         filler = new Filler(link, copier, shelves, this);
-        LongSupplier roomBytes = () -> (long) ((double) cacheBytes.getAsLong() * CACHE_SHARE) - shelves.usedBytes() - filler.reservedBytes();
+        LongSupplier roomBytes = () ->
+                (long) ((double) cacheBytes.getAsLong() * CACHE_SHARE) - shelves.usedBytes() - filler.reservedBytes();
         copies = new Copies(link, copier, cache, this, listener, roomBytes);
     }
 
@@ -49,7 +56,9 @@ final class Stock implements RunCopy.Store {
     int chunks(Reel reel, long segment) {
         Copy copy = copies.find(reel);
         int rung = copy == null ? -1 : copy.reel.rung(segment);
-        return copy != null && copy.has(rung, SegmentKey.sequence(segment)) ? copy.reel.chunks(rung, copy.stripe) : isShelved(segment) ? -1 : 0;
+        return copy != null && copy.has(rung, SegmentKey.sequence(segment))
+                ? copy.reel.chunks(rung, copy.stripe)
+                : isShelved(segment) ? -1 : 0;
     }
 
     boolean has(long segment) {

@@ -55,7 +55,9 @@ final class Uploads implements Source {
     public @Nullable Secret secret(Ticket presented) {
         Guest guest = guestOf(presented);
         long address = guest == null ? 0 : guest.signedFrom(presented);
-        return guest == null || address == 0 ? null : new Secret(link.mac(guest.key).secret(presented.seal()), address);
+        return guest == null || address == 0
+                ? null
+                : new Secret(link.mac(guest.key).secret(presented.seal()), address);
     }
 
     @Override
@@ -71,8 +73,12 @@ final class Uploads implements Source {
         if (!guest.accept(ticket, address) || now >= guest.grant.endUs() || index >= Run.leases(guest.grant.mint())) {
             return turnAway(HomeCounter.LEASES_STALE);
         }
-        boolean allowed = rung >= 0 && rung <= guest.reel.rung(guest.grant.segment()) && guest.reel.spans(SegmentKey.sequence(ticket.segment()));
-        if (index < guest.leases || !allowed || (Chunks.mask(first, end) & ~host.chunks(guest.reel, ticket.segment())) != 0) {
+        boolean allowed = rung >= 0
+                && rung <= guest.reel.rung(guest.grant.segment())
+                && guest.reel.spans(SegmentKey.sequence(ticket.segment()));
+        if (index < guest.leases
+                || !allowed
+                || (Chunks.mask(first, end) & ~host.chunks(guest.reel, ticket.segment())) != 0) {
             // The holder is out of date.
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
@@ -118,7 +124,10 @@ final class Uploads implements Source {
         }
         boolean free = slots.hasFree(nowUs);
         if (free && next.ticket.plea().late() && next.rank.isAbove(Rank.COPY)) {
-            leases.stream().filter(other -> Rank.COPY.isAbove(other.rank)).toList().forEach(this::cutOff);
+            leases.stream()
+                    .filter(other -> Rank.COPY.isAbove(other.rank))
+                    .toList()
+                    .forEach(this::cutOff);
         }
         return free;
     }
@@ -134,7 +143,11 @@ final class Uploads implements Source {
     private @Nullable Guest guestOf(Ticket ticket) {
         Guest guest = guests.find(ticket.term(), Run.grant(ticket.number()));
         Grant grant = guest == null ? null : guest.grant;
-        boolean matches = grant != null && ticket.box() == grant.box() && ticket.holder() == grant.holder() && ticket.mint() == grant.mint() && ticket.epoch() == grant.epoch();
+        boolean matches = grant != null
+                && ticket.box() == grant.box()
+                && ticket.holder() == grant.holder()
+                && ticket.mint() == grant.mint()
+                && ticket.epoch() == grant.epoch();
         return matches ? guest : null;
     }
 
@@ -160,7 +173,8 @@ final class Uploads implements Source {
             this.rung = rung;
             rank = guest.believe(ticket.plea().rank(), rung, nowUs);
             // Whoever has used up its allowance is not believed about its deadline either.
-            dueUs = nowUs + Math.max(ticket.plea().dueUs(), rank == ticket.plea().rank() ? 0 : EARLIER_US);
+            dueUs = nowUs
+                    + Math.max(ticket.plea().dueUs(), rank == ticket.plea().rank() ? 0 : EARLIER_US);
             expiresUs = nowUs + link.tuning().maxLeaseUs();
         }
 
@@ -187,7 +201,16 @@ final class Uploads implements Source {
                 return;
             }
             guest.charge(rank, rung, provenBytes, endedUs);
-            outbox.add(new Receipt(ticket.box(), ticket.term(), ticket.number(), ticket.holder(), ticket.epoch(), provenBytes, ticket.mint(), proof, Receipt.OF_RUN));
+            outbox.add(new Receipt(
+                    ticket.box(),
+                    ticket.term(),
+                    ticket.number(),
+                    ticket.holder(),
+                    ticket.epoch(),
+                    provenBytes,
+                    ticket.mint(),
+                    proof,
+                    Receipt.OF_RUN));
         }
     }
 }

@@ -18,8 +18,8 @@ public final class RateCounter {
     }
 
     /** Adds to the key's count and returns it. It may be too low, but is never too high. */
-public int count(long key, int amount, long nowUs) {
-long hash = Scatter.mix(key);
+    public int count(long key, int amount, long nowUs) {
+        long hash = Scatter.mix(key);
         int at = (int) hash & (CELLS - 1);
         long window = nowUs / windowUs & 0xff;
         long tag = hash >>> 24 << 8 | window;

@@ -1,40 +1,34 @@
 package hearthcast.core.origin;
 
-import hearthcast.core.Scatter;
-import hearthcast.core.auth.Pass;
-import hearthcast.core.catalog.Reel;
-import hearthcast.core.guard.ReplayGuard;
-import hearthcast.wire.CapacityEncoder;
-import hearthcast.wire.PollDecoder;
-
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
+import hearthcast.core.Scatter;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Pass;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
+import hearthcast.core.guard.ReplayGuard;
 import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.core.wire.Sizes;
+import hearthcast.wire.CapacityEncoder;
 import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.PollDecoder;
 import hearthcast.wire.PublishedEncoder;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +42,12 @@ public final class Origin implements Node, Source {
     private static final long UNLISTED_US = 60_000_000;
 
     /** A shard that has not polled for this long is down. */
-private static final long SILENT_US = 1_500_000;
+    private static final long SILENT_US = 1_500_000;
 
-/** What cannot wait is averaged over about this long. */
-private static final double PRESSING_US = 2_000_000;
+    /** What cannot wait is averaged over about this long. */
+    private static final double PRESSING_US = 2_000_000;
 
-private record Edge(long segment, long publishedUs) {}
+    private record Edge(long segment, long publishedUs) {}
 
     private final Env env;
     private final Directory directory;
@@ -67,7 +61,7 @@ private record Edge(long segment, long publishedUs) {}
     private final Precedence precedence;
     private final ReplayGuard guard;
     private final long startedUs;
-private double pressingBytes;
+    private double pressingBytes;
     private long tickedUs;
     private long repeatEdgesUs;
     private boolean lending = true;
@@ -79,10 +73,10 @@ private double pressingBytes;
         this.limiter = limiter;
         this.link = new ServerLink(env, keys);
         this.precedence = new Precedence(directory);
-this.guard = new ReplayGuard(env.random().nextLong());
-startedUs = env.nowUs();
-tickedUs = startedUs;
-}
+        this.guard = new ReplayGuard(env.random().nextLong());
+        startedUs = env.nowUs();
+        tickedUs = startedUs;
+    }
 
     public Counters<OriginCounter> counters() {
         return counters;
@@ -134,7 +128,9 @@ tickedUs = startedUs;
         }
         shardHeardUs.put(poll.shard(), env.nowUs());
         long down = 0;
-        for (int place = 0; place < Math.min(Long.SIZE, region.shards().size()) && env.nowUs() - startedUs > SILENT_US; place++) {
+        for (int place = 0;
+                place < Math.min(Long.SIZE, region.shards().size()) && env.nowUs() - startedUs > SILENT_US;
+                place++) {
             down |= shardHeardUs.containsKey(region.shards().get(place)) ? 0 : 1L << place;
         }
         long bytesPerS = lending ? bytesPerS() : 0;
@@ -177,7 +173,8 @@ tickedUs = startedUs;
         if (!ticket.covers(first, end) || !isSigned(ticket)) {
             return turnAway(OriginCounter.LEASES_FORGED);
         }
-        long passId = Scatter.mix(Scatter.mix(ticket.holder() + ticket.mint()) + ticket.expiresUs()) + SegmentKey.title(ticket.segment());
+        long passId = Scatter.mix(Scatter.mix(ticket.holder() + ticket.mint()) + ticket.expiresUs())
+                + SegmentKey.title(ticket.segment());
         if (link.keyring().isRevoked(ticket.holder())
                 || env.wallMs() * 1_000 >= ticket.expiresUs()
                 || guard.admit(passId, ticket.plea().serial()) != ReplayGuard.Verdict.NEW) {
@@ -185,7 +182,10 @@ tickedUs = startedUs;
         }
         Reel reel = Reel.of(directory.catalog(), ticket.segment());
         Edge edge = edges.get(SegmentKey.rendition(ticket.segment()));
-        if (reel == null || (reel.isLive() ? edge != null && ticket.segment() > edge.segment : !reel.spans(SegmentKey.sequence(ticket.segment())))) {
+        if (reel == null
+                || (reel.isLive()
+                        ? edge != null && ticket.segment() > edge.segment
+                        : !reel.spans(SegmentKey.sequence(ticket.segment())))) {
             return Upload.MISSING;
         }
         Precedence.Level level = precedence.of(ticket, reel, first, now);
@@ -196,7 +196,14 @@ tickedUs = startedUs;
         pressingBytes += level.compareTo(Precedence.Level.LOWEST_SEED) >= 0 ? bytes : 0;
         counters.increment(OriginCounter.UPLOADS);
         Runnable uncount = precedence.onTaken(ticket, reel, first, now);
-        return sendings.add(level, bytes, () -> { uncount.run(); cutOff.run(); }, now);
+        return sendings.add(
+                level,
+                bytes,
+                () -> {
+                    uncount.run();
+                    cutOff.run();
+                },
+                now);
     }
 
     /** Leaves {@link #mac} using the key of the ticket's pass. */

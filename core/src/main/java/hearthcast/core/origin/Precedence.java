@@ -82,8 +82,11 @@ final class Precedence {
         Rank claimed = ticket.plea().rank();
         if (pass.isForCopy()) {
             return ofCopy(pass, claimed, lowest, reel, copies.get(part(ticket, reel, first)), nowUs);
-        } else if (claimed.isAbove(Rank.SOON) && urgentByHome.count(ticket.holder(), 0, nowUs) <= URGENT_TIMES * WINDOW_MS / UNIT_MS) {
-            return claimed == Rank.RESCUE && lowest ? Level.RESCUE : ticket.plea().dueUs() > DUE_NOW_US ? Level.LOWEST_SEED : Level.PROMISED;
+        } else if (claimed.isAbove(Rank.SOON)
+                && urgentByHome.count(ticket.holder(), 0, nowUs) <= URGENT_TIMES * WINDOW_MS / UNIT_MS) {
+            return claimed == Rank.RESCUE && lowest
+                    ? Level.RESCUE
+                    : ticket.plea().dueUs() > DUE_NOW_US ? Level.LOWEST_SEED : Level.PROMISED;
         }
         return Rank.SOON.isAbove(claimed) ? Level.IDLE : lowest ? Level.LOWEST_SOON : Level.UPPER_SOON;
     }
@@ -93,7 +96,8 @@ final class Precedence {
         Pass pass = Pass.behind(ticket);
         if (!pass.isForCopy()) {
             long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
-            urgentByHome.count(ticket.holder(), ticket.plea().rank().isAbove(Rank.SOON) ? (int) (playingMs / UNIT_MS) : 0, nowUs);
+            urgentByHome.count(
+                    ticket.holder(), ticket.plea().rank().isAbove(Rank.SOON) ? (int) (playingMs / UNIT_MS) : 0, nowUs);
             return () -> {};
         }
         while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
@@ -121,7 +125,9 @@ final class Precedence {
         if (reel.isLive()) {
             boolean retry = here != null && sent > 0 && sent < MOST_TRIES && nowUs - here.atUs > PASSED_ON_US;
             if (first || retry || sent == 0) {
-                return awaited ? (first ? Level.FIRST : Level.FIRST_HERE) : first || retry || cutOff ? Level.LIVE_ROOT : Level.LOWEST_SEED;
+                return awaited
+                        ? (first ? Level.FIRST : Level.FIRST_HERE)
+                        : first || retry || cutOff ? Level.LIVE_ROOT : Level.LOWEST_SEED;
             }
             return !lowest ? Level.LOWEST_SOON : sent < 2 ? Level.RESCUE : Level.LOWEST_SEED;
         } else if (!first && !(sent == 0 && cutOff)) {

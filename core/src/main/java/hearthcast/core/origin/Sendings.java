@@ -6,9 +6,8 @@ import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
-
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 
 /**

@@ -117,7 +117,8 @@ public final class Asker {
         switch (inbound.type()) {
             case AnswerDecoder.TEMPLATE_ID -> onAnswer(inbound.read(new AnswerDecoder()));
             case StaleDecoder.TEMPLATE_ID ->
-                nextNumber = Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
+                nextNumber =
+                        Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
             default -> {
                 return false;
             }
@@ -125,9 +126,12 @@ public final class Asker {
         return true;
     }
 
-    String router() { return reach.router().name().substring(0, 3) + (link.env().ownAddresses().size() > 1 ? "+6" : ""); }
+    String router() {
+        return reach.router().name().substring(0, 3)
+                + (link.env().ownAddresses().size() > 1 ? "+6" : "");
+    }
 
- boolean isAbroad(long shard) {
+    boolean isAbroad(long shard) {
         return !link.ownRegion().shards().contains(shard);
     }
 
@@ -151,7 +155,10 @@ public final class Asker {
 
     private void onAnswer(AnswerDecoder answer) {
         long now = link.nowUs();
-        Open ask = open.stream().filter(one -> one.number == answer.number()).findFirst().orElse(null);
+        Open ask = open.stream()
+                .filter(one -> one.number == answer.number())
+                .findFirst()
+                .orElse(null);
         if (ask == null) {
             return;
         }
@@ -160,7 +167,8 @@ public final class Asker {
         congestedUntilUs = answer.flags().congested() ? now + SUSPECT_US : congestedUntilUs;
         List<Long> shards = link.ownRegion().shards();
         for (long down = isAbroad(ask.shard) ? 0 : answer.down(); down != 0; down &= down - 1) {
-            remember(suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 4 * SUSPECT_US);
+            remember(
+                    suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 4 * SUSPECT_US);
         }
         suspectUntilUs.remove(ask.shard);
         if (answer.liveEdge() > liveEdge(ask.rendition)) {

@@ -188,7 +188,9 @@ public abstract class Download {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && home.link.tuning().hedging();
             Link box = choose(free, nowUs);
-            if (mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs) && dialOrigin(free, nowUs)) {
+            if (mayTryOrigin(nowUs)
+                    && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
+                    && dialOrigin(free, nowUs)) {
                 if (box != null && pressed) {
                     originRestsUntilUs = nowUs + 1;
                 } else {
@@ -319,7 +321,8 @@ public abstract class Download {
             originRestsUntilUs = nowUs + Backoff.jittered(100_000, Math.min(2 * originMisses++, 7), home.random());
         } else {
             originRefusals++;
-            originRestsUntilUs = nowUs + (restUs(nowUs) << (home.forCopy && rung > 0 ? Math.min(2, originRefusals / 2) : 0));
+            originRestsUntilUs =
+                    nowUs + (restUs(nowUs) << (home.forCopy && rung > 0 ? Math.min(2, originRefusals / 2) : 0));
             if (range.rank.isAbove(Rank.COPY) || originRefusals > 2) {
                 home.origins.onTrouble();
             }
@@ -351,7 +354,10 @@ public abstract class Download {
         Range range = ranges.get(place);
         for (Range other : ranges.subList(0, place)) {
             boolean comparable = range.rate() > 0 || (range.dialledUs == other.dialledUs && range.hasBegun());
-            if (comparable && other.hasBegun() && other.first <= next && other.end() >= range.end()
+            if (comparable
+                    && other.hasBegun()
+                    && other.first <= next
+                    && other.end() >= range.end()
                     && other.secondsTo(range.end(), chunkBytes) < range.secondsTo(range.end(), chunkBytes)) {
                 return true;
             }
@@ -368,8 +374,11 @@ public abstract class Download {
         for (Range range : ranges) {
             int end = range.end();
             if (range.rate() > 0 && !(lineIsExcuse && home.line.limits(range.rate()))) {
-                end = range.first + (int) Math.min(end - range.first, (range.bytes() + range.rate() * horizonS) / chunkBytes);
-            } else if (!range.hasBegun() && range.rank.isAbove(Rank.COPY) && Double.isFinite(horizonS)
+                end = range.first
+                        + (int) Math.min(end - range.first, (range.bytes() + range.rate() * horizonS) / chunkBytes);
+            } else if (!range.hasBegun()
+                    && range.rank.isAbove(Rank.COPY)
+                    && Double.isFinite(horizonS)
                     && nowUs - range.dialledUs > range.firstByteUs() + leftUs / 4) {
                 end = range.first;
             }
@@ -381,7 +390,9 @@ public abstract class Download {
     private @Nullable Link choose(int chunks, long nowUs) {
         // A box is of use if it can send one chunk in most of the time left, and within a lease.
         double leastBytesPerS = chunkBytes * 1e6 / Math.clamp((dueUs - nowUs) * 7 / 10, 200_000, 4_000_000);
-        return ranges.size() < MOST_SOURCES ? pool.choose(rung, sequence, chunks, rank(nowUs), leastBytesPerS, nowUs) : null;
+        return ranges.size() < MOST_SOURCES
+                ? pool.choose(rung, sequence, chunks, rank(nowUs), leastBytesPerS, nowUs)
+                : null;
     }
 
     private int dialBox(Link box, int free, int most, long nowUs) {
@@ -393,7 +404,9 @@ public abstract class Download {
     }
 
     private boolean mayTryOrigin(long nowUs) {
-        return nowUs >= originRestsUntilUs && ranges.size() < 2 * MOST_SOURCES && (pool.reel.isLive() || originMisses < MOST_MISSING);
+        return nowUs >= originRestsUntilUs
+                && ranges.size() < 2 * MOST_SOURCES
+                && (pool.reel.isLive() || originMisses < MOST_MISSING);
     }
 
     private boolean dialOrigin(int free, long nowUs) {
@@ -441,6 +454,12 @@ public abstract class Download {
 
     @Override
     public String toString() {
-        return SegmentKey.format(segment) + " got " + Integer.bitCount(verified) + " holders " + holders() + " conn " + pool.connected() + " dials " + dials + " misses " + misses + " originRef " + originRefusals + " central " + (int) (centralBytes / chunkBytes) + " ranges " + ranges.stream().map(r -> (r.link == null ? "o" : r.link.far ? "f" : "b") + r.reached() + "-" + r.end() + "@" + (int) (r.rate() / 125)).toList();
+        return SegmentKey.format(segment) + " got " + Integer.bitCount(verified) + " holders " + holders() + " conn "
+                + pool.connected() + " dials " + dials + " misses " + misses + " originRef " + originRefusals
+                + " central " + (int) (centralBytes / chunkBytes) + " ranges "
+                + ranges.stream()
+                        .map(r -> (r.link == null ? "o" : r.link.far ? "f" : "b") + r.reached() + "-" + r.end() + "@"
+                                + (int) (r.rate() / 125))
+                        .toList();
     }
 }

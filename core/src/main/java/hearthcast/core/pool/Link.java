@@ -332,7 +332,8 @@ final class Link {
         greetedUs = Math.max(sentUs, greetedUs + 1);
         proven = token != 0;
         way.forEach(address -> {
-            GreetEncoder greet = home.link.begin(new GreetEncoder())
+            GreetEncoder greet = home.link
+                    .begin(new GreetEncoder())
                     .holder(grant.holder())
                     .stampUs(greetedUs)
                     .token(token)

@@ -59,7 +59,9 @@ public final class Origins {
 
     Ticket ticket(Access access, long segment, int chunks, Rank rank, int dueUs) {
         serial++;
-        return access.pass.ticket(serial, segment, chunks).signed(new Plea(serial, rank, dueUs, false), link.mac(access.key), 0);
+        return access.pass
+                .ticket(serial, segment, chunks)
+                .signed(new Plea(serial, rank, dueUs, false), link.mac(access.key), 0);
     }
 
     /** The place of an origin that the next pass should not be for, or -1. */

@@ -239,7 +239,8 @@ public final class Pool {
             boolean enough = reel.isLive() || home.forCopy
                     ? count >= ENOUGH_RELAYS
                     : count >= 3 * ENOUGH
-                            || (count >= ENOUGH * (home.isBlind() ? 2 : 1) && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
+                            || (count >= ENOUGH * (home.isBlind() ? 2 : 1)
+                                    && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
             lacking |= enough ? 0 : part(part) & stripe;
         }
         return lacking;
@@ -258,7 +259,9 @@ public final class Pool {
     List<Long> known(long nowUs) {
         List<Long> known = new ArrayList<>();
         for (Link link : links.reversed()) {
-            if (known.size() < Sizes.MAX_AVOIDED - 1 && !link.isLost() && link.lasts(Math.min(nowUs + renewUs, untilUs))) {
+            if (known.size() < Sizes.MAX_AVOIDED - 1
+                    && !link.isLost()
+                    && link.lasts(Math.min(nowUs + renewUs, untilUs))) {
                 known.add(link.grant.box());
             }
         }
@@ -306,12 +309,15 @@ public final class Pool {
     /** A draw, weighted by speed, among the boxes that have some of these chunks and are worth a try. */
     @Nullable
     Link choose(int rung, int number, int chunks, Rank rank, double leastBytesPerS, long nowUs) {
-        double farLeast = Math.max(leastBytesPerS, Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE * reel.bytesPerS(rung) : 0);
+        double farLeast =
+                Math.max(leastBytesPerS, Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE * reel.bytesPerS(rung) : 0);
         boolean farWillDo = home.neighbours.farBytesPerS(Neighbours.SPEED_VALID_US, nowUs) >= farLeast;
         Link best = null;
         double bestDraw = 0;
         for (Link link : links) {
-            if ((link.offers(rung, number) & chunks) != 0 && link.isReady(rank, leastBytesPerS, nowUs) && (farWillDo || !link.far)) {
+            if ((link.offers(rung, number) & chunks) != 0
+                    && link.isReady(rank, leastBytesPerS, nowUs)
+                    && (farWillDo || !link.far)) {
                 double weight = link.bytesPerS() * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
                 if (draw > bestDraw) {

@@ -142,9 +142,12 @@ public final class Pools {
         alarm.wakeAt(nowUs() + 500);
     }
 
-    public String describe() { return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v" + (link.me().id() & 0xffffff) + " r" + link.region() + " " + asker.router(); }
+    public String describe() {
+        return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v"
+                + (link.me().id() & 0xffffff) + " r" + link.region() + " " + asker.router();
+    }
 
- boolean has(Pool pool) {
+    boolean has(Pool pool) {
         return pools.contains(pool);
     }
 

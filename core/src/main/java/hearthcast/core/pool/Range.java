@@ -39,7 +39,13 @@ final class Range implements Transfer.Listener {
     private long progressUs;
     private double rate;
 
-    Range(Pools home, Download download, @Nullable Link link, Origins.@Nullable Access access, Ticket ticket, int chunks) {
+    Range(
+            Pools home,
+            Download download,
+            @Nullable Link link,
+            Origins.@Nullable Access access,
+            Ticket ticket,
+            int chunks) {
         this.home = home;
         this.download = download;
         this.link = link;
@@ -55,7 +61,8 @@ final class Range implements Transfer.Listener {
         if (link != null) {
             link.inUse = true;
         }
-        long address = link != null ? link.address() : Objects.requireNonNull(access).address();
+        long address =
+                link != null ? link.address() : Objects.requireNonNull(access).address();
         transfer = download.assembly.fetch(address, ticket, first, end, this);
     }
 
@@ -114,7 +121,11 @@ final class Range implements Transfer.Listener {
 
     /** As measured, or else as expected. */
     double speed() {
-        return rate > 0 ? rate : link != null ? link.bytesPerS() : Math.max(download.pool.reel.bytesPerS(download.rung), home.line.bytesPerS() / 2);
+        return rate > 0
+                ? rate
+                : link != null
+                        ? link.bytesPerS()
+                        : Math.max(download.pool.reel.bytesPerS(download.rung), home.line.bytesPerS() / 2);
     }
 
     /** How long it needs to reach this chunk. */
@@ -132,7 +143,10 @@ final class Range implements Transfer.Listener {
                 ? 3 * roundTripUs + ORIGIN_QUEUE_US
                 : leased ? Math.max(SILENCE_US, 2 * roundTripUs) : firstByteUs() + roundTripUs / 2 + SILENCE_US;
         boolean hedges = home.link.tuning().hedging();
-        return sampledUs - progressUs >= (hedges ? patienceUs + 2 * home.alarm.lateUs(nowUs) : home.link.tuning().maxLeaseUs());
+        return sampledUs - progressUs
+                >= (hedges
+                        ? patienceUs + 2 * home.alarm.lateUs(nowUs)
+                        : home.link.tuning().maxLeaseUs());
     }
 
     boolean hasExpired(long nowUs) {

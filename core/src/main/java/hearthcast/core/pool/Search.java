@@ -122,12 +122,17 @@ final class Search {
         long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
         // A copy that has tried the nearest shards makes do, until it starves.
         boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
-        if (asks > 0 && !wanting && !isShort && !pool.isStarved() && !(nowUs >= renewUs && pool.outlasts(nowUs + pool.renewUs()))) {
+        if (asks > 0
+                && !wanting
+                && !isShort
+                && !pool.isStarved()
+                && !(nowUs >= renewUs && pool.outlasts(nowUs + pool.renewUs()))) {
             if (nowUs - askedUs > 10_000_000) {
                 rounds = 0;
                 place = pool.reel.isLive() || home.forCopy || place >= near ? 0 : place;
             }
-            return Math.min(judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
+            return Math.min(
+                    judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
         boolean free = asks < (urgent ? FREE_ASKS : 1);
@@ -167,7 +172,8 @@ final class Search {
         int chunks = live && lacking != 0 ? lacking : pool.stripe;
         int count = count(lacking != 0);
         long segment = pool.reel.segment(pool.bestRung(), pool.sequence());
-        AskEncoder ask = home.asker.begin(segment)
+        AskEncoder ask = home.asker
+                .begin(segment)
                 .chunks(chunks)
                 .count((short) count)
                 .connected((short) Math.min(Byte.MAX_VALUE, pool.connected()))
@@ -186,12 +192,16 @@ final class Search {
         if (home.origins.failedPlace() >= 0) {
             avoid.add((long) ~home.origins.failedPlace());
         }
-        int grants = Math.min(Sizes.MAX_GRANTS, live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
+        int grants = Math.min(
+                Sizes.MAX_GRANTS,
+                live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
         home.asker.send(shards.get(place), ask, segment, grants, avoid, this::onAnswer);
         home.onAsked();
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
-        overdueUs = nowUs + home.asker.overdueUs(shards.get(place), asks == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
+        overdueUs = nowUs
+                + home.asker.overdueUs(shards.get(place), asks == 0 && !home.forCopy)
+                + 2 * home.alarm.lateUs(nowUs);
         asks++;
         unanswered++;
     }
@@ -260,7 +270,16 @@ final class Search {
         Credentials me = home.link.me();
         AnswerDecoder.GrantsDecoder grants = answer.grants();
         for (AnswerDecoder.GrantsDecoder field : grants) {
-            Grant grant = new Grant(field.box(), field.term(), field.number(), me.id(), me.epoch(), answer.segment(), field.startByUs(), answer.lifeUs(), field.mint());
+            Grant grant = new Grant(
+                    field.box(),
+                    field.term(),
+                    field.number(),
+                    me.id(),
+                    me.epoch(),
+                    answer.segment(),
+                    field.startByUs(),
+                    answer.lifeUs(),
+                    field.mint());
             pool.onGrant(shard, grant, field);
         }
         for (AnswerDecoder.PassDecoder field : answer.pass()) {
@@ -273,8 +292,11 @@ final class Search {
     private void pause(boolean granted, boolean far, long nowUs) {
         long leftUs = pool.neededUs() - nowUs;
         boolean urgent = leftUs < URGENT_US;
-        long settleUs = granted ? (home.neighbours.overdueUs(far) + Punching.OPENING_US) * (urgent && pool.connected() == 0 ? 1 : 3) : 0;
-        long calmUs = urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
+        long settleUs = granted
+                ? (home.neighbours.overdueUs(far) + Punching.OPENING_US) * (urgent && pool.connected() == 0 ? 1 : 3)
+                : 0;
+        long calmUs =
+                urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
         againUs = nowUs + Math.max(settleUs + calmUs, asks > 1 ? GAP_US : 0);
     }
 
@@ -282,7 +304,8 @@ final class Search {
         place = (place + 1) % shards.size();
         if (place == 0) {
             boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
-            long mostUs = desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
+            long mostUs =
+                    desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));
             againUs = fromUs + Backoff.spread(pauseUs, home.random());
         }
@@ -293,7 +316,9 @@ final class Search {
         Reel reel = pool.reel;
         HomeLink link = home.link;
         long key = reel.isLive() ? ~reel.title().id() : Shelf.of(reel.key());
-        int swap = !reel.isLive() && !home.forCopy && home.isPlentiful() ? home.random().nextInt(2) : 0;
+        int swap = !reel.isLive() && !home.forCopy && home.isPlentiful()
+                ? home.random().nextInt(2)
+                : 0;
         shards.clear();
         add(home.ownShard());
         add(link.shard(crowd ? link.me().id() : key, swap));

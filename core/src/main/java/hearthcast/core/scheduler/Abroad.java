@@ -40,7 +40,6 @@ final class Abroad {
                 bookedBytesPerS -= ending[at];
                 ending[at] = 0;
             }
-            
         }
     }
 

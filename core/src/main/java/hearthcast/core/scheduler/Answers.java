@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.origin.Origin;
+
 import hearthcast.core.Address;
 import hearthcast.core.Counters;
 import hearthcast.core.auth.Grant;
@@ -11,7 +13,6 @@ import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.origin.Origin;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.ServerLink;
@@ -57,7 +58,8 @@ final class Answers {
         segment = reel.segment(rung, reel.first());
         long left = Math.max(1L, reel.end() - ask.sequence());
         int leases = (int) Math.min(Run.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
-        int largest = reel.track(rung).largestBytes() > 0 ? reel.track(rung).largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
+        int largest =
+                reel.track(rung).largestBytes() > 0 ? reel.track(rung).largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
         for (granted = 0; granted < list.size(); granted++) {
             Member box = list.box(granted);
             int number = box.nextGrant++;
@@ -69,8 +71,10 @@ final class Answers {
             mac.useMasterKey(link.keyring(), ask.epoch);
             long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy);
             long startByUs = ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US;
-            Grant grant = new Grant(box.id, box.term, number, ask.home, ask.epoch, segment, startByUs, Sizes.GRANT_LIFE_US, mint);
-            // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's MAC.
+            Grant grant = new Grant(
+                    box.id, box.term, number, ask.home, ask.epoch, segment, startByUs, Sizes.GRANT_LIFE_US, mint);
+            // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's
+            // MAC.
             boolean keyed = mac.useHomeKey(link.keyring(), box.epoch, box.id);
             grants[granted] = grant;
             keys[granted] = keyed ? mac.grantKey(grant) : Key.ZERO;
@@ -86,7 +90,12 @@ final class Answers {
 
     /** Starts the answer. Flags and hints are set on the result, before {@link #reply}. */
     AnswerEncoder begin(Question ask) {
-        link.begin(answer).number(ask.number).segment(segment).lifeUs(Sizes.GRANT_LIFE_US).flags().clear();
+        link.begin(answer)
+                .number(ask.number)
+                .segment(segment)
+                .lifeUs(Sizes.GRANT_LIFE_US)
+                .flags()
+                .clear();
         return answer;
     }
 
@@ -108,7 +117,12 @@ final class Answers {
         AnswerEncoder.PassEncoder field = answer.passCount(origin == null ? 0 : 1);
         if (origin != null) {
             counters.increment(ShardCounter.LEASES_CENTRAL);
-            Pass pass = new Pass(ask.home, ask.epoch, SegmentKey.title(ask.segment), standing, ask.nowUs + origin.calendarLeadUs + Sizes.GRANT_LIFE_US);
+            Pass pass = new Pass(
+                    ask.home,
+                    ask.epoch,
+                    SegmentKey.title(ask.segment),
+                    standing,
+                    ask.nowUs + origin.calendarLeadUs + Sizes.GRANT_LIFE_US);
             mac.useHomeKey(link.keyring(), ask.epoch, HomeId.ORIGIN);
             Key wrapped = holder.wrap(mac.passKey(pass), pass.expiresUs(), pass.title(), standing);
             field.next().origin((short) origin.place).standing(standing).expiresUs(pass.expiresUs());

@@ -21,8 +21,8 @@ final class Candidates {
     private long ipv6High;
     private long ipv6Low;
     private int ipv6Port;
-private char peerPort;
-private char routerTag;
+    private char peerPort;
+    private char routerTag;
 
     static Router routerOf(int kind) {
         return Router.get((short) (kind & (HAS_IPV6 - 1)));
@@ -43,8 +43,8 @@ private char routerTag;
         address = sender;
         router = message.router();
         lan = lan(message.lan(), sender);
-peerPort = (char) (Address.isIpv6(sender) ? 0 : message.peerPort());
-routerTag = (char) message.routerTag();
+        peerPort = (char) (Address.isIpv6(sender) ? 0 : message.peerPort());
+        routerTag = (char) message.routerTag();
         boolean isGlobal = message.ipv6().high() >>> (Long.SIZE - 3) == 1;
         ipv6High = isGlobal ? message.ipv6().high() : 0;
         ipv6Low = isGlobal ? message.ipv6().low() : 0;
@@ -79,18 +79,23 @@ routerTag = (char) message.routerTag();
     }
 
     private boolean sharesNatWith(Candidates other) {
-        return Address.sameHost(address, other.address) && lan != 0 && lan != address && other.lan != 0 && other.lan != other.address;
+        return Address.sameHost(address, other.address)
+                && lan != 0
+                && lan != address
+                && other.lan != 0
+                && other.lan != other.address;
     }
 
     boolean canConnectTo(Candidates other) {
-        return hasIpv6(kind() & other.kind()) || (sharesNatWith(other) ? sharesRouterWith(other) : Punching.works(router, other.router));
+        return hasIpv6(kind() & other.kind())
+                || (sharesNatWith(other) ? sharesRouterWith(other) : Punching.works(router, other.router));
     }
 
     /** Writes where {@code other} should look for this home. A private address goes only to a home behind the same router. */
     void introduce(Candidates other, EndpointEncoder first, EndpointEncoder second) {
         Fields.write(peerPort == 0 ? address : Address.withPort(address, peerPort), first);
-if (hasIpv6(kind() & other.kind()) && !Address.isIpv6(address)) {
-second.high(ipv6High).low(ipv6Low).port(ipv6Port);
+        if (hasIpv6(kind() & other.kind()) && !Address.isIpv6(address)) {
+            second.high(ipv6High).low(ipv6Low).port(ipv6Port);
         } else {
             Fields.write(sharesRouterWith(other) ? lan : 0, second);
         }

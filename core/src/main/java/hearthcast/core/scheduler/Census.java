@@ -11,7 +11,7 @@ final class Census {
     private static final int MOST_PER_TICK = 4_096;
 
     private static final int LOAD_BEATS = 20;
-private static final long GROWING_US = 2_000_000;
+    private static final long GROWING_US = 2_000_000;
 
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];
@@ -22,7 +22,7 @@ private static final long GROWING_US = 2_000_000;
         int slots;
         double busySlots;
         double bytesPerS;
-        
+
         double cacheBytes;
     }
 
@@ -31,7 +31,7 @@ private static final long GROWING_US = 2_000_000;
     private Sums latest = new Sums();
     private Sums counting = new Sums();
     private double load;
-private int cursor;
+    private int cursor;
     private int settledBoxes;
     private long grewUs;
     private long nowUs;
@@ -118,8 +118,8 @@ private int cursor;
         counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(box.candidates.kind()) ? 1 : 0;
         counting.slots += box.slots;
         counting.busySlots += box.slots * box.load;
-counting.bytesPerS += bytesPerS;
-        
+        counting.bytesPerS += bytesPerS;
+
         counting.cacheBytes += Math.clamp((double) box.cacheBytes, 0, most * Math.max(1, latest.cacheBytes));
     }
 }

@@ -113,7 +113,10 @@ final class Central {
         polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()
-                .map(address -> known.stream().filter(each -> each.address == address).findFirst().orElseGet(() -> new Origin(address)))
+                .map(address -> known.stream()
+                        .filter(each -> each.address == address)
+                        .findFirst()
+                        .orElseGet(() -> new Origin(address)))
                 .toList();
         boolean anyHeard = false;
         for (int place = 0; place < origins.size(); place++) {
@@ -125,7 +128,8 @@ final class Central {
             } else {
                 anyHeard = true;
             }
-            link.sendToServer(origin.address, link.begin(poll).stampUs(nowUs).shard(own).origin((short) place));
+            link.sendToServer(
+                    origin.address, link.begin(poll).stampUs(nowUs).shard(own).origin((short) place));
         }
         down = anyHeard ? down : 0;
     }

@@ -52,8 +52,13 @@ final class Channels {
     /** Whether this viewer should go to its own shard. */
     boolean isCrowded(Question ask, Reel reel) {
         Crowd crowd = crowds.find(reel);
-        double viewers = crowd == null || ask.crowd || ask.forCopy || ask.connected > 0 || !ask.first ? 0 : crowd.viewers(ask.nowUs);
-        return viewers > ANCHOR_VIEWERS || (viewers > 8 * LEAST_RELAYS && SUPPLY * viewers * reel.bytesPerS(reel.rung(ask.segment)) > ANCHOR_SHARE * census.bytesPerS());
+        double viewers = crowd == null || ask.crowd || ask.forCopy || ask.connected > 0 || !ask.first
+                ? 0
+                : crowd.viewers(ask.nowUs);
+        return viewers > ANCHOR_VIEWERS
+                || (viewers > 8 * LEAST_RELAYS
+                        && SUPPLY * viewers * reel.bytesPerS(reel.rung(ask.segment))
+                                > ANCHOR_SHARE * census.bytesPerS());
     }
 
     /**
@@ -87,7 +92,10 @@ final class Channels {
                 int drawn = list.endDraw();
                 // Some routers can reach few boxes, and need one enlisted for them.
                 boolean needsOwn = drawn < Math.min(LEAST_RELAYS, count) && ask.connected < 2 * LEAST_RELAYS * parts;
-                if (mayOrder && edge != null && needsOwn && crowd.carriers(stripe).count < mostRelays(crowd, now) + 3
+                if (mayOrder
+                        && edge != null
+                        && needsOwn
+                        && crowd.carriers(stripe).count < mostRelays(crowd, now) + 3
                         && orders.relay(crowd, ask, stripe, rung, edge, now) instanceof Member box) {
                     list.add(box, stripe);
                     drawn++;
@@ -105,7 +113,10 @@ final class Channels {
         if (reel == null || edge == null || !reel.isLive()) {
             return;
         }
-        boolean begins = edge.sequence < 2 && reel.top() > 0 && region.choice(~reel.title().id(), 0) == place && PRESEED;
+        boolean begins = edge.sequence < 2
+                && reel.top() > 0
+                && region.choice(~reel.title().id(), 0) == place
+                && PRESEED;
         Crowd crowd = begins ? crowds.of(reel, nowUs) : crowds.find(reel);
         if (crowd == null || edge.sequence <= crowd.announced) {
             return;
@@ -119,7 +130,8 @@ final class Channels {
         for (int part = 0; begins && part < parts(reel); part++) {
             int stripe = parts(reel) == 1 ? -1 : Reel.stripe(part);
             crowd.behind = Math.max(crowd.behind, edge.sequence);
-            while (crowd.carriers(stripe).count < LEAST_RELAYS && orders.relay(crowd, null, stripe, reel.top(), edge, nowUs) != null) {}
+            while (crowd.carriers(stripe).count < LEAST_RELAYS
+                    && orders.relay(crowd, null, stripe, reel.top(), edge, nowUs) != null) {}
         }
     }
 
@@ -131,15 +143,18 @@ final class Channels {
         double wanted = SUPPLY * crowd.viewers(ask.nowUs) * takes;
         double most = mostRelays(crowd, ask.nowUs);
         for (int nth = 0; nth < MOST_ORDERS; nth++) {
-            boolean isShort = (asked && carriers.count < LEAST_RELAYS) || (carriers.bytesPerS < wanted && carriers.count < most);
-            if (!isShort || orders.relay(crowd, nth < LEAST_RELAYS ? ask : null, stripe, rung, edge, ask.nowUs) == null) {
+            boolean isShort =
+                    (asked && carriers.count < LEAST_RELAYS) || (carriers.bytesPerS < wanted && carriers.count < most);
+            if (!isShort
+                    || orders.relay(crowd, nth < LEAST_RELAYS ? ask : null, stripe, rung, edge, ask.nowUs) == null) {
                 return;
             }
         }
     }
 
     private double mostRelays(Crowd crowd, long nowUs) {
-        return Math.min(LEAST_RELAYS + RELAYS_PER_VIEWER * crowd.viewers(nowUs), (double) census.boxes() / BOXES_PER_RELAY);
+        return Math.min(
+                LEAST_RELAYS + RELAYS_PER_VIEWER * crowd.viewers(nowUs), (double) census.boxes() / BOXES_PER_RELAY);
     }
 
     private int parts(Reel reel) {

@@ -70,7 +70,8 @@ final class Crowd {
     /** What a relay of this stripe takes in. */
     static double relayBytesPerS(Reel reel, int rung, int stripe) {
         double low = reel.bytesPerS(0) * Integer.bitCount(reel.chunks(0, stripe));
-        return (low + (rung == 0 ? 0 : reel.bytesPerS(rung) * Integer.bitCount(reel.chunks(rung, stripe)))) / Chunks.COUNT;
+        return (low + (rung == 0 ? 0 : reel.bytesPerS(rung) * Integer.bitCount(reel.chunks(rung, stripe))))
+                / Chunks.COUNT;
     }
 
     void onViewer(long nowUs) {
@@ -111,7 +112,8 @@ final class Crowd {
     }
 
     boolean isIdle(long nowUs) {
-        return nowUs - joinedUs > PARTS * partUs && Arrays.stream(byStripe).allMatch(each -> each == null || each.all.isEmpty());
+        return nowUs - joinedUs > PARTS * partUs
+                && Arrays.stream(byStripe).allMatch(each -> each == null || each.all.isEmpty());
     }
 
     /** @param busy whether the shard's boxes are, so that a full relay is no worse than others */
@@ -129,7 +131,9 @@ final class Crowd {
                 carriers.upperRoots = 0;
                 carriers.bytesPerS = 0;
                 carriers.upperBytesPerS = 0;
-                carriers.all.stream().filter(copy -> roster.isUsable(copy.box, nowUs)).forEach(copy -> count(copy, roster, busy));
+                carriers.all.stream()
+                        .filter(copy -> roster.isUsable(copy.box, nowUs))
+                        .forEach(copy -> count(copy, roster, busy));
             }
         }
     }

@@ -63,8 +63,12 @@ final class Crowds {
     int relays(IntPredicate titles) {
         int count = 0;
         for (Crowd channel : channels) {
-            for (int part = 0; part <= Reel.STRIPES && titles.test(channel.reel.title().id()); part++) {
-                count += channel.carriers(part == Reel.STRIPES ? -1 : Reel.stripe(part)).all.size();
+            for (int part = 0;
+                    part <= Reel.STRIPES && titles.test(channel.reel.title().id());
+                    part++) {
+                count += channel.carriers(part == Reel.STRIPES ? -1 : Reel.stripe(part))
+                        .all
+                        .size();
             }
         }
         return count;
@@ -102,13 +106,21 @@ final class Crowds {
         for (int left = Sizes.MAX_COPIES; left > 0 && listed.hasNext(); left--) {
             Reel reel = Reel.of(directory.catalog(), listed.next().segment());
             int stripe = listed.stripe();
-            if (reel != null && (stripe == -1 || (reel.isLive() && stripe == Reel.stripe(Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT % Reel.STRIPES)))) {
+            if (reel != null
+                    && (stripe == -1
+                            || (reel.isLive()
+                                    && stripe
+                                            == Reel.stripe(Chunks.first(stripe)
+                                                    * Reel.STRIPES
+                                                    / Chunks.COUNT
+                                                    % Reel.STRIPES)))) {
                 carry(box, of(reel, nowUs), stripe, reel.rung(listed.segment()), listed.root() != 0, nowUs);
             }
         }
         if (!box.copies.isEmpty()) {
             box.copies.removeIf(copy -> copy.gone |= nowUs - copy.confirmedUs > ORDER_US);
-            box.relays = (int) box.copies.stream().filter(copy -> copy.crowd.reel.isLive()).count();
+            box.relays = (int)
+                    box.copies.stream().filter(copy -> copy.crowd.reel.isLive()).count();
             roster.rescore(box, nowUs);
         }
     }

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.catalog.Shelf;
 import java.util.Arrays;
 
 /** The holders of one shelf. An entry is a mask of cells, a box's index and the generation that it was made in. */

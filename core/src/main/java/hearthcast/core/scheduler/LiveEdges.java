@@ -1,9 +1,8 @@
 package hearthcast.core.scheduler;
 
-import java.util.function.LongConsumer;
-
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.wire.PublishedDecoder;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ final class LiveEdges {
     }
 
     /** @param news takes each segment that is newer than any before */
-void onPublished(PublishedDecoder published, LongConsumer news, long nowUs) {
+    void onPublished(PublishedDecoder published, LongConsumer news, long nowUs) {
         for (PublishedDecoder.EdgesDecoder announced : published.edges()) {
             Edge edge = of(announced.segment());
             if (edge == null) {
@@ -44,7 +43,7 @@ void onPublished(PublishedDecoder published, LongConsumer news, long nowUs) {
             if (SegmentKey.sequence(announced.segment()) > edge.sequence) {
                 edge.sequence = SegmentKey.sequence(announced.segment());
                 edge.publishedUs = nowUs;
-news.accept(announced.segment());
+                news.accept(announced.segment());
             }
         }
     }

@@ -1,9 +1,8 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.guard.ReplayGuard;
-
 import hearthcast.core.Batch;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.guard.ReplayGuard;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskDecoder;

@@ -4,7 +4,6 @@ import java.util.List;
 
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
 final class Member {
-    
 
     final long id;
     final int index;
@@ -32,13 +31,13 @@ final class Member {
     long sampledUs = -1;
 
     /** The share of its slots that was in use at its last beat. */
-float load;
+    float load;
 
-// Registry, and then Answers
-int grants;
-int nextGrant;
+    // Registry, and then Answers
+    int grants;
+    int nextGrant;
 
-// Reputation
+    // Reputation
     float bytesPerS;
     float trust = 1;
     long lastReviewer;
@@ -60,12 +59,12 @@ int nextGrant;
     long fillingUntilUs;
 
     // Crowds
-List<Carried> copies = List.of();
-int relays;
-long roomBytes;
+    List<Carried> copies = List.of();
+    int relays;
+    long roomBytes;
 
     Member(long id, int index) {
         this.id = id;
         this.index = index;
-}
+    }
 }

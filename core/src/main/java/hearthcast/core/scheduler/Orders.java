@@ -13,9 +13,8 @@ import hearthcast.wire.PublishedEncoder;
 import hearthcast.wire.Router;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
-
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /** Tells boxes what to copy, and picks the box for a run or a stripe. */
 final class Orders {
@@ -43,7 +42,13 @@ final class Orders {
     private final PublishedEncoder published = new PublishedEncoder();
     private long stampUs;
 
-    Orders(ServerLink link, Roster roster, ShelfIndex index, Crowds crowds, RandomGenerator random, Counters<ShardCounter> counters) {
+    Orders(
+            ServerLink link,
+            Roster roster,
+            ShelfIndex index,
+            Crowds crowds,
+            RandomGenerator random,
+            Counters<ShardCounter> counters) {
         this.link = link;
         this.roster = roster;
         this.index = index;
@@ -93,13 +98,23 @@ final class Orders {
     Member relay(Crowd crowd, @Nullable Question ask, int stripe, int rung, LiveEdges.Edge edge, long nowUs) {
         Crowd.Carriers carriers = crowd.carriers(stripe);
         boolean root = carriers.roots < LEAST_ROOTS + ROOT_SHARE * carriers.count;
-        double leastBytesPerS = carriers.count <= LEAST_ROOTS ? 0 : RELAY_GAIN * Crowd.relayBytesPerS(crowd.reel, rung, stripe);
-        Member box = recruit(ask, root, nowUs, each -> Crowds.carried(each, crowd) == null
-                && each.copies.size() < Sizes.MAX_COPIES
-                && roster.capacity(each) >= (1 + each.relays) * leastBytesPerS);
+        double leastBytesPerS =
+                carriers.count <= LEAST_ROOTS ? 0 : RELAY_GAIN * Crowd.relayBytesPerS(crowd.reel, rung, stripe);
+        Member box = recruit(
+                ask,
+                root,
+                nowUs,
+                each -> Crowds.carried(each, crowd) == null
+                        && each.copies.size() < Sizes.MAX_COPIES
+                        && roster.capacity(each) >= (1 + each.relays) * leastBytesPerS);
         if (box != null) {
-            begin(box, crowd, stripe, rung, root, Math.max(0, edge.sequence - crowd.behind), nowUs).pressing((short) 1);
-            send(box, order.neededUs(0).liveEdge(edge.sequence).edgeAgeUs(Math.clamp(nowUs - edge.publishedUs, 0, Integer.MAX_VALUE)));
+            begin(box, crowd, stripe, rung, root, Math.max(0, edge.sequence - crowd.behind), nowUs)
+                    .pressing((short) 1);
+            send(
+                    box,
+                    order.neededUs(0)
+                            .liveEdge(edge.sequence)
+                            .edgeAgeUs(Math.clamp(nowUs - edge.publishedUs, 0, Integer.MAX_VALUE)));
         }
         return box;
     }
@@ -123,16 +138,21 @@ final class Orders {
         double bestScore = 0;
         for (int looked = 0, choices = 0; looked < MOST_LOOKED_AT && choices < CHOICES; looked++) {
             Member box = roster.anyOne(random);
-            if (box == null || !roster.isUsable(box, nowUs)
+            if (box == null
+                    || !roster.isUsable(box, nowUs)
                     || (ask != null && (box.id == ask.home || !box.candidates.canConnectTo(ask.candidates)))
                     || !suits.test(box)) {
                 continue;
             }
             choices++;
             Router router = box.candidates.router;
-            double reach = !Punching.filtersPorts(router) ? (early ? 2 : 0.3) : early && router == Router.SYMMETRIC ? 0.1 : 1;
+            double reach =
+                    !Punching.filtersPorts(router) ? (early ? 2 : 0.3) : early && router == Router.SYMMETRIC ? 0.1 : 1;
             // A copy is worth more the longer that it stays, so the chance of that counts again.
-            double score = Float.intBitsToFloat(roster.mark(box.index) & ~Roster.NO_SCORE) * reach * StrictMath.pow(box.stays, STAYS) / (1 + 0.3 * box.copies.size());
+            double score = Float.intBitsToFloat(roster.mark(box.index) & ~Roster.NO_SCORE)
+                    * reach
+                    * StrictMath.pow(box.stays, STAYS)
+                    / (1 + 0.3 * box.copies.size());
             if (score > bestScore) {
                 best = box;
                 bestScore = score;

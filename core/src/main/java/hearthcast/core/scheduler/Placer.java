@@ -48,7 +48,15 @@ final class Placer {
     private double missShare;
     private boolean young;
 
-    Placer(Roster roster, Shortlist list, Runs runs, Channels channels, LiveEdges edges, Central central, Answers answers, Counters<ShardCounter> counters) {
+    Placer(
+            Roster roster,
+            Shortlist list,
+            Runs runs,
+            Channels channels,
+            LiveEdges edges,
+            Central central,
+            Answers answers,
+            Counters<ShardCounter> counters) {
         this.roster = roster;
         this.list = list;
         this.runs = runs;
@@ -71,7 +79,9 @@ final class Placer {
 
     void onTick(boolean behind, boolean isYoung, long elapsedUs) {
         young = isYoung;
-        ease = behind ? ease * StrictMath.pow(0.5, (double) elapsedUs / HALVING_US) : ease + (double) elapsedUs / RECOVERY_US;
+        ease = behind
+                ? ease * StrictMath.pow(0.5, (double) elapsedUs / HALVING_US)
+                : ease + (double) elapsedUs / RECOVERY_US;
         ease = Math.clamp(ease, LEAST_EASE, 1);
         missShare *= Math.max(0, 1 - (double) elapsedUs / 10e6);
     }
@@ -87,7 +97,8 @@ final class Placer {
         int granted = grantsByHome.count(account, 0, ask.nowUs) / (ask.forCopy ? COPY_TIMES : 1);
         boolean flooding = asksByHome.count(ask.home, 1, ask.nowUs) > MOST_ASKS_PER_S;
         boolean overLimit = flooding || granted >= MOST_GRANTS;
-        boolean crowded = reel != null && reel.isLive() && link == null && ask.count > 0 && channels.isCrowded(ask, reel);
+        boolean crowded =
+                reel != null && reel.isLive() && link == null && ask.count > 0 && channels.isCrowded(ask, reel);
         boolean more = false;
         list.begin(ask);
         ask.room = granted < FULL_GRANTS ? ask.room : Math.min(1, ask.room);
@@ -107,9 +118,15 @@ final class Placer {
                 .overLimit(overLimit)
                 .young(young)
                 .congested(isCongested());
-        boolean passes = reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || roster.indexOf(ask.home) >= 0);
+        boolean passes =
+                reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || roster.indexOf(ask.home) >= 0);
         Central.Origin origin = passes ? central.pick(ask) : null;
-        answers.reply(ask, list, origin, ask.forCopy ? copyStanding : Pass.VIEWER, origin == null ? 0 : origin.spareBytesPerS);
+        answers.reply(
+                ask,
+                list,
+                origin,
+                ask.forCopy ? copyStanding : Pass.VIEWER,
+                origin == null ? 0 : origin.spareBytesPerS);
     }
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link) {
@@ -124,7 +141,9 @@ final class Placer {
         int rung = reel.top();
         if (link != null && !ask.forCopy && list.size() > 0) {
             rung = link.allows(GUEST_SHARE * reel.bytesPerS(rung)) ? rung : 0;
-            long forUs = reel.isLive() ? Sizes.GRANT_LIFE_US : ask.neededUs + (reel.end() - ask.sequence()) * reel.periodUs();
+            long forUs = reel.isLive()
+                    ? Sizes.GRANT_LIFE_US
+                    : ask.neededUs + (reel.end() - ask.sequence()) * reel.periodUs();
             link.book(ask.fresh ? GUEST_SHARE * reel.bytesPerS(rung) : 0, ask.nowUs + forUs);
             counters.increment(ShardCounter.LEASES_ABROAD);
             counters.add(ShardCounter.ANSWERS_LOWERED, rung < reel.top() ? 1 : 0);

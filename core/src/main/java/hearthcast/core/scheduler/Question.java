@@ -44,7 +44,8 @@ final class Question {
         connected = ask.connected();
         neededUs = Math.max(0, ask.neededUs());
         lineBytesPerS = ask.lineBytesPerS();
-        room = Math.min(Sizes.MAX_GRANTS, (length - Sizes.answerBytes(0)) / AnswerEncoder.GrantsEncoder.sbeBlockLength());
+        room = Math.min(
+                Sizes.MAX_GRANTS, (length - Sizes.answerBytes(0)) / AnswerEncoder.GrantsEncoder.sbeBlockLength());
         candidates.read(ask.candidates(), link.sender());
         AskFlagsDecoder flags = ask.flags();
         urgent = flags.urgent();

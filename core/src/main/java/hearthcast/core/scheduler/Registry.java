@@ -1,13 +1,12 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
-import hearthcast.core.catalog.Shelf;
-
 import hearthcast.core.Counters;
+import hearthcast.core.K;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.predict.StayPredictor;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.AckEncoder;
@@ -100,22 +99,23 @@ final class Registry {
     }
 
     /** Returns the box, or null if it is not a member. */
-@Nullable Member onBeat(BeatDecoder beat, long nowUs) {
+    @Nullable
+    Member onBeat(BeatDecoder beat, long nowUs) {
         Member box = member(beat.term());
         // A box whose clock has stood still, as in sleep, seems late for good. A new term sets that right.
         if (box == null || (beat.wantsAck() != 0 && nowUs + box.clockLeadUs - beat.clockUs() > MOST_BEAT_AGE_US)) {
             replyUnknown(beat.term());
-return null;
+            return null;
         }
         counters.increment(ShardCounter.RENEWALS);
         box.left |= beat.leaving() != 0;
         box.load = Math.min(100, beat.loadPercent()) / 100f;
-box.grants = beat.grants();
-hear(box, beat.clockUs(), beat.habits(), nowUs);
+        box.grants = beat.grants();
+        hear(box, beat.clockUs(), beat.habits(), nowUs);
         if (beat.wantsAck() != 0 || draining) {
-acknowledge(box, Standing.GOOD, nowUs);
-}
-return box;
+            acknowledge(box, Standing.GOOD, nowUs);
+        }
+        return box;
     }
 
     /** The sender of the current datagram, if it has joined for this term from this address. */
@@ -171,15 +171,15 @@ return box;
         box.beatUs = beatUs();
         box.clockLeadUs = join.clockUs() - nowUs;
         box.cacheBytes = join.cacheBytes();
-box.roomBytes = (long) ((double) box.cacheBytes * (1 - Shelf.CACHE_SHARE) / 2);
+        box.roomBytes = (long) ((double) box.cacheBytes * (1 - Shelf.CACHE_SHARE) / 2);
         float advertised = (float) Math.min(join.uplinkBytesPerS(), MOST_BYTES_PER_S);
         if (advertised != box.advertisedBytesPerS) {
             Reputation.onAdvertised(box, advertised);
             box.advertisedBytesPerS = advertised;
         }
         box.nextGrant = 0;
-box.grants = 0;
-ShelfIndex.onNewTerm(box, nowUs);
+        box.grants = 0;
+        ShelfIndex.onNewTerm(box, nowUs);
     }
 
     private void hear(Member box, long clockUs, HabitsDecoder habits, long nowUs) {

@@ -30,7 +30,6 @@ final class Replicator {
     private static final int RECRUIT_SAMPLES = 8;
     private static final int LEAST_COPIES = 3;
     private static final int MOST_FLOOR = 6;
-    
 
     /** Few shelves are seeded at once, so that each finishes and can be passed on. */
     private static final int LEAST_SEEDERS = 8;
@@ -82,7 +81,7 @@ final class Replicator {
         long missingSinceUs = -1;
         int missingTier = Shelf.TIERS;
         int seedingTier = Shelf.TIERS;
-        
+
         boolean queued;
     }
 
@@ -147,9 +146,9 @@ final class Replicator {
      * @param settled false while boxes are still arriving, when every shelf looks starved
      * @param isCold whether shelves lack most of what viewers ask for
      * @param isWatched whether any viewer has asked lately
- */
-void onTick(long elapsedUs, boolean settled, boolean isCold, boolean isWatched, long atUs) {
-watched = isWatched;
+     */
+    void onTick(long elapsedUs, boolean settled, boolean isCold, boolean isWatched, long atUs) {
+        watched = isWatched;
         nowUs = atUs;
         cold = isCold;
         if (!settled || (census.isOutage() && !cold) || census.boxes() == 0) {
@@ -260,9 +259,8 @@ watched = isWatched;
             boolean isStarved = survey.copies(title) < Math.min(floor, census.boxes());
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
-            boolean mustWait = !cold
-                    && watched
-                    && census.filling() >= Math.max(LEAST_FILLING, FILLING * census.boxes());
+            boolean mustWait =
+                    !cold && watched && census.filling() >= Math.max(LEAST_FILLING, FILLING * census.boxes());
             // Each copy needs a source, so their number can only about double at a time.
             if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
                 continue;

@@ -1,9 +1,8 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.guard.RateCounter;
-
 import hearthcast.core.Counters;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.guard.RateCounter;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.Outcome;
 import hearthcast.wire.ReviewDecoder;
@@ -66,14 +65,13 @@ final class Reputation {
         long age = box.nextGrant - 1L - review.grant();
         long bit = age >= 0 && age < Long.SIZE ? box.unreviewed & 1L << age : 0;
         // Wrong bytes may follow any other verdict.
-box.unreviewed &= outcome == Outcome.CORRUPT || outcome == Outcome.DELIVERED ? ~bit : -1;
+        box.unreviewed &= outcome == Outcome.CORRUPT || outcome == Outcome.DELIVERED ? ~bit : -1;
         if (bit != 0 && outcome == Outcome.UNREACHABLE) {
             counters.increment(ShardCounter.unreachable(box.candidates.router));
         } else if (bit != 0) {
             counters.increment(ShardCounter.connected(box.candidates.router));
         }
-        if (bit != 0
-                && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
+        if (bit != 0 && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
             box.lastReviewer = viewer;
             judge(box, outcome, review.bytesPerS(), weigh(viewer, outcome, nowUs), nowUs);
         }

@@ -1,8 +1,7 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Times;
-
 import hearthcast.core.Counters;
+import hearthcast.core.Times;
 import hearthcast.wire.Standing;
 import java.util.ArrayDeque;
 
@@ -54,18 +53,18 @@ final class RollCall {
     }
 
     /** When the roll was last called. */
-long rollUs() {
-return rollUs;
-}
+    long rollUs() {
+        return rollUs;
+    }
 
-void onComplaint(Member box, long nowUs) {
+    void onComplaint(Member box, long nowUs) {
         if (!box.doubted && !congested) {
             call(box, false, nowUs);
         }
     }
 
     /** @param behind whether the shard is behind with its datagrams. Calls would then be lost, and add to the queue. */
-void onTick(long elapsedUs, int boxes, boolean behind, long nowUs) {
+    void onTick(long elapsedUs, int boxes, boolean behind, long nowUs) {
         unanswered *= Math.max(0, 1 - (double) elapsedUs / 1e6);
         congested = behind;
         while (!calls.isEmpty() && nowUs - calls.getFirst().atUs >= ANSWER_US) {

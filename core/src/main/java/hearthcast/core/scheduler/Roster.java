@@ -3,7 +3,6 @@ package hearthcast.core.scheduler;
 import hearthcast.core.K;
 import hearthcast.core.guard.HomeTable;
 import hearthcast.core.wire.Sizes;
-
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
@@ -51,12 +50,12 @@ final class Roster {
 
     private int size;
 
-/** The mean time that a viewer's line takes for a byte. */
-private float slowness = 1 / 12.5e6f;
+    /** The mean time that a viewer's line takes for a byte. */
+    private float slowness = 1 / 12.5e6f;
 
-private int lines;
+    private int lines;
 
-Roster(long salt) {
+    Roster(long salt) {
         this.places = new HomeTable(salt);
     }
 
@@ -101,7 +100,7 @@ Roster(long salt) {
         }
         for (int at = 0; at < count; at++) {
             Member box = byIndex[Math.max(0, indexes[at])];
-            read += box == null ? 0 : box.candidates.address ;
+            read += box == null ? 0 : box.candidates.address;
         }
         return read;
     }
@@ -178,9 +177,16 @@ Roster(long salt) {
      */
     void rescore(Member box, long nowUs) {
         float score = 0;
-        if (isUsable(box, nowUs) && box.grants < Math.clamp((long) box.bytesPerS / BYTES_PER_S_PER_GRANT, LEAST_GRANTS, MOST_GRANTS)) {
+        if (isUsable(box, nowUs)
+                && box.grants < Math.clamp((long) box.bytesPerS / BYTES_PER_S_PER_GRANT, LEAST_GRANTS, MOST_GRANTS)) {
             float stays = box.stays * box.stays;
-            score = capacity(box) * box.trust * box.trust * stays * stays * (1 - LOAD_WEIGHT * box.load) / (1 + 2 * box.relays);
+            score = capacity(box)
+                    * box.trust
+                    * box.trust
+                    * stays
+                    * stays
+                    * (1 - LOAD_WEIGHT * box.load)
+                    / (1 + 2 * box.relays);
         }
         marks[box.index] = Float.floatToRawIntBits(score) & ~NO_SCORE
                 | box.candidates.kind() << Byte.SIZE

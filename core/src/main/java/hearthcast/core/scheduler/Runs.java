@@ -89,13 +89,17 @@ final class Runs {
         Crowd.Carriers copies = crowd.carriers(-1);
         crowds.recount(crowd, false, ask.nowUs);
         for (int nth = 0; nth < MOST_ORDERS; nth++) {
-            boolean thin = nth < 2 && list.size() + ask.connected < THIN && (ask.thin || cold || reel.title().popularity() == 0);
-            boolean lowShort = viewers > 2 && list.lowBytesPerS + copies.bytesPerS < HOT_LOWEST * viewers * reel.bytesPerS(0);
+            boolean thin = nth < 2
+                    && list.size() + ask.connected < THIN
+                    && (ask.thin || cold || reel.title().popularity() == 0);
+            boolean lowShort =
+                    viewers > 2 && list.lowBytesPerS + copies.bytesPerS < HOT_LOWEST * viewers * reel.bytesPerS(0);
             boolean upperShort = rung > 0
                     && (viewers > 2 || cold)
                     && census.load() < BUSY
                     && copies.upper < THIN - 1 + viewers
-                    && (list.wishedBytesPerS + copies.upperBytesPerS < HOT_UPPER * viewers * reel.bytesPerS(rung) || (cold && !list.held && copies.upper < THIN));
+                    && (list.wishedBytesPerS + copies.upperBytesPerS < HOT_UPPER * viewers * reel.bytesPerS(rung)
+                            || (cold && !list.held && copies.upper < THIN));
             boolean wantsLow = (thin || lowShort) && list.holders + copies.count <= 2 * (THIN + viewers);
             Member box = upperShort ? orders.copy(crowd, ask, rung, true, cold ? LOWEST_SHARE : 0) : null;
             box = box == null && wantsLow ? orders.copy(crowd, ask, 0, lowShort, 0) : box;

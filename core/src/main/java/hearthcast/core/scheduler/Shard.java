@@ -1,33 +1,29 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Times;
-import hearthcast.core.auth.Pass;
-import hearthcast.core.catalog.Reel;
-import hearthcast.core.guard.ReplayGuard;
-import hearthcast.wire.CapacityDecoder;
-
 import hearthcast.core.Batch;
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
 import hearthcast.core.Scatter;
+import hearthcast.core.Times;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
+import hearthcast.core.auth.Pass;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.core.guard.ReplayGuard;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.BeatDecoder;
-import hearthcast.wire.FillEncoder;
+import hearthcast.wire.CapacityDecoder;
 import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.JoinDecoder;
 import hearthcast.wire.PublishedDecoder;
@@ -48,10 +44,10 @@ import org.agrona.collections.LongHashSet;
 public final class Shard implements Node {
     private static final long TICK_US = 25_000;
 
-/** For this long after a roll call, every run looks thin. And viewers count as watching for this long after an ask. */
-private static final long SETTLING_US = 10_000_000;
+    /** For this long after a roll call, every run looks thin. And viewers count as watching for this long after an ask. */
+    private static final long SETTLING_US = 10_000_000;
 
-private static final long WATCHED_US = 60_000_000;
+    private static final long WATCHED_US = 60_000_000;
 
     /** Homes that speak another version of the protocol are counted over this time, up to so many. */
     private static final long STRANGERS_US = 60_000_000;
@@ -72,14 +68,14 @@ private static final long WATCHED_US = 60_000_000;
     private final ShelfIndex index;
     private final Central central;
     private final Crowds crowds;
-private final Channels channels;
-private final Runs runs;
+    private final Channels channels;
+    private final Runs runs;
     private final Replicator replicator;
     private final Placer placer;
     private final ReplayGuard guard;
     private final LookAhead lookAhead;
     private final Backlog backlog = new Backlog();
-    
+
     private final Abroad abroad = new Abroad();
     private final LiveEdges edges = new LiveEdges();
     private final Question question = new Question();
@@ -92,14 +88,14 @@ private final Runs runs;
     private final CapacityDecoder capacity = new CapacityDecoder();
     private final PublishedDecoder published = new PublishedDecoder();
     private final StaleEncoder stale = new StaleEncoder();
-    
+
     private final LongHashSet otherVersions = new LongHashSet();
     private final long startedUs;
     private BitSet playedTitles = new BitSet();
     private int place;
     private long nowUs;
     private long tickedUs;
-private long watchedUs = Times.LONG_AGO;
+    private long watchedUs = Times.LONG_AGO;
     private long countStrangersUs;
 
     /** {@code place} is the shard's among those of its region. */
@@ -131,10 +127,19 @@ private long watchedUs = Times.LONG_AGO;
         central = new Central(link, random);
         crowds = new Crowds(roster, directory);
         Orders orders = new Orders(link, roster, index, crowds, random, counters);
-        replicator = new Replicator(roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
+        replicator = new Replicator(
+                roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
         runs = new Runs(index, census, crowds, orders);
         channels = new Channels(directory, census, crowds, orders, edges);
-        placer = new Placer(roster, new Shortlist(roster, keys, random), runs, channels, edges, central, new Answers(link, roster, counters), counters);
+        placer = new Placer(
+                roster,
+                new Shortlist(roster, keys, random),
+                runs,
+                channels,
+                edges,
+                central,
+                new Answers(link, roster, counters),
+                counters);
     }
 
     public Counters<ShardCounter> counters() {
@@ -199,8 +204,8 @@ private long watchedUs = Times.LONG_AGO;
         central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
         abroad.onTick(topology.regions(), nowUs);
         crowds.onTick(nowUs);
-placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
-runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
+        placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
+        runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
         report();
@@ -264,12 +269,12 @@ runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
                 onAsk(inbound.home(), inbound.read(ask), length);
             }
             case BeatDecoder.TEMPLATE_ID -> {
-Member box = registry.onBeat(inbound.read(beat), nowUs);
-if (box != null) {
-census.onBeat(box);
-crowds.onBeat(box, beat, nowUs);
-}
-}
+                Member box = registry.onBeat(inbound.read(beat), nowUs);
+                if (box != null) {
+                    census.onBeat(box);
+                    crowds.onBeat(box, beat, nowUs);
+                }
+            }
             case ReportDecoder.TEMPLATE_ID ->
                 reputation.onReview(inbound.read(report).review(), nowUs);
             case HelloDecoder.TEMPLATE_ID -> {
@@ -295,7 +300,11 @@ crowds.onBeat(box, beat, nowUs);
     private boolean fromServer(Inbound inbound) {
         switch (inbound.type()) {
             case CapacityDecoder.TEMPLATE_ID -> central.onCapacity(inbound.read(capacity), nowUs);
-            case PublishedDecoder.TEMPLATE_ID -> edges.onPublished(inbound.read(published), segment -> channels.onPublished(segment, ownRegion(), place, nowUs), nowUs);
+            case PublishedDecoder.TEMPLATE_ID ->
+                edges.onPublished(
+                        inbound.read(published),
+                        segment -> channels.onPublished(segment, ownRegion(), place, nowUs),
+                        nowUs);
             default -> {
                 return false;
             }
@@ -314,7 +323,7 @@ crowds.onBeat(box, beat, nowUs);
         }
         counters.increment(ShardCounter.ASKS);
         question.read(message, length, link, nowUs);
-AskDecoder.ReviewsDecoder reviews = message.reviews();
+        AskDecoder.ReviewsDecoder reviews = message.reviews();
         for (int left = Sizes.MAX_REVIEWS; left > 0 && reviews.hasNext(); left--) {
             reputation.onReview(reviews.next().review(), nowUs);
         }
@@ -344,14 +353,14 @@ AskDecoder.ReviewsDecoder reviews = message.reviews();
                             && ownRegion().choice(shelf, 0) == place);
         }
         boolean settled = !isArriving() && !placer.isCongested() && !census.isGrowing();
-replicator.onTick(elapsedUs, settled, runs.isCold(), nowUs - watchedUs < WATCHED_US, nowUs);
-}
+        replicator.onTick(elapsedUs, settled, runs.isCold(), nowUs - watchedUs < WATCHED_US, nowUs);
+    }
 
-private void report() {
+    private void report() {
         counters.set(ShardCounter.NOW_RELAYS, crowds.relays(_ -> true));
         counters.set(ShardCounter.NOW_CENTRAL_BYTES_PER_S, central.bytesPerS());
         counters.set(ShardCounter.NOW_SHORTAGE, placer.isShortage() ? 1 : 0);
-        
+
         if (nowUs >= countStrangersUs || otherVersions.size() > counters.get(ShardCounter.NOW_HOMES_OTHER_VERSION)) {
             counters.set(ShardCounter.NOW_HOMES_OTHER_VERSION, otherVersions.size());
         }

@@ -19,9 +19,9 @@ final class ShelfIndex {
     private final Holders none = new Holders();
 
     /** By {@link Shelf#ordinal}. Title ids count up from 0, and so do those. */
-private Holders[] byShelf = {};
+    private Holders[] byShelf = {};
 
-ShelfIndex(Roster roster) {
+    ShelfIndex(Roster roster) {
         this.roster = roster;
     }
 
@@ -36,8 +36,10 @@ ShelfIndex(Roster roster) {
     }
 
     Holders holders(int shelf) {
-        return shelf >= 0 && !Shelf.isStriped(shelf) && Shelf.ordinal(shelf) < byShelf.length ? byShelf[Shelf.ordinal(shelf)] : none;
-}
+        return shelf >= 0 && !Shelf.isStriped(shelf) && Shelf.ordinal(shelf) < byShelf.length
+                ? byShelf[Shelf.ordinal(shelf)]
+                : none;
+    }
 
     /** The box that an entry names, or null if the entry is out of date. */
     @Nullable
@@ -58,7 +60,7 @@ ShelfIndex(Roster roster) {
         }
         box.stockSequence = stock.sequence();
         box.usedBytes = stock.usedBytes();
-box.roomBytes = box.copies.isEmpty() ? box.cacheBytes * 49 / 50 - box.usedBytes : box.roomBytes;
+        box.roomBytes = box.copies.isEmpty() ? box.cacheBytes * 49 / 50 - box.usedBytes : box.roomBytes;
         box.fillingUntilUs = stock.idle() != 0 ? 0 : nowUs + FILL_PATIENCE_US;
         if (stock.page() == 0) {
             if (box.shelves > 0) {
@@ -114,11 +116,14 @@ box.roomBytes = box.copies.isEmpty() ? box.cacheBytes * 49 / 50 - box.usedBytes 
     private void add(Member box, int shelf, int cells, Catalog catalog) {
         Holders holders = holders(shelf);
         // A shelf that is not in the catalogue stays out of the digest too, so the box will offer it again.
-        if (cells == 0 || Shelf.isStriped(shelf) || box.shelves >= Shelf.MAX_PER_BOX || (holders == none && Shelf.cells(shelf, catalog) == 0)) {
+        if (cells == 0
+                || Shelf.isStriped(shelf)
+                || box.shelves >= Shelf.MAX_PER_BOX
+                || (holders == none && Shelf.cells(shelf, catalog) == 0)) {
             return;
         }
         if (holders == none) {
-            
+
             int ordinal = Shelf.ordinal(shelf);
             int known = byShelf.length;
             if (ordinal >= known) {

@@ -109,7 +109,9 @@ final class Shortlist {
         lowBytesPerS = 0;
         wishedBytesPerS = 0;
         held = false;
-        for (int at = shelf.drawn(random.nextInt()); looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0; looked++) {
+        for (int at = shelf.drawn(random.nextInt());
+                looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0;
+                looked++) {
             long entry = shelf.entries[at];
             at = at + 1 == shelf.size ? 0 : at + 1;
             int mark = roster.mark(Holders.box(entry));
@@ -121,7 +123,10 @@ final class Shortlist {
                 holders += score > 0 ? 1 : 0;
                 lowBytesPerS += score;
                 wishedBytesPerS += hasWished ? score : 0;
-                samples -= offer(Holders.box(entry), hasWished ? 0 : LOWER_RUNGS, hasWished ? rung + 1 : 1, -1, shelf.size) ? 1 : 0;
+                samples -=
+                        offer(Holders.box(entry), hasWished ? 0 : LOWER_RUNGS, hasWished ? rung + 1 : 1, -1, shelf.size)
+                                ? 1
+                                : 0;
             }
         }
         double scale = (double) shelf.size / Math.max(1, looked);
@@ -137,7 +142,10 @@ final class Shortlist {
         for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
             Carried copy = copies.get(at);
             at = at + 1 == copies.size() ? 0 : at + 1;
-            samples -= !copy.gone && offer(copy.box.index, copy.rung >= rung ? 0 : LOWER_RUNGS, 0, copy.stripe, copies.size()) ? 1 : 0;
+            samples -= !copy.gone
+                            && offer(copy.box.index, copy.rung >= rung ? 0 : LOWER_RUNGS, 0, copy.stripe, copies.size())
+                    ? 1
+                    : 0;
         }
     }
 
@@ -198,7 +206,10 @@ final class Shortlist {
     }
 
     private boolean suits(Member box) {
-        return box.id != ask.home && box.candidates.canConnectTo(ask.candidates) && roster.isPresent(box, ask.nowUs) && !keys.get().isRevoked(box.id);
+        return box.id != ask.home
+                && box.candidates.canConnectTo(ask.candidates)
+                && roster.isPresent(box, ask.nowUs)
+                && !keys.get().isRevoked(box.id);
     }
 
     private boolean isNextDoor(int index) {

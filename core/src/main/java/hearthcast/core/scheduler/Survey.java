@@ -12,7 +12,7 @@ final class Survey {
     private final ShelfIndex index;
     private final int[] copies = new int[Shelf.TITLES];
     private final int[] read = new int[Shelf.TITLES];
-    
+
     private final int[] holding = new int[Shelf.TITLES];
     private final @Nullable Member[] idle = new Member[Shelf.TITLES];
     private final @Nullable Member[] behind = new Member[Shelf.TITLES];
@@ -70,7 +70,7 @@ final class Survey {
         Arrays.fill(idle, null);
         Arrays.fill(behind, null);
         Arrays.fill(read, 0);
-        
+
         for (int at = 0; at < holders.size; at++) {
             long entry = holders.entries[at];
             if (roster.mark(Holders.box(entry)) > Roster.NO_SCORE) {

@@ -25,6 +25,7 @@ final class Deadline {
     }
 
     void allowForLateness(long lateUs) {
-        endUs = Math.min(endUs, atUs - (long) Math.min((double) lateUs * TIMES_LATENESS, (double) allowedUs * MOST_MARGIN));
+        endUs = Math.min(
+                endUs, atUs - (long) Math.min((double) lateUs * TIMES_LATENESS, (double) allowedUs * MOST_MARGIN));
     }
 }

@@ -47,7 +47,8 @@ final class EdgeProbe {
             asker.suspect(shard);
         }
         int rank = asks;
-        while (rank < asks + link.ownRegion().shards().size() && asker.isSuspect(link.shard(link.me().id(), rank))) {
+        while (rank < asks + link.ownRegion().shards().size()
+                && asker.isSuspect(link.shard(link.me().id(), rank))) {
             rank++;
         }
         shard = link.shard(link.me().id(), rank);

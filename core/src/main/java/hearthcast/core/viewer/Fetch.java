@@ -75,7 +75,9 @@ final class Fetch extends Download {
 
     /** How long the rest would take at the pace so far. */
     double paceUs() {
-        return missingBytes() * (double) Math.max(0, activeUs - 2 * home.roundTripUs()) / (heldBytes() + bytes() / Chunks.COUNT);
+        return missingBytes()
+                * (double) Math.max(0, activeUs - 2 * home.roundTripUs())
+                / (heldBytes() + bytes() / Chunks.COUNT);
     }
 
     @Override
@@ -94,7 +96,8 @@ final class Fetch extends Download {
     @Override
     protected double spanS(long nowUs) {
         Line line = home.line;
-        double spanS = Math.clamp((SPAN_SHARE * (double) (dueUs - nowUs) - (double) home.roundTripUs()) / 1e6, 0.05, LONGEST_RANGE_S);
+        double spanS = Math.clamp(
+                (SPAN_SHARE * (double) (dueUs - nowUs) - (double) home.roundTripUs()) / 1e6, 0.05, LONGEST_RANGE_S);
         if (plannedUs == 0) {
             plannedUs = (long) (1e6 * Math.max(spanS, line.seconds(bytes())));
         }
@@ -141,7 +144,8 @@ final class Fetch extends Download {
         boolean live = pool.reel.isLive();
         double needsUs = 1e6 * missingBytes() / Math.max(home.line.bytesPerS(), pool.reel.bytesPerS(rung));
         boolean late = leftUs < needsUs + 6 * home.roundTripUs() + 1_200_000;
-        if (rangesAtOrigin() >= (must ? Reel.STRIPES : 1) || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
+        if (rangesAtOrigin() >= (must ? Reel.STRIPES : 1)
+                || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
             return false;
         } else if (boxAtHand) {
             return must && late && waitedUs > Math.max(2 * home.roundTripUs(), leftUs / 4);

@@ -46,7 +46,8 @@ public final class Fetcher implements Viewer {
         if (reel == null) {
             counted.onRefused(Refusal.UNKNOWN_TITLE, 1_000);
         } else if (reel.isLive() && segment == SegmentKey.whole(segment)) {
-            probes.add(new EdgeProbe(link, asker, segment, reel.track(reel.rung(segment)).segmentMs(), timeUs, counted));
+            probes.add(new EdgeProbe(
+                    link, asker, segment, reel.track(reel.rung(segment)).segmentMs(), timeUs, counted));
             link.env().wakeUrgentlyAt(link.nowUs());
         } else if (streams.stream().mapToInt(Stream::openRequests).sum() >= MAX_OPEN) {
             counted.onRefused(Refusal.OVER_LIMIT, 1_000);
@@ -56,7 +57,15 @@ public final class Fetcher implements Viewer {
                     other.rest();
                 }
             }
-            stream(reel).request(reel, reel.rung(segment), SegmentKey.sequence(segment), timeUs, startup, mayDowngrade, counted);
+            stream(reel)
+                    .request(
+                            reel,
+                            reel.rung(segment),
+                            SegmentKey.sequence(segment),
+                            timeUs,
+                            startup,
+                            mayDowngrade,
+                            counted);
             advance();
         }
     }
@@ -72,7 +81,8 @@ public final class Fetcher implements Viewer {
         if (reel == null) {
             return SegmentKey.track(segment);
         }
-        return SegmentKey.track(reel.segment(stream(reel).advise(reel, reel.rung(segment), SegmentKey.sequence(segment)), 0));
+        return SegmentKey.track(
+                reel.segment(stream(reel).advise(reel, reel.rung(segment), SegmentKey.sequence(segment)), 0));
     }
 
     @Override
@@ -113,10 +123,14 @@ public final class Fetcher implements Viewer {
     }
 
     private Stream stream(Reel reel) {
-        Stream stream = streams.stream().filter(each -> each.carries(reel)).findFirst().orElse(null);
+        Stream stream =
+                streams.stream().filter(each -> each.carries(reel)).findFirst().orElse(null);
         if (stream == null) {
             if (streams.size() >= MAX_OPEN) {
-                streams.stream().filter(old -> old.openRequests() == 0).findFirst().ifPresent(this::close);
+                streams.stream()
+                        .filter(old -> old.openRequests() == 0)
+                        .findFirst()
+                        .ifPresent(this::close);
             }
             stream = new Stream(home, steering, turns, reel);
             streams.add(stream);

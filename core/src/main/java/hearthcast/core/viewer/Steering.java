@@ -107,7 +107,9 @@ final class Steering {
 
     /** Whether so many bytes are worth a try in this time, when the lowest rung can still stand in. */
     boolean fits(double bytes, long timeUs) {
-        return rate == 0 || bytes < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : OPTIMISM)) * (double) timeUs / 1e6;
+        return rate == 0
+                || bytes
+                        < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : OPTIMISM)) * (double) timeUs / 1e6;
     }
 
     private static final double OPTIMISM = K.d("optimism", 2);
@@ -120,7 +122,8 @@ final class Steering {
      */
     int safest(Reel reel, @Nullable Pool pool, int top, int sequence, double queuedBytes, long timeUs) {
         for (int rung = top; rung > 0 && (rung == top || home.isBlind()); rung--) {
-            if (reel.bytesPerS(rung) < 0.8 * rate && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
+            if (reel.bytesPerS(rung) < 0.8 * rate
+                    && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
                 return rung;
             }
         }
@@ -143,8 +146,13 @@ final class Steering {
             }
         } else if (!central || !isUncrowded(pool, rung, sequence)) {
             // Relays that have the segment before it will soon have this one.
-            int shown = reel.isLive() && sequence >= pool.edge.sequence() && pool.holders(rung, sequence, -1) < SAFE_HOLDERS - 1 ? sequence - 1 : sequence;
-            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0) && pool.supply(rung, shown, true) >= FAIR_TIMES * bytesPerS;
+            int shown = reel.isLive()
+                            && sequence >= pool.edge.sequence()
+                            && pool.holders(rung, sequence, -1) < SAFE_HOLDERS - 1
+                    ? sequence - 1
+                    : sequence;
+            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0)
+                    && pool.supply(rung, shown, true) >= FAIR_TIMES * bytesPerS;
             if (!enough) {
                 return false;
             }
@@ -231,11 +239,14 @@ final class Steering {
 
     private boolean isOverdue(Fetch fetch) {
         double share = fetch.busy + fetch.stuck >= HINDERED ? 0.5 : 0.75;
-        return fetch.activeUs > Math.max(1.4 * (double) fetch.plannedUs + 3.0 * (double) home.roundTripUs(), share * (double) allowedUs);
+        return fetch.activeUs
+                > Math.max(
+                        1.4 * (double) fetch.plannedUs + 3.0 * (double) home.roundTripUs(), share * (double) allowedUs);
     }
 
     @Override
     public String toString() {
-        return "line " + (int) (home.line.bytesPerS() / 125) + (home.line.isKnown() ? "k" : "") + " rate " + (int) (rate / 125) + " rtt " + home.roundTripUs() / 1000 + (home.isBlind() ? " blind" : "");
+        return "line " + (int) (home.line.bytesPerS() / 125) + (home.line.isKnown() ? "k" : "") + " rate "
+                + (int) (rate / 125) + " rtt " + home.roundTripUs() / 1000 + (home.isBlind() ? " blind" : "");
     }
 }

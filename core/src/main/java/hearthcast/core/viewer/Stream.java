@@ -90,7 +90,8 @@ final class Stream {
     }
 
     /** @param at the segment's reel, from the latest catalogue */
-    void request(Reel at, int rung, int sequence, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
+    void request(
+            Reel at, int rung, int sequence, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
         long now = home.nowUs();
         Deadline deadline = new Deadline(timeUs, now);
         reel = at;
@@ -174,7 +175,10 @@ final class Stream {
                 want.insure(best, aheadUs > 0, now);
                 best = Objects.requireNonNull(want.best);
             }
-            if (!settle(want, now, endings) && best != null && !best.isDone() && (best.isMoving() || best.holders() > 0 || best.pool.isNew())) {
+            if (!settle(want, now, endings)
+                    && best != null
+                    && !best.isDone()
+                    && (best.isMoving() || best.holders() > 0 || best.pool.isNew())) {
                 open++;
                 queuedBytes += best.missingBytes();
             }
@@ -244,7 +248,10 @@ final class Stream {
             Want want = want(position + nth);
             want.dueAt(positionUs + allowedUs + nth * reel.periodUs());
             // Only the rung that a player is really on is of any use to it.
-            if (deviations > 0 && want.best != null && want.best.rung != ownRung && (nth <= CHANGING_AHEAD || deviations >= CHOSEN)) {
+            if (deviations > 0
+                    && want.best != null
+                    && want.best.rung != ownRung
+                    && (nth <= CHANGING_AHEAD || deviations >= CHOSEN)) {
                 want.take(ownRung);
             }
             if (deviations > 0 && nth == 1) {
@@ -261,7 +268,9 @@ final class Stream {
         for (int sequence = position; ; sequence = reel.at(sequence).end()) {
             Pool pool = pool(sequence);
             long neededUs = positionUs + Math.max(0, sequence - position - Math.max(1, ahead)) * reel.periodUs();
-            long lastUs = reel.isLive() ? Times.NEVER : positionUs + allowedUs + Math.max(0, pool.reel.end() - 1 - position - ahead) * reel.periodUs();
+            long lastUs = reel.isLive()
+                    ? Times.NEVER
+                    : positionUs + allowedUs + Math.max(0, pool.reel.end() - 1 - position - ahead) * reel.periodUs();
             pool.expect(sequence, neededUs, lastUs);
             pool.like(1 << aim() | (deviations > 0 ? 1 << ownRung : 0));
             if (pool.reel.end() > last || pool.reel.end() <= sequence) {
@@ -313,7 +322,9 @@ final class Stream {
         long timeUs = want.dueUs - now;
         Fetch best = want.best;
         if (best == null) {
-            return isBold(want, queuedBytes, timeUs) ? top : steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
+            return isBold(want, queuedBytes, timeUs)
+                    ? top
+                    : steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
         }
         boolean keep = best.isDone()
                 || best.rung == 0
@@ -329,7 +340,9 @@ final class Stream {
 
     /** A home that knows nothing yet. */
     private boolean isBold(Want want, double queuedBytes, long timeUs) {
-        return steering.rate() == 0 && want.pool.isNew() && (reel.bytes(top) + queuedBytes) * 1e6 / (double) timeUs < BOLD * 125_000;
+        return steering.rate() == 0
+                && want.pool.isNew()
+                && (reel.bytes(top) + queuedBytes) * 1e6 / (double) timeUs < BOLD * 125_000;
     }
 
     /** With nothing else to do, it tries again for the upper rung of a segment that it holds low. */
@@ -337,9 +350,15 @@ final class Stream {
         int rung = aim();
         double bytesPerS = Math.min(home.line.bytesPerS(), 2 * steering.rate());
         for (Want want : wants) {
-            if (want.best != null && want.best.isDone() && want.best.rung < rung && !want.fixed && !want.upgraded && !resting
+            if (want.best != null
+                    && want.best.isDone()
+                    && want.best.rung < rung
+                    && !want.fixed
+                    && !want.upgraded
+                    && !resting
                     && reel.bytes(rung) < bytesPerS * (double) (want.dueUs - spareUs(want) - nowUs) / 1e6
-                    && pools.contains(want.pool) && want.pool.holders(rung, want.sequence, -1) > 0) {
+                    && pools.contains(want.pool)
+                    && want.pool.holders(rung, want.sequence, -1) > 0) {
                 want.upgrade(rung);
                 return;
             }
@@ -371,7 +390,10 @@ final class Stream {
             want.giveUp(best);
         }
         if (TRACE > 0 && (played == null || (TRACE > 1 && played.rung < top && home.hashCode() % (int) TRACE == 0))) {
-            System.out.println((played == null ? "REFUSED" : "LOW") + " " + home.describe() + (best.hurried ? " START" : "") + (reel.isLive() ? " LIVE" : "") + (best.rung == 0 ? " low " : " HIGH ") + steering + " | " + best + " busy " + best.busy + " stuck " + best.stuck + " active " + best.activeUs / 1000 + (want.low == null ? "" : " | " + want.low));
+            System.out.println((played == null ? "REFUSED" : "LOW") + " " + home.describe()
+                    + (best.hurried ? " START" : "") + (reel.isLive() ? " LIVE" : "")
+                    + (best.rung == 0 ? " low " : " HIGH ") + steering + " | " + best + " busy " + best.busy + " stuck "
+                    + best.stuck + " active " + best.activeUs / 1000 + (want.low == null ? "" : " | " + want.low));
         }
         drop(want);
         if (played != null) {
@@ -384,7 +406,6 @@ final class Stream {
     }
 
     private static final double TRACE = K.d("trace", 0);
-    
 
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;
@@ -394,7 +415,10 @@ final class Stream {
             return Refusal.NO_SCHEDULER;
         } else if (pool.isOverLimit()) {
             return Refusal.OVER_LIMIT;
-        } else if (reel.isLive() && pool.edge.sequence() >= 0 && fetch.sequence > pool.edge.sequence() && fetch.originRefusals() == 0) {
+        } else if (reel.isLive()
+                && pool.edge.sequence() >= 0
+                && fetch.sequence > pool.edge.sequence()
+                && fetch.originRefusals() == 0) {
             return Refusal.NOT_PUBLISHED;
         }
         return fetch.isMissing() ? Refusal.UNAVAILABLE : Refusal.NO_CAPACITY;
@@ -406,7 +430,8 @@ final class Stream {
         for (; at < wants.size() && wants.get(at).sequence <= sequence; at++) {
             Want want = wants.get(at);
             if (want.sequence == sequence && want.requester == null) {
-                if (pools.contains(want.pool) || (want.best != null && want.best.isDone() && (!pinned || want.best.rung == ownRung))) {
+                if (pools.contains(want.pool)
+                        || (want.best != null && want.best.isDone() && (!pinned || want.best.rung == ownRung))) {
                     return want;
                 }
                 drop(want);
@@ -436,6 +461,8 @@ final class Stream {
 
     private int segmentsAhead() {
         long most = Math.min(aheadUs / reel.periodUs(), (long) (MOST_AHEAD_BYTES / reel.bytes(reel.top())));
-        return reel.isOfKeys() ? 0 : Math.clamp(reel.titleEnd() - 1L - position, 0, (int) Math.min(most, reel.isLive() ? LIVE_AHEAD : 64));
+        return reel.isOfKeys()
+                ? 0
+                : Math.clamp(reel.titleEnd() - 1L - position, 0, (int) Math.min(most, reel.isLive() ? LIVE_AHEAD : 64));
     }
 }

@@ -91,13 +91,15 @@ final class Turns {
         for (Fetch fetch : fetches) {
             long leftUs = fetch.dueUs() - now;
             boolean urgent = fetch.isUrgent(now);
-            boolean smallRescue = urgent && fetch.must && fetch.rung == 0 && line.seconds(fetch.bytes()) < 0.25e-6 * (double) leftUs;
+            boolean smallRescue =
+                    urgent && fetch.must && fetch.rung == 0 && line.seconds(fetch.bytes()) < 0.25e-6 * (double) leftUs;
             if (reserved && !smallRescue) {
                 fetch.hangUp();
                 fetch.active = false;
                 continue;
             }
-            boolean hasRoom = moving == 0 || (moving < MOST_MOVING && (fetch.must || expectedBytesPerS() < 0.9 * line.bytesPerS()));
+            boolean hasRoom = moving == 0
+                    || (moving < MOST_MOVING && (fetch.must || expectedBytesPerS() < 0.9 * line.bytesPerS()));
             boolean mayDial = urgent || hasRoom || fetch.isMoving();
             if (mayDial) {
                 fetch.dial(now);
@@ -106,7 +108,13 @@ final class Turns {
             fetch.active = supplied && mayDial && fetch.dials() > 0;
             moving += supplied ? 1 : 0;
             boolean watched = (fetch.probing || fetch.hurried) && fetch.isMoving();
-            tickUs = Math.min(tickUs, watched ? LEAST_TICK_US : leftUs < Fetch.URGENT_US ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US) : CALM_TICK_US);
+            tickUs = Math.min(
+                    tickUs,
+                    watched
+                            ? LEAST_TICK_US
+                            : leftUs < Fetch.URGENT_US
+                                    ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
+                                    : CALM_TICK_US);
             reserved |= needsLine(fetch, supplied, now);
         }
         if (tickUs != Times.NEVER) {

@@ -124,10 +124,12 @@ final class Want {
         long leftUs = dueUs - nowUs;
         long etaUs = upper.etaUs(nowUs);
         long roundTripUs = home.roundTripUs();
-        boolean scarce = !pool.isConnecting() && upper.holders() < 2 && (upper.originRefusals() > 0 || pool.reel.isLive());
+        boolean scarce =
+                !pool.isConnecting() && upper.holders() < 2 && (upper.originRefusals() > 0 || pool.reel.isLive());
         boolean troubled = scarce || steering.isTroubled();
         long fromUs = troubled ? 2 * reserveUs + (readsAhead ? pool.reel.periodUs() : 0) : reserveUs * 13 / 10;
-        boolean tooEarly = requester != null && upper.activeUs < 2 * roundTripUs + 100_000 && leftUs > reserveUs && !troubled;
+        boolean tooEarly =
+                requester != null && upper.activeUs < 2 * roundTripUs + 100_000 && leftUs > reserveUs && !troubled;
         boolean hopeless = upper.activeUs > steering.allowedUs() / 4 + 2 * roundTripUs
                 && upper.paceUs() > 4.0 * (double) leftUs
                 && etaUs > dueUs
@@ -147,7 +149,9 @@ final class Want {
             }
             steering.onTrouble();
         }
-        boolean tooLong = leftUs < fromUs && upper.missingBytes() > home.line.bytesPerS() * (double) leftUs / 1e6 && upper.activeUs > 400_000;
+        boolean tooLong = leftUs < fromUs
+                && upper.missingBytes() > home.line.bytesPerS() * (double) leftUs / 1e6
+                && upper.activeUs > 400_000;
         if (low != null && (hopeless || tooLong)) {
             giveUp(upper);
             take(0);

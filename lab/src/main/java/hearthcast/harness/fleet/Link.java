@@ -105,7 +105,7 @@ final class Link {
 
         @Override
         public void onTurnedAway(boolean missing) {
-next.onTurnedAway(missing);
+            next.onTurnedAway(missing);
         }
 
         @Override

@@ -57,6 +57,7 @@ final class Session implements Node {
     private final PeerPath path;
     private @Nullable OriginDialer origins;
     private int originsRebinds;
+    private @Nullable MovingUploads moving;
     private boolean frozen;
     private boolean over;
 
@@ -77,8 +78,6 @@ final class Session implements Node {
             public Call dial(long address, Ticket ticket, int first, int end, Receiver to) {
                 return new ShapedCall(Session.this, address, ticket, first, end, to);
             }
-
-            
         };
         Transport transport =
                 watch.apply(new VerifyingTransport(dialer, lane.fleet().verifier()));

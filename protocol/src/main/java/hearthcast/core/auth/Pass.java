@@ -40,7 +40,16 @@ public record Pass(long holder, int epoch, int title, int standing, long expires
     /** An unsigned ticket. Its term and number only tell the home's leases apart in a record. */
     public Ticket ticket(int serial, long segment, int chunks) {
         return new Ticket(
-                HomeId.ORIGIN, expiresUs ^ holder << 20, serial, holder, segment, expiresUs, chunks, epoch, standing, 0);
+                HomeId.ORIGIN,
+                expiresUs ^ holder << 20,
+                serial,
+                holder,
+                segment,
+                expiresUs,
+                chunks,
+                epoch,
+                standing,
+                0);
     }
 
     public boolean isForCopy() {

@@ -9,9 +9,8 @@ public interface Source {
     /** An upload that holds a slot. */
     @FunctionalInterface
     interface Upload {
-/** Stands for no upload: the source lacks the segment, and the transport says so. */
-Upload MISSING = (_, _) -> {};
-
+        /** Stands for no upload: the source lacks the segment, and the transport says so. */
+        Upload MISSING = (_, _) -> {};
 
         /**
          * Call it when the holder has closed the transfer or the connection is gone. Pass the holder's count and

@@ -38,8 +38,8 @@ final class Download implements Dialer.Call {
 
     private Proof proof = Proof.NONE;
 
-/** Whether the source has ended the transfer, and the holder may yet prove what it got. */
-private boolean cutOff;
+    /** Whether the source has ended the transfer, and the holder may yet prove what it got. */
+    private boolean cutOff;
 
     Download(Env env, long address, HolderEnd keys, Dialer.Receiver receiver) {
         this.env = env;
@@ -72,7 +72,7 @@ private boolean cutOff;
     }
 
     void onWake() {
-if (isOver() || cutOff) {
+        if (isOver() || cutOff) {
             return;
         }
         if (env.nowUs() >= repeatAtUs) {
@@ -106,8 +106,8 @@ if (isOver() || cutOff) {
 
     @Override
     public void close(int provenBytes, long proven) {
-if (receiver != null || (cutOff && provenBytes > 0 && !isOver())) {
-cutOff = false;
+        if (receiver != null || (cutOff && provenBytes > 0 && !isOver())) {
+            cutOff = false;
             receiver = null;
             proof = new Proof(provenBytes, proven);
             overAtUs = env.nowUs() + (provenBytes > 0 ? PROOF_PATIENCE_US : BARE_CLOSE_PATIENCE_US);

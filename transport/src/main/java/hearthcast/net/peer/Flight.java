@@ -32,7 +32,7 @@ final class Flight {
     private long latestRoundTripUs;
     private int lastLost = -1;
     private long lastSentUs;
-    
+
     private int timeouts;
     private boolean probeDue;
 

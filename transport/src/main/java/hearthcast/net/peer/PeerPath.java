@@ -6,9 +6,7 @@ import hearthcast.core.auth.Ticket;
 import hearthcast.media.Dialer;
 import hearthcast.net.seal.HolderEnd;
 import hearthcast.net.seal.Packet;
-
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
@@ -19,10 +17,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Env} of its own. One thread owns it.
  */
 public final class PeerPath implements Node, Dialer {
-    
 
     private final Env env;
-    
+
     private final List<Download> downloads = new ArrayList<>(2);
     private @Nullable Uploads uploads;
 

@@ -22,9 +22,6 @@ final class Route {
     /** How long a queue that other routes measured is believed. */
     private static final int HEARSAY_US = 10_000_000;
 
-    
-    
-
     /** The least of a few samples ignores a holder's short pauses. */
     private static final int SAMPLES = 3;
 

@@ -30,7 +30,7 @@ final class Upload implements UploadBytes.Listener {
     private final Uplink uplink;
     private final Executor thread;
     private @Nullable UploadBytes bytes;
-    
+
     private boolean wasSpent;
     private List<Parity> parities = List.of();
     private Source.@Nullable Upload slot;
@@ -84,10 +84,10 @@ final class Upload implements UploadBytes.Listener {
     }
 
     void onHeard() {
-heardUs = env.nowUs();
-}
+        heardUs = env.nowUs();
+    }
 
-void moveTo(long proven) {
+    void moveTo(long proven) {
         address = proven;
         route = uplink.route(keys.ask().ticket().holder(), proven);
     }
@@ -151,9 +151,9 @@ void moveTo(long proven) {
     }
 
     /** Ends the transfer if it is open, and tells the holder in either case. The first proof counts, even after that. */
-void end(Kind word, Proof proof) {
-boolean wasOpen = isOpen();
-if (wasOpen) {
+    void end(Kind word, Proof proof) {
+        boolean wasOpen = isOpen();
+        if (wasOpen) {
             lastWord = word;
             if (bytes != null) {
                 bytes.close();
@@ -162,11 +162,11 @@ if (wasOpen) {
             uplink.remove(this);
         }
         lastWord = word == Kind.CLOSED ? word : requireNonNull(lastWord);
-send(address, keys.lastWord(lastWord));
+        send(address, keys.lastWord(lastWord));
         Source.Upload held = slot;
         slot = proof.bytes() > 0 ? null : held;
-if (held != null && (wasOpen || proof.bytes() > 0)) {
-held.end(proof.bytes(), proof.proof());
+        if (held != null && (wasOpen || proof.bytes() > 0)) {
+            held.end(proof.bytes(), proof.proof());
         }
     }
 
@@ -177,15 +177,15 @@ held.end(proof.bytes(), proof.proof());
 
     @Override
     public void onMissing() {
-end(Kind.MISSING, Proof.NONE);
+        end(Kind.MISSING, Proof.NONE);
     }
 
     @Override
     public void onFailed() {
-if (isOpen()) {
-end(Kind.END, Proof.NONE);
-}
-}
+        if (isOpen()) {
+            end(Kind.END, Proof.NONE);
+        }
+    }
 
     private boolean mayTake() {
         int next = bytes == null ? -1 : bytes.nextPosition();

@@ -3,8 +3,6 @@ package hearthcast.net.peer;
 import hearthcast.core.Env;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.transfer.Source;
 import hearthcast.net.seal.Kind;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.Proof;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes holders' packets in for a box, and decides who may be sent data.
@@ -84,7 +81,7 @@ final class Uploads {
     }
 
     private void onOpen(Packet packet, long from) {
-SourceEnd keys = SourceEnd.accept(packet, supply.source());
+        SourceEnd keys = SourceEnd.accept(packet, supply.source());
         if (keys == null) {
             return;
         }
@@ -93,7 +90,7 @@ SourceEnd keys = SourceEnd.accept(packet, supply.source());
             return;
         }
         add(packet.transfer(), keys, from).open();
-}
+    }
 
     private Upload add(long transfer, SourceEnd keys, long address) {
         if (byTransfer.size() >= MOST_KEPT) {

@@ -13,7 +13,7 @@ public final class HolderEnd {
     private final Sealer sealer;
     private final int first;
     private final int end;
-    
+
     private Window seen = new Window();
     private long token;
 
@@ -25,7 +25,6 @@ public final class HolderEnd {
         this.end = end;
         this.ticket = ticket;
         this.sealer = new Sealer(ticket);
-        
     }
 
     public long transfer() {
@@ -62,8 +61,7 @@ public final class HolderEnd {
     }
 
     public DirectBuffer open() {
-        return sealer.seal(
-                Kind.OPEN, token, body -> body.put((byte) first).put((byte) end));
+        return sealer.seal(Kind.OPEN, token, body -> body.put((byte) first).put((byte) end));
     }
 
     /** See {@link Pull}. */

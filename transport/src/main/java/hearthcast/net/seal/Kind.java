@@ -22,10 +22,10 @@ public enum Kind {
     END(0, 0),
     /** The source sends what can mend one lost packet of its last few. */
     PARITY(0, 2 * Integer.BYTES),
-/** The source lacks the segment, or cannot read it. */
-MISSING(0, 0),
-/** The source has heard the holder's close, and has its proof. */
-CLOSED(0, 0);
+    /** The source lacks the segment, or cannot read it. */
+    MISSING(0, 0),
+    /** The source has heard the holder's close, and has its proof. */
+    CLOSED(0, 0);
 
     final int clearBytes;
     final int leastBodyBytes;

@@ -19,7 +19,6 @@ public final class SourceEnd {
     private final SecretKey holderKey;
     private final Window seen;
     private final Sealer sealer;
-    
 
     private SourceEnd(Ask ask, long transfer, SecretKey holderKey, Window seen) {
         this.ask = ask;

@@ -3,10 +3,10 @@ package hearthcast.harness.bench.origin;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.auth.Mac;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.auth.Pass;
 import hearthcast.core.auth.Plea;
 import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.ServerLink;
@@ -31,7 +31,7 @@ final class Desk implements AutoCloseable {
     private final ServerLink link;
     private final AtomicLong passes = new AtomicLong();
     private LongSummaryStatistics lent = new LongSummaryStatistics();
-    
+
     private volatile boolean lending;
 
     Desk(Keyring keys, long shard, long origin) {
@@ -62,9 +62,11 @@ final class Desk implements AutoCloseable {
         int epoch = keys.currentEpoch();
         long expiresUs = System.currentTimeMillis() * 1_000 + LEASE_US;
         // A pass of its own for each, since the threads that make tickets keep no order.
-        Pass pass = new Pass(home, epoch, SegmentKey.title(segment), Pass.VIEWER, expiresUs + passes.getAndIncrement() % LEASE_US);
+        Pass pass = new Pass(
+                home, epoch, SegmentKey.title(segment), Pass.VIEWER, expiresUs + passes.getAndIncrement() % LEASE_US);
         mac.useHomeKey(keys, epoch, HomeId.ORIGIN);
-        return pass.ticket(1, segment, Chunks.COUNT).signed(new Plea(1, Rank.RESCUE, 0, false), mac.use(mac.passKey(pass)), 0);
+        return pass.ticket(1, segment, Chunks.COUNT)
+                .signed(new Plea(1, Rank.RESCUE, 0, false), mac.use(mac.passKey(pass)), 0);
     }
 
     @Override
@@ -86,7 +88,7 @@ final class Desk implements AutoCloseable {
     private void onDatagram(DirectBuffer datagram, int length, long from) {
         if (link.open(datagram, length, from) && link.inbound().type() == CapacityDecoder.TEMPLATE_ID) {
             CapacityDecoder share = link.inbound().read(new CapacityDecoder());
-            
+
             lent.accept(share.bytesPerS());
             lending = share.bytesPerS() > 0;
         }

@@ -233,13 +233,13 @@ final class Download extends Flow<Download> implements Transfer {
             }
             aim();
             holder().add(this);
-process.call(this::onStarted);
-}
-holder().shareDownlink();
+            process.call(this::onStarted);
+        }
+        holder().shareDownlink();
     }
 
     void onTurnedAway(End how) {
-finish(how);
+        finish(how);
     }
 
     /** A reset that comes just behind the last byte spoils nothing. */
@@ -274,12 +274,12 @@ finish(how);
     }
 
     private void onStarted() {
-if (!ended) {
-listener.onStart();
-}
-}
+        if (!ended) {
+            listener.onStart();
+        }
+    }
 
-private void finish(End how) {
+    private void finish(End how) {
         if (isReceiving()) {
             stop();
             process.call(() -> {

@@ -156,9 +156,9 @@ final class Upload extends Flow<Upload> {
         Source core = process.source();
         slot = core == null ? null : core.open(download.ticket, download.first, download.requestedEnd, this::reset);
         if (slot == null || slot.equals(Source.Upload.MISSING)) {
-Transfer.End how = slot == null ? Transfer.End.TURNED_AWAY : Transfer.End.MISSING;
-stopped = true;
-tellLastWord(() -> download.onTurnedAway(how));
+            Transfer.End how = slot == null ? Transfer.End.TURNED_AWAY : Transfer.End.MISSING;
+            stopped = true;
+            tellLastWord(() -> download.onTurnedAway(how));
         } else if (!download.transfers.stock.has(
                 source, download.ticket.segment(), download.first, download.requestedEnd)) {
             lane.recorder().count(Measure.UPLOADS_NOT_HELD, download.holder().region, lane.nowUs(), 1);
