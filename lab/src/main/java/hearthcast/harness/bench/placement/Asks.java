@@ -1,10 +1,10 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskEncoder;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
 import hearthcast.wire.ReportEncoder;
 import java.util.Arrays;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes what one thread's homes send about runs, and remembers their latest asks until they are answered. */
 final class Asks {
-    /** What a first segment has left of its 4 s, after the viewer's margins. */
-    private static final int SLACK_US = 3_280_000;
+    /** The product asks for a run this long before it is needed. */
+    private static final int AHEAD_US = 12_000_000;
+
+    private static final int PER_STRIPE = 3;
+    private static final int FOR_COPY = 4;
+    private static final float LINE_BYTES_PER_S = 6e6f;
 
     private static final int REMEMBERED = 1 << 17;
 
@@ -32,7 +36,6 @@ final class Asks {
     private final Wire wire;
     private final Open[] open = new Open[REMEMBERED];
     private final AskEncoder ask = new AskEncoder();
-    private final ReportEncoder report = new ReportEncoder();
 
     /** The thread's homes share one count, so each one's numbers rise and a number finds its ask. */
     private long number;
@@ -54,40 +57,41 @@ final class Asks {
         sent.shard = shard;
         sent.first = viewer.asks++ == 0;
 
-        boolean plays = viewer.purpose == Purpose.PLAY || viewer.purpose == Purpose.STARTUP;
+        boolean forCopy = fleet.isBox(viewer.id);
+        boolean live = fleet.library().isLive(viewer.segment);
+        int count = forCopy ? FOR_COPY : live ? PER_STRIPE : fleet.mix().list;
         wire.outbound
                 .begin(ask)
                 .number(number)
                 .segment(viewer.segment)
-                .whole(viewer.whole)
-                .unbooked(viewer.unbooked)
-                .missing(viewer.urgent ? viewer.unbooked : 0)
-                .slackUs(SLACK_US)
-                .purpose(viewer.purpose)
-                .spares((short) 0)
-                .lineBytesPerS(0)
+                .chunks(viewer.chunks)
+                .count((short) count)
+                .connected((short) (viewer.topsUp ? viewer.grants : 0))
+                .neededUs(viewer.urgent ? 0 : AHEAD_US)
+                .lineBytesPerS(LINE_BYTES_PER_S)
                 .flags()
                 .clear()
-                .first(sent.first)
-                .central(viewer.purpose == Purpose.RELAY)
-                .flexible(plays)
                 .urgent(viewer.urgent)
-                .crowd(true)
-                .buffered(plays && fleet.mix() == Mix.HOMES);
+                .forCopy(forCopy)
+                .fresh(!viewer.topsUp && fleet.mix() != Mix.BARE)
+                .first(!viewer.topsUp)
+                .crowd(viewer.crowd);
         Line.of(fleet.mix(), viewer.id).write(ask.candidates());
-        if (viewer.avoid == 0) {
-            ask.avoidCount(0);
-        } else {
-            ask.avoidCount(1).next().source(viewer.avoid);
+        int known = viewer.topsUp ? viewer.grants : 0;
+        AskEncoder.AvoidEncoder avoid = ask.avoidCount(known);
+        for (int grant = 0; grant < known; grant++) {
+            avoid.next().source(viewer.box(grant));
         }
-        int praised = shard == viewer.grantedBy ? viewer.grants : 0;
+        boolean praises = shard == viewer.grantedBy && !viewer.topsUp && !viewer.reviewed;
+        int praised = praises ? Math.min(viewer.grants, Sizes.MAX_REVIEWS) : 0;
         AskEncoder.ReviewsEncoder reviews = ask.reviewsCount(praised);
         for (int grant = 0; grant < praised; grant++) {
             viewer.review(grant, Outcome.DELIVERED, reviews.next().review());
         }
-        viewer.grants -= praised;
-        wire.counts.increment(Count.ASKS);
-        send(viewer, shard, ask, Sizes.ASK_BYTES);
+        viewer.reviewed |= praises;
+        wire.counts.increment(forCopy ? Count.COPY_ASKS : Count.ASKS);
+        int grants = live && !forCopy ? count * Reel.STRIPES : count;
+        wire.from(viewer.socket).sendAs(viewer.id, fleet.shards().get(shard), ask, Sizes.answerBytes(grants));
         return number;
     }
 
@@ -96,27 +100,5 @@ final class Asks {
     Open find(long asked) {
         Open sent = open[Math.floorMod(asked, REMEMBERED)];
         return sent.number == asked && asked != 0 ? sent : null;
-    }
-
-    /** Gives up one of the run's grants. */
-    void report(Viewer viewer, int grant, Outcome outcome) {
-        viewer.review(grant, outcome, wire.outbound.begin(report).review());
-        send(viewer, viewer.grantedBy, report, 0);
-    }
-
-    void reportUnused(Open answered, Grant grant) {
-        wire.outbound
-                .begin(report)
-                .review()
-                .box(grant.box())
-                .grant(grant.number())
-                .mint(grant.mint())
-                .outcome(Outcome.UNUSED)
-                .bytesPerS(0);
-        send(answered.viewer, answered.shard, report, 0);
-    }
-
-    private void send(Viewer viewer, int shard, MessageEncoderFlyweight message, int leastBytes) {
-        wire.from(viewer.socket).sendAs(viewer.id, fleet.shards().get(shard), message, leastBytes);
     }
 }

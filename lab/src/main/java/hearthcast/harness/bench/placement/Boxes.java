@@ -1,5 +1,7 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.wire.OrderDecoder;
+import java.util.ArrayDeque;
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.HomeCounter;
@@ -36,28 +38,10 @@ import org.agrona.DirectBuffer;
  * does. In place of a cache and uploads it has a {@link Truth}, and checks each grant that it is shown.
  */
 final class Boxes {
-    /** The generator's boxes move no bytes, so their beats name no grant and leave the shard's books as they are. */
-    private static final Membership.Workload UNTOLD = new Membership.Workload() {
-        @Override
-        public double busyBytesPerS() {
-            return 0;
-        }
+    /** A grant can overtake the order that it follows from, which is given this long to come. */
+    private static final int ORDER_US = 1_000_000;
 
-        @Override
-        public double peakBytesPerS() {
-            return 0;
-        }
-
-        @Override
-        public int newestGrant() {
-            return -1;
-        }
-
-        @Override
-        public long activeGrants() {
-            return 0;
-        }
-    };
+    private record Early(Box box, long reel, long untilUs) {}
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int TIMER_STEP_US = 1_024;
@@ -73,6 +57,7 @@ final class Boxes {
     private final List<Box> boxes = new ArrayList<>();
     private final UptimeHistory[] histories = new UptimeHistory[HISTORIES];
     private final Counters<HomeCounter> unread = new Counters<>(HomeCounter.class);
+    private final ArrayDeque<Early> early = new ArrayDeque<>();
     private final Wheel wakes;
     private final long[] due = new long[Driver.BATCH];
     private final StockEncoder stock = new StockEncoder();
@@ -158,6 +143,7 @@ final class Boxes {
             wire.outbound.begin(beat).term(box.listedTerm).clockUs(wire.nowUs());
             beat.wantsAck((short) (wantsAck ? 1 : 0)).leaving((short) 0);
             beat.habits().uptimeS(MOST_UPTIME_S).departuresPerDay(1).habit(1);
+            box.truth.write(beat);
             wire.from(own).sendAs(box.id, box.membership.shard(), beat, 0);
         }
     }
@@ -184,6 +170,10 @@ final class Boxes {
                 box.membership.onWake();
             }
         }
+        while (!early.isEmpty() && early.getFirst().untilUs < nowUs) {
+            Early grant = early.removeFirst();
+            wire.counts.add(Count.WRONG_SEGMENT, grant.box.truth.carries(grant.reel) ? 0 : 1);
+        }
         int woken = wakes.drain(nowUs, due);
         for (int at = 0; at < woken; at++) {
             Box box = boxes.get((int) due[at]);
@@ -202,6 +192,7 @@ final class Boxes {
         }
         Box box = boxes.get(own);
         if (inbound.type() == NoticeDecoder.TEMPLATE_ID) {
+            wire.counts.increment(Count.NOTICES);
             box.membership.onNotice();
         } else if (inbound.type() == WelcomeDecoder.TEMPLATE_ID) {
             box.membership.onWelcome(inbound.read(welcome));
@@ -210,25 +201,33 @@ final class Boxes {
         }
     }
 
-    /** Whether the box is at that address, opened that term, holds the segment and has time for the run. */
-    boolean check(Booking booking) {
-        int own = fleet.ownOf(booking.box);
+    void onOrder(long id, OrderDecoder order) {
+        long reel = fleet.library().reel(order.segment());
+        long first = SegmentKey.withSequence(order.segment(), SegmentKey.sequence(reel));
+        wire.counts.increment(Count.ORDERS);
+        boxes.get(fleet.ownOf(id)).truth.carry(reel, first, order.stripe(), order.root() != 0);
+    }
+
+    /** Checks that the box is at that address, opened that term, has the segment, and can take the grant once and no later than it should. */
+    void check(Shown grant) {
+        int own = fleet.ownOf(grant.box);
         Box box = own < running ? boxes.get(own) : null;
-        Title title = Objects.requireNonNull(fleet.catalog().title(SegmentKey.title(booking.segment)));
+        Title title = Objects.requireNonNull(fleet.catalog().title(SegmentKey.title(grant.segment)));
+        long reel = fleet.library().reel(grant.segment);
         wire.counts.increment(Count.GRANTS_CHECKED);
-        if (box == null
-                || booking.address != wire.sockets.address(own % wire.sockets.size())
-                || !box.opened(booking.term)) {
+        if (box == null || grant.address != wire.sockets.address(own % wire.sockets.size()) || !box.opened(grant.term)) {
             wire.counts.increment(Count.WRONG_BOX);
-        } else if (booking.stripe == 0 && !box.truth.holds(title, booking.segment)) {
+        } else if (grant.shelved > 0 && !box.truth.shelves(title, grant.segment, grant.shelved)) {
             wire.counts.increment(Count.WRONG_SEGMENT);
-        } else if (!box.truth.book(booking, wire.nowUs())) {
+        } else if (!box.truth.take(grant.term, grant.number)) {
+            wire.counts.increment(Count.WRONG_NUMBER);
+        } else if (grant.startByUs > wire.tick() + Sizes.GRANT_START_US) {
             wire.counts.increment(Count.WRONG_TIME);
+        } else if (grant.shelved == 0 && !box.truth.carries(reel)) {
+            early.addLast(new Early(box, reel, wire.nowUs() + ORDER_US));
         } else {
             box.onGrant();
-            return true;
         }
-        return false;
     }
 
     private final class Box implements Env {
@@ -248,14 +247,14 @@ final class Boxes {
             this.own = own;
             id = fleet.boxId(wire.lane, own);
             offer = Library.offer(Scatter.mix(fleet.seed() + id));
-            truth = new Truth(warm.deal(id, offer), offer.uplinkBytesPerS());
+            truth = new Truth(warm.deal(id, offer), (long) ((double) offer.cacheBytes() * (1 - Shelf.CACHE_SHARE)));
             digest = truth.digest();
             HomeLink link =
                     new HomeLink(this, fleet.keys().credentials(id), fleet, Tuning.DEFAULT, Witness.NONE, unread);
             UptimeHistory history = histories[own % HISTORIES];
             history.alive(wire.wallMs() / 1_000);
             Reach reach = new Reach(link, 0, Line.of(fleet.mix(), id).router());
-            membership = new Membership(link, reach, history, new TermIds(this, 0), () -> offer, UNTOLD, 0);
+            membership = new Membership(link, reach, history, new TermIds(this, 0), () -> offer, truth, 0);
         }
 
         /** A box's terms count up by one. */

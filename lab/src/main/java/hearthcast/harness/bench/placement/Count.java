@@ -6,12 +6,17 @@ enum Count {
     SENT,
     RECEIVED,
 
-    /** All asks, and those that were made again because the last was overdue or brought too little. */
+    /** Viewers' asks, boxes' asks, and those of either that were made again because the last was overdue or brought nothing. */
     ASKS,
+    COPY_ASKS,
     REPEATED_ASKS,
 
-    /** Answers that did not give a viewer all that it asked for. */
+    /** Answers that left a viewer without sources. */
     SHORT_ANSWERS,
+
+    /** What boxes were sent: introductions, and orders to copy or relay. */
+    NOTICES,
+    ORDERS,
 
     /** Grants that reached a holder, and those of them that their box then checked. */
     GRANTS,
@@ -41,6 +46,7 @@ enum Count {
     WRONG_BOX,
     WRONG_SEGMENT,
     WRONG_PAIR,
+    WRONG_NUMBER,
     WRONG_TIME;
 
     boolean isWrong() {

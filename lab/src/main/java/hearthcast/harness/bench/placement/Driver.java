@@ -1,5 +1,6 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.wire.OrderDecoder;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.wire.Inbound;
 import hearthcast.net.DatagramSocket;
@@ -36,6 +37,7 @@ final class Driver implements AutoCloseable {
 
     private final boolean spins;
     private final Inbound inbound = new Inbound();
+    private final OrderDecoder order = new OrderDecoder();
     private final Mac mac = new Mac();
     private final DatagramSocket.Receiver receiver = this::onDatagram;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -49,11 +51,11 @@ final class Driver implements AutoCloseable {
         this.spins = spins;
         wire = new Wire(fleet, number);
         boxes = new Boxes(fleet, wire);
-        handover = new Handover(fleet, wire, number, queues, this::onBooking);
+        handover = new Handover(fleet, wire, number, queues, boxes::check);
         Asks asks = new Asks(fleet, wire);
         needs = new Needs(fleet, wire, asks, handover);
         errands = new Errands(fleet, wire, boxes, needs);
-        viewers = new Viewers(fleet, wire, asks, needs, errands);
+        viewers = new Viewers(fleet, wire, needs, errands);
 
         thread = Thread.ofPlatform()
                 .daemon()
@@ -133,12 +135,6 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    private void onBooking(Booking booking) {
-        if (boxes.check(booking) && fleet.library().isLive(booking.segment)) {
-            errands.onRelayed(booking);
-        }
-    }
-
     private void onDatagram(DirectBuffer datagram, int length, long from) {
         long nowUs = wire.tick();
         if (handover.onDatagram(datagram, length)) {
@@ -149,6 +145,9 @@ final class Driver implements AutoCloseable {
             wire.counts.increment(Count.WRONG_SEAL);
         } else if (inbound.type() == AnswerDecoder.TEMPLATE_ID) {
             needs.onAnswer(inbound, nowUs - polledUs);
+        } else if (inbound.type() == OrderDecoder.TEMPLATE_ID) {
+            boxes.onOrder(inbound.home(), inbound.read(order));
+            errands.onOrder(inbound.home(), order);
         } else if (fleet.isBox(inbound.home())) {
             boxes.onMessage(inbound);
         }

@@ -1,11 +1,11 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.wire.OrderDecoder;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.wire.PublishedEncoder;
-import hearthcast.wire.Purpose;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,29 +20,13 @@ final class Errands {
     /** For each request, in the simulator: boxes that come back or get a new address. */
     private static final double REJOINS = 0.0006;
 
-    /** A box that carries one stripe of the live stream, for as long as it has holders. */
-    private static final class Relay {
-        final Viewer asker;
-        final int box;
-        final int place;
-        long neededUntilUs;
-        boolean running;
-
-        Relay(Viewer asker, int box, int place) {
-            this.asker = asker;
-            this.box = box;
-            this.place = place;
-        }
-    }
-
     private final Fleet fleet;
     private final Wire wire;
     private final Boxes boxes;
     private final Needs needs;
-    private final List<Relay> relays = new ArrayList<>();
-    private final Long2ObjectHashMap<Relay> byBoxAndStripe = new Long2ObjectHashMap<>();
+    private final List<Viewer> relays = new ArrayList<>();
     private final Viewer[] copiers = new Viewer[COPIERS];
-    private final Wheel segments;
+    private final Wheel renewals;
     private final long[] due = new long[Driver.BATCH];
     private final PublishedEncoder published = new PublishedEncoder();
     private long announceUs;
@@ -54,7 +38,7 @@ final class Errands {
         this.wire = wire;
         this.boxes = boxes;
         this.needs = needs;
-        segments = new Wheel(TIMER_STEP_US, wire.nowUs());
+        renewals = new Wheel(TIMER_STEP_US, wire.nowUs());
         Arrays.setAll(copiers, _ -> new Viewer(0, 0));
     }
 
@@ -69,34 +53,20 @@ final class Errands {
         if (draw < REJOINS) {
             boxes.rejoin(boxes.anyOne());
         } else if (draw < REJOINS + mix.copies) {
-            Viewer copier = copiers[copies++ & (COPIERS - 1)];
-            copier.socket = boxes.anyOne();
-            copier.id = fleet.boxId(wire.lane, copier.socket);
-            copier.purpose = Purpose.STOCK;
-            copier.segment = fleet.library().drawEvenly(wire.random());
-            copier.grants = 0;
-            needs.open(copier, copier.whole, false, wire.nowUs());
+            copy(boxes.anyOne(), fleet.library().drawEvenly(wire.random()), -1);
         }
     }
 
-    /** The box has been granted to a holder as a relay of the live stream. */
-    void onRelayed(Booking booking) {
-        int box = fleet.ownOf(booking.box);
-        long key = (long) box << Integer.SIZE | Chunks.first(booking.stripe);
-        Relay relay = byBoxAndStripe.get(key);
-        if (relay == null) {
-            relay = new Relay(new Viewer(booking.box, box), box, relays.size());
-            relay.asker.purpose = Purpose.RELAY;
-            relay.asker.whole = booking.stripe;
+    /** The box asks its shard for others to copy from. A relay does so again whenever its grants run out. */
+    void onOrder(long id, OrderDecoder order) {
+        int box = fleet.ownOf(id);
+        if (fleet.library().isLive(order.segment())) {
+            Viewer relay = new Viewer(id, box);
+            relay.chunks = order.stripe();
             relays.add(relay);
-            byBoxAndStripe.put(key, relay);
-        }
-        relay.neededUntilUs = Math.max(relay.neededUntilUs, wire.nowUs() + (long) Shelf.RUN * Library.SEGMENT_US);
-        if (!relay.running) {
-            relay.running = true;
-            relay.asker.left = 0;
-            relay.asker.served = false;
-            segments.add(wire.nowUs(), relay.place);
+            renew(relays.size() - 1);
+        } else if (fleet.mix() != Mix.BARE) {
+            copy(box, order.segment(), boxes.shardOf(box));
         }
     }
 
@@ -113,24 +83,28 @@ final class Errands {
                 wire.from(0).sendAs(HomeId.SERVER, shard, published, 0);
             }
         }
-        int count = segments.drain(wire.nowUs(), due);
+        int count = renewals.drain(wire.nowUs(), due);
         for (int at = 0; at < count; at++) {
-            onSegment(relays.get((int) due[at]));
+            renew((int) due[at]);
         }
         return count == due.length;
     }
 
-    /** A relay asks for its parent's next run. A root has none, and asks for each segment. */
-    private void onSegment(Relay relay) {
-        Viewer asker = relay.asker;
-        asker.ownShard = boxes.shardOf(relay.box);
-        relay.running = wire.nowUs() < Math.min(relay.neededUntilUs, wire.window.endUs()) && asker.ownShard >= 0;
-        if (relay.running) {
-            segments.add(wire.nowUs() + Library.SEGMENT_US, relay.place);
-            if (asker.left-- == 0) {
-                asker.segment = fleet.library().liveEdge(wire.wallMs());
-                needs.open(asker, asker.whole, !asker.served, wire.nowUs());
-            }
-        }
+    private void copy(int box, long segment, int shard) {
+        Viewer copier = copiers[copies++ & (COPIERS - 1)];
+        copier.socket = box;
+        copier.id = fleet.boxId(wire.lane, box);
+        copier.ownShard = shard;
+        copier.segment = segment;
+        copier.grants = 0;
+        needs.open(copier, false, false, wire.nowUs());
+    }
+
+    private void renew(int place) {
+        Viewer relay = relays.get(place);
+        relay.ownShard = boxes.shardOf(relay.socket);
+        relay.segment = fleet.library().liveEdge(wire.wallMs());
+        renewals.add(wire.nowUs() + (long) fleet.library().lasts(relay.segment) * Library.SEGMENT_US, place);
+        needs.open(relay, false, false, wire.nowUs());
     }
 }

@@ -1,5 +1,7 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.auth.Pass;
+import hearthcast.core.wire.Sizes;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
@@ -33,20 +35,19 @@ final class Grants {
         if (!box.connectsTo(Line.of(fleet.mix(), grant.holder())) || (isOpen && box.router() != Router.OPEN)) {
             return Count.WRONG_PAIR;
         }
-        int sequence = SegmentKey.sequence(segment);
-        boolean withinShelf = grant.endSequence() <= Math.min(Shelf.runEnd(sequence), Library.SEGMENTS);
-        return SegmentKey.rendition(grant.segment()) == SegmentKey.rendition(segment)
-                        && grant.spans(sequence)
-                        && (withinShelf || fleet.library().isLive(segment))
-                ? null
-                : Count.WRONG_SEGMENT;
+        if (grant.lifeUs() > Sizes.GRANT_LIFE_US) {
+            return Count.WRONG_TIME;
+        }
+        return grant.segment() == fleet.library().reel(segment) ? null : Count.WRONG_SEGMENT;
     }
 
-    boolean isSealed(AnswerDecoder.CentralDecoder lease, Inbound inbound, long segment) {
-        int terms = Ticket.terms(lease.chunks(), inbound.epoch());
-        return mac.useHomeKey(fleet.keys(), inbound.epoch(), HomeId.ORIGIN)
-                && mac.seal(lease.term(), lease.number(), inbound.home(), segment, lease.expiresUs(), terms, 0)
-                        == lease.seal();
+    boolean isSigned(AnswerDecoder.PassDecoder field, Inbound inbound, long segment) {
+        Pass pass = new Pass(
+                inbound.home(), inbound.epoch(), SegmentKey.title(segment), field.standing(), field.expiresUs());
+        mac.useHomeKey(fleet.keys(), pass.epoch(), pass.holder());
+        Key key = mac.wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), pass.title(), pass.standing());
+        return mac.useHomeKey(fleet.keys(), pass.epoch(), HomeId.ORIGIN)
+                && mac.passKey(pass).equals(key);
     }
 
     private boolean isSigned(Grant grant, Key wrapped) {

@@ -14,19 +14,19 @@ import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
 
 /**
- * Takes each booking from its holder's thread to its box's. Those for another host go there in batches. One that is
+ * Takes each grant from its holder's thread to its box's. Those for another host go there in batches. One that is
  * lost, or finds its queue full, is never checked.
  */
 final class Handover {
     private static final int QUEUE_BYTES = 1 << 23;
-    private static final int BOOKING = 1;
+    private static final int GRANT = 1;
     private static final long BATCH_EVERY_US = 50_000;
 
     private final Fleet fleet;
     private final Wire wire;
     private final int thread;
     private final List<RingBuffer> queues;
-    private final Booking scratch = new Booking();
+    private final Shown scratch = new Shown();
     private final MessageHandler reader;
 
     /** Starts each batch. It names the run, and is negative as no home's id is. */
@@ -37,7 +37,7 @@ final class Handover {
     private long batchesDueUs;
 
     /** {@code queues} are this host's, one for each thread. */
-    Handover(Fleet fleet, Wire wire, int thread, List<RingBuffer> queues, Consumer<Booking> checker) {
+    Handover(Fleet fleet, Wire wire, int thread, List<RingBuffer> queues, Consumer<Shown> checker) {
         this.fleet = fleet;
         this.wire = wire;
         this.thread = thread;
@@ -58,16 +58,16 @@ final class Handover {
                 .toList();
     }
 
-    void show(Booking booking) {
-        int host = fleet.laneOf(booking.box) % fleet.hostCount();
+    void show(Shown grant) {
+        int host = fleet.laneOf(grant.box) % fleet.hostCount();
         if (host == fleet.host()) {
-            enqueue(booking);
+            enqueue(grant);
             return;
         }
 
-        booking.write(batches[host], batchBytes[host]);
-        batchBytes[host] += Booking.BYTES;
-        if (batchBytes[host] + Booking.BYTES > Outbound.MAX_BYTES) {
+        grant.write(batches[host], batchBytes[host]);
+        batchBytes[host] += Shown.BYTES;
+        if (batchBytes[host] + Shown.BYTES > Outbound.MAX_BYTES) {
             send(host);
         }
     }
@@ -77,13 +77,13 @@ final class Handover {
         if (length < Long.BYTES || datagram.getLong(0) != mark) {
             return false;
         }
-        for (int at = Long.BYTES; at + Booking.BYTES <= length; at += Booking.BYTES) {
+        for (int at = Long.BYTES; at + Shown.BYTES <= length; at += Shown.BYTES) {
             enqueue(scratch.read(datagram, at));
         }
         return true;
     }
 
-    /** Hands over a batch of this thread's boxes' bookings, and returns whether more may be waiting. */
+    /** Hands over a batch of this thread's boxes' grants, and returns whether more may be waiting. */
     boolean turn() {
         if (wire.nowUs() >= batchesDueUs) {
             batchesDueUs = wire.nowUs() + BATCH_EVERY_US;
@@ -96,11 +96,11 @@ final class Handover {
         return queues.get(thread).read(reader, Driver.BATCH) == Driver.BATCH;
     }
 
-    private void enqueue(Booking booking) {
-        RingBuffer queue = queues.get(fleet.laneOf(booking.box) / fleet.hostCount());
-        int at = queue.tryClaim(BOOKING, Booking.BYTES);
+    private void enqueue(Shown grant) {
+        RingBuffer queue = queues.get(fleet.laneOf(grant.box) / fleet.hostCount());
+        int at = queue.tryClaim(GRANT, Shown.BYTES);
         if (at > 0) {
-            booking.write(queue.buffer(), at);
+            grant.write(queue.buffer(), at);
 
             queue.commit(at);
         }

@@ -1,5 +1,6 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
@@ -15,12 +16,14 @@ import java.util.stream.IntStream;
 
 /** The benchmark's titles and kinds of box, which are those of an ordinary evening. */
 final class Library {
-    static final int SEGMENT_BYTES = 2_000_000;
     static final int SEGMENT_US = 4_000_000;
     static final int SEGMENTS = 675;
 
+    /** A live viewer renews its grants after so many segments. */
+    private static final int LIVE_SEGMENTS = 21;
+
     private static final double ZIPF = 0.9;
-    private static final List<Track> LADDER =
+    static final List<Track> LADDER =
             List.of(rung(4_000, 1), rung(2_000, 2), rung(1_000, 3), rung(400, Track.NONE));
 
     /** One box for each hundredth of the fleet. */
@@ -68,6 +71,18 @@ final class Library {
     /** The last title is the live stream. */
     boolean isLive(long segment) {
         return SegmentKey.title(segment) == cumulative.length;
+    }
+
+    /** Names the segment's run or channel, by its first segment on the top rung. */
+    long reel(long segment) {
+        int sequence = SegmentKey.sequence(segment);
+        return SegmentKey.of(SegmentKey.title(segment), 0, isLive(segment) ? 0 : sequence - sequence % Shelf.RUN);
+    }
+
+    /** How many requests a pool answers, from this segment on. */
+    int lasts(long segment) {
+        int sequence = SegmentKey.sequence(segment);
+        return isLive(segment) ? LIVE_SEGMENTS : Math.min(Shelf.runEnd(sequence), SEGMENTS) - sequence;
     }
 
     /** Its newest top-rung segment, on which all hosts agree by their calendars. */

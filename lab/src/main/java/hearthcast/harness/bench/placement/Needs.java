@@ -12,25 +12,19 @@ import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Sizes;
 import hearthcast.harness.bench.placement.Tally.Time;
 import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.Purpose;
 
 /**
  * Sees each need for a run through to its sources. It picks shards and repeats overdue asks as the product's viewer does.
  * It never turns to the origin or another region, lowers its rung or pauses, so the load stays what was offered.
  */
 final class Needs {
-    private static final double TITLE_CHANGES = 4.0 / 1_200;
-
     /** After so many asks the product pauses for most of a segment, and here the next request starts afresh. */
     private static final int PROMPT_ASKS = 3;
 
-    /** How much longer the product waits for a repeated ask that is not urgent. */
-    private static final int PATIENCE_US = 200_000;
+    /** How much longer the product waits for any ask but a viewer's first. */
+    private static final int PATIENCE_US = 150_000;
 
     private static final int TIMER_STEP_US = 256;
-
-    /** A shard rounds the end of a booking down by less than this. */
-    private static final int ROUNDING_US = 100_000;
 
     private final Fleet fleet;
     private final Wire wire;
@@ -40,7 +34,7 @@ final class Needs {
     private final Wheel timers;
     private final long[] due = new long[2 * Driver.BATCH];
     private final AnswerDecoder answer = new AnswerDecoder();
-    private final Booking booking = new Booking();
+    private final Shown shown = new Shown();
 
     Needs(Fleet fleet, Wire wire, Asks asks, Handover handover) {
         this.fleet = fleet;
@@ -51,15 +45,15 @@ final class Needs {
         timers = new Wheel(TIMER_STEP_US, wire.nowUs());
     }
 
-    /** Looks for sources of these chunks, from the viewer's segment on. */
-    void open(Viewer viewer, int chunks, boolean urgent, long dueUs) {
+    /** Looks for boxes, from the viewer's segment on. */
+    void open(Viewer viewer, boolean topsUp, boolean urgent, long dueUs) {
         viewer.dueUs = dueUs;
-        viewer.unbooked = chunks;
+        viewer.open = true;
+        viewer.topsUp = topsUp;
         viewer.urgent = urgent;
         viewer.asks = 0;
-        viewer.left = 0;
-        viewer.served = false;
-        viewer.ending = Viewer.Ending.PLAYED;
+        viewer.left = topsUp ? viewer.left : 0;
+        viewer.served &= topsUp;
         ask(viewer, -1);
     }
 
@@ -87,11 +81,14 @@ final class Needs {
         ask.number = 0;
         viewer.roundTrip.sample(wire.nowUs() - ask.sentUs);
         viewer.onAnswer(ask.shard, answer.down(), wire.nowUs());
-        boolean isOpen = ask.dueUs == viewer.dueUs && viewer.unbooked != 0;
-        boolean taken = isOpen && answer.flags().covered() && answer.track() == SegmentKey.track(ask.segment);
-        take(ask, inbound, taken);
+        boolean isOpen = ask.dueUs == viewer.dueUs && viewer.open;
+        boolean live = fleet.library().isLive(ask.segment);
+        // An answer for a channel says whether it has relays for every stripe.
+        boolean enough = take(ask, inbound, isOpen) > 0 && (!live || answer.flags().more());
+        enough |= viewer.topsUp && viewer.served;
+        boolean taken = isOpen && enough;
         if (!fleet.isBox(viewer.id)) {
-            wire.counts.add(Count.SHORT_ANSWERS, answer.flags().covered() ? 0 : 1);
+            wire.counts.add(Count.SHORT_ANSWERS, enough ? 0 : 1);
             wire.tally.record(
                     Time.GENERATOR_DELAY,
                     ask.sentUs - ask.dueUs + waitedUs,
@@ -100,78 +97,66 @@ final class Needs {
                 wire.tally.onAnswered(wire.window, ask.dueUs, wire.nowUs() - ask.dueUs);
             }
         }
-        if (taken || (awaited && viewer.purpose == Purpose.RELAY)) {
-            viewer.unbooked = 0;
+        if (taken || (awaited && fleet.isBox(viewer.id))) {
+            viewer.open = false;
             viewer.awaited = 0;
+            viewer.left = viewer.served ? viewer.left : fleet.library().lasts(ask.segment) - 1;
             viewer.served = taken;
         } else if (awaited && isOpen) {
-            askAgain(viewer, ask.shard);
+            boolean sentOn = answer.flags().crowd();
+            viewer.crowd |= sentOn;
+            askAgain(viewer, sentOn ? -1 : ask.shard);
         }
     }
 
-    /** Checks each grant, shows it to its box, and keeps it or gives it up. */
-    private void take(Asks.Open ask, Inbound inbound, boolean taken) {
+    /** Checks each grant and shows it to its box, and returns how many were good. */
+    private int take(Asks.Open ask, Inbound inbound, boolean keeps) {
         Viewer viewer = ask.viewer;
-        long segment = SegmentKey.onTrack(ask.segment, answer.track());
-        int lasts = taken ? drawEnding(viewer) : 0;
-        int segments = Integer.MAX_VALUE;
-        int booked = 0;
-        viewer.grants = taken ? 0 : viewer.grants;
-        for (AnswerDecoder.GrantsDecoder field : answer.grants()) {
-            Grant grant = Fields.grant(field.box(), viewer.id, field.permit());
-            Count fault = grants.fault(grant, new Key(field.key0(), field.key1()), field.open() != 0, segment);
+        AnswerDecoder.GrantsDecoder fields = answer.grants();
+        if (keeps && fields.count() > 0) {
+            viewer.grants = 0;
+            viewer.grantedBy = ask.shard;
+            viewer.reviewed = fleet.mix() == Mix.BARE;
+        }
+        int good = 0;
+        for (AnswerDecoder.GrantsDecoder field : fields) {
+            Grant grant = new Grant(
+                    field.box(),
+                    field.term(),
+                    field.number(),
+                    viewer.id,
+                    inbound.epoch(),
+                    answer.segment(),
+                    field.startByUs(),
+                    answer.lifeUs(),
+                    field.mint());
+            Count fault = grants.fault(grant, new Key(field.key0(), field.key1()), field.open() != 0, ask.segment);
             wire.counts.increment(Count.GRANTS);
-            booked |= field.booked();
             if (fault != null) {
                 wire.counts.increment(fault);
                 continue;
             }
-            segments = Math.min(segments, grant.endSequence() - SegmentKey.sequence(segment));
-            show(grant, field, ask, Math.min(lasts, segments));
-            if (taken && field.booked() != 0) {
-                viewer.note(grant, field.booked(), field.bytesPerS());
-            } else if (field.booked() != 0 && fleet.mix() != Mix.BARE) {
-                asks.reportUnused(ask, grant);
+            good++;
+            show(grant, field, ask.segment);
+            if (keeps) {
+                viewer.note(grant, field.kilobytesPerS() * 1e3f);
             }
         }
-        for (AnswerDecoder.CentralDecoder lease : answer.central()) {
-            wire.counts.add(Count.WRONG_SEAL, grants.isSealed(lease, inbound, segment) ? 0 : 1);
+        for (AnswerDecoder.PassDecoder pass : answer.pass()) {
+            wire.counts.add(Count.WRONG_SEAL, grants.isSigned(pass, inbound, ask.segment) ? 0 : 1);
         }
-        if (taken) {
-            wire.counts.add(Count.WRONG_SEGMENT, (viewer.unbooked & ~booked) == 0 ? 0 : 1);
-            viewer.grantedBy = ask.shard;
-            viewer.left = Math.min(lasts, segments) - 1;
-            viewer.ending = lasts < segments ? viewer.ending : Viewer.Ending.PLAYED;
-        }
+        return good;
     }
 
-    /** Returns how many requests a new run answers before something cuts it short. */
-    private int drawEnding(Viewer viewer) {
-        if (fleet.isBox(viewer.id) || fleet.mix() == Mix.BARE) {
-            return fleet.mix() == Mix.BARE ? 1 : Shelf.RUN;
-        }
-        double changes = fleet.library().isLive(viewer.segment) ? 0 : TITLE_CHANGES;
-        double either = changes + fleet.mix().failures + fleet.mix().repeats;
-        double draw = wire.random().nextDouble(either);
-        viewer.ending = draw < changes
-                ? Viewer.Ending.TITLE_CHANGED
-                : draw < changes + fleet.mix().failures ? Viewer.Ending.SOURCE_FAILED : Viewer.Ending.PLAYED;
-        return 1 + (int) Math.min(Shelf.RUN, wire.random().nextExponential() / either);
-    }
-
-    private void show(Grant grant, AnswerDecoder.GrantsDecoder field, Asks.Open ask, int segments) {
-        long keptUs = wire.window.keptUntilUs(ask.dueUs, segments) - wire.nowUs() - ROUNDING_US;
-        booking.box = grant.box();
-        booking.address = Fields.address(field.address());
-        booking.term = grant.term();
-        booking.segment = SegmentKey.onTrack(ask.segment, answer.track());
-        booking.untilUs = grant.startByUs() - Sizes.GRANT_START_US + keptUs;
-        booking.stripe = grant.stripe();
-        // Copies and the feeds of relays may wait their turn on a box that is full.
-        booking.bytesPerS = fleet.isBox(grant.holder())
-                ? 0
-                : (int) (Chunks.bytes(Library.SEGMENT_BYTES, field.booked()) * 1e6 / Library.SEGMENT_US);
-        handover.show(booking);
+    private void show(Grant grant, AnswerDecoder.GrantsDecoder field, long segment) {
+        shown.box = grant.box();
+        shown.address = Fields.address(field.address());
+        shown.term = grant.term();
+        shown.segment = segment;
+        shown.startByUs = grant.startByUs();
+        shown.number = grant.number();
+        shown.shelved = field.shelved();
+        handover.show(shown);
     }
 
     private void askAgain(Viewer viewer, int except) {
@@ -184,7 +169,7 @@ final class Needs {
 
     private void ask(Viewer viewer, int except) {
         viewer.awaited = asks.ask(viewer, viewer.ownShard >= 0 ? viewer.ownShard : shardFor(viewer, except));
-        long patienceUs = viewer.asks > 1 && !viewer.urgent ? PATIENCE_US : 0;
+        long patienceUs = viewer.asks > 1 || fleet.isBox(viewer.id) ? PATIENCE_US : 0;
         timers.add(wire.nowUs() + viewer.roundTrip.overdueUs() + patienceUs, viewer.awaited);
     }
 
@@ -192,8 +177,8 @@ final class Needs {
     private int shardFor(Viewer viewer, int except) {
         Region region = fleet.ownRegion();
         boolean live = fleet.library().isLive(viewer.segment);
-        long key = live ? viewer.id : Shelf.of(viewer.segment);
-        int swap = live ? 0 : (int) Scatter.mix(viewer.id + key) & 1;
+        long key = !live ? Shelf.of(viewer.segment) : viewer.crowd ? viewer.id : ~SegmentKey.title(viewer.segment);
+        int swap = live ? 0 : ((int) Scatter.mix(viewer.id + key) & 1) ^ (viewer.topsUp ? 1 : 0);
         for (int rank = 0; rank < region.shards().size(); rank++) {
             int shard = region.choice(key, rank < 2 ? rank ^ swap : rank);
             if (shard != except && !viewer.suspects(shard, wire.nowUs())) {

@@ -52,6 +52,9 @@ final class Summary {
                 ratio(tally.get(Count.SCHEDULER_KERNEL_US), tally.get(Count.SCHEDULER_CPU_US)));
         result.put("allocated_bytes_per_decision", ratio(tally.get(Count.SCHEDULER_ALLOCATED_BYTES), decided));
         result.put("asks_per_s", tally.get(Count.ASKS) / seconds);
+        result.put("copy_asks_per_s", tally.get(Count.COPY_ASKS) / seconds);
+        result.put("notices_per_decision", ratio(tally.get(Count.NOTICES), decided));
+        result.put("orders_per_s", tally.get(Count.ORDERS) / seconds);
         result.put("grants_per_decision", ratio(tally.get(Count.GRANTS), decided));
         result.put("grants_checked_share", ratio(tally.get(Count.GRANTS_CHECKED), tally.get(Count.GRANTS)));
         result.put("datagrams_in_per_decision", ratio(tally.get(Count.SENT), decided));

@@ -1,30 +1,41 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.wire.BeatEncoder;
+import hearthcast.core.box.Membership;
+import hearthcast.core.wire.Sizes;
+import java.util.ArrayList;
+import java.util.List;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import java.util.Arrays;
 import java.util.Map;
 
-/** What one box really holds and has time for, against which each grant on it is checked. */
-final class Truth {
-    /** Further bookings are checked but not kept, which can only hide an excess. */
-    private static final int MOST_BOOKINGS = 24;
+/** What one box really holds and has been granted, against which each grant on it is checked, and which its beats report. */
+final class Truth implements Membership.Workload {
+    /** As on an ordinary evening. */
+    private static final short LOAD_PERCENT = 30;
 
-    private static final int RATE_BITS = 24;
+    /** What a copy of a run is taken to need. */
+    private static final long COPY_BYTES = 36_000_000;
+
+    private record Copy(long reel, long segment, int stripe, boolean root) {}
 
     /** Shelves, rising, each above its cells. */
     final long[] holdings;
 
-    private final long uplinkBytesPerS;
+    private final long roomBytes;
+    private List<Copy> copies = List.of();
+    private long term;
+    private int newest;
 
-    /** Each is an end in milliseconds, above a rate. */
-    private final long[] bookings = new long[MOST_BOOKINGS];
+    /** Bit n is set if the grant n before the newest has been shown. */
+    private long seen;
 
-    private long bookedTerm;
+    private int openGrants;
 
-    Truth(Map<Integer, Integer> shelves, long uplinkBytesPerS) {
-        this.uplinkBytesPerS = uplinkBytesPerS;
+    Truth(Map<Integer, Integer> shelves, long roomBytes) {
+        this.roomBytes = roomBytes;
         holdings = shelves.entrySet().stream()
                 .mapToLong(held -> (long) held.getKey() << Integer.SIZE | Integer.toUnsignedLong(held.getValue()))
                 .sorted()
@@ -41,33 +52,68 @@ final class Truth {
                 .sum();
     }
 
-    boolean holds(Title title, long segment) {
+    /** Whether the box has the lowest rung on its shelf, and the highest of so many. */
+    boolean shelves(Title title, long segment, int rungs) {
         int at = ~Arrays.binarySearch(holdings, (long) Shelf.of(segment) << Integer.SIZE);
+        int tracks = Library.LADDER.size();
+        int cells = Shelf.cell(title, tracks - 1) | Shelf.cell(title, Math.max(0, tracks - rungs));
         return !title.live()
                 && at < holdings.length
                 && shelf(holdings[at]) == Shelf.of(segment)
-                && ((int) holdings[at] & Shelf.cell(title, SegmentKey.track(segment))) != 0;
+                && ((int) holdings[at] & cells) == cells;
     }
 
-    /** Returns false if the uplink cannot carry this beside the term's other bookings. */
-    boolean book(Booking booking, long nowUs) {
-        if (booking.untilUs <= nowUs || booking.bytesPerS == 0) {
-            return true;
-        }
-        if (booking.term != bookedTerm) {
-            bookedTerm = booking.term;
-            Arrays.fill(bookings, 0);
-        }
-        long bytesPerS = booking.bytesPerS;
-        int free = 0;
-        for (int at = 0; at < MOST_BOOKINGS; at++) {
-            if (bookings[at] >>> RATE_BITS > nowUs / 1_000) {
-                bytesPerS += bookings[at] & ((1 << RATE_BITS) - 1);
-            } else {
-                free = at;
+    boolean carries(long reel) {
+        for (int at = 0; at < copies.size(); at++) {
+            if (copies.get(at).reel == reel) {
+                return true;
             }
         }
-        bookings[free] = booking.untilUs / 1_000 << RATE_BITS | booking.bytesPerS;
-        return bytesPerS <= uplinkBytesPerS;
+        return false;
+    }
+
+    /** The box takes an order, and is done at once. {@code segment} is the reel's first, on the track that is carried. */
+    void carry(long reel, long segment, int stripe, boolean root) {
+        copies = copies.isEmpty() ? new ArrayList<>(1) : copies;
+        copies.removeIf(copy -> copy.reel == reel);
+        if (copies.size() < Sizes.MAX_COPIES) {
+            copies.add(new Copy(reel, segment, stripe, root));
+        }
+    }
+
+    /** Returns false if the term has had a grant of this number, so that two holders would share its leases. */
+    boolean take(long grantTerm, int number) {
+        if (grantTerm > term) {
+            term = grantTerm;
+            newest = number;
+            seen = 0;
+        } else if (grantTerm == term && number > newest) {
+            seen = number - newest < Long.SIZE ? seen << (number - newest) : 0;
+            newest = number;
+        }
+        long bit = grantTerm == term && newest - number < Long.SIZE ? 1L << (newest - number) : 0;
+        boolean isNew = (seen & bit) == 0;
+        seen |= bit;
+        openGrants++;
+        return isNew;
+    }
+
+    @Override
+    public boolean hasCopies() {
+        return !copies.isEmpty();
+    }
+
+    /** A grant stays open for about three beats. */
+    @Override
+    public void write(BeatEncoder beat) {
+        BeatEncoder.CopiesEncoder group = beat.loadPercent(LOAD_PERCENT)
+                .grants(Math.min(openGrants, Sizes.MAX_OPEN_GRANTS))
+                .roomBytes(roomBytes - COPY_BYTES * copies.size())
+                .copiesCount(copies.size());
+        for (int at = 0; at < copies.size(); at++) {
+            Copy copy = copies.get(at);
+            group.next().segment(copy.segment).stripe(copy.stripe).root((short) (copy.root ? 1 : 0));
+        }
+        openGrants = openGrants * 2 / 3;
     }
 }

@@ -1,26 +1,18 @@
 package hearthcast.harness.bench.placement;
 
 import hearthcast.core.auth.Grant;
-import hearthcast.core.viewer.RoundTrip;
+import hearthcast.core.pool.RoundTrip;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
 import hearthcast.wire.ReviewEncoder;
 
-/** A home that asks for runs: a viewer, or a box that relays or copies. Shards are places in the region. */
+/** A home that asks for boxes: a viewer, or a box that relays or copies. Shards are places in the region. */
 final class Viewer {
-    /** What becomes of a run. It is drawn with the grant, so that the box can be told how long it is booked. */
-    enum Ending {
-        PLAYED,
-        TITLE_CHANGED,
-        SOURCE_FAILED
-    }
-
-    /** The product's first guess, and how long it doubts a shard that was overdue or is said to be down. */
+    /** A first guess at the round trip, and how long the product doubts a shard that was overdue or is said to be down. */
     private static final int FIRST_GUESS_US = 9_000;
 
     private static final long OVERDUE_US = 8_000_000;
-    private static final long DOWN_US = 64_000_000;
+    private static final long DOWN_US = 32_000_000;
 
     /** A grant is noted as a box, a mint, and a number above a speed. */
     private static final int NOTE_LONGS = 3;
@@ -29,31 +21,35 @@ final class Viewer {
 
     long id;
     int socket;
-    Purpose purpose = Purpose.PLAY;
-    int whole = -1;
     long segment;
+    int chunks = -1;
 
-    /** How many more requests the run in hand will answer, and whether it was really granted. */
+    /** How many more requests the pool in hand will answer, and whether it was really granted. */
     int left;
 
     boolean served;
-    Ending ending = Ending.PLAYED;
 
-    // The need in hand. It is open while some chunks are unbooked.
+    /** The anchor of its channel has sent it to its own shard. */
+    boolean crowd;
+
+    // The need in hand.
     long dueUs;
-    int unbooked;
+    boolean open;
     boolean urgent;
-    long avoid;
+
+    /** It has a pool, and wants more boxes for it. */
+    boolean topsUp;
+
     int asks;
     long awaited;
 
-    /** Where a relay asks, or a viewer of the bare mix; -1 for the others. */
+    /** Where a box asks, or a viewer of the bare mix; -1 for the others. */
     int ownShard = -1;
 
-    // The booked grants of the run in hand.
+    // The grants of the latest answer.
     int grantedBy;
     int grants;
-    int firstBooked;
+    boolean reviewed;
     private final long[] notes = new long[Sizes.MAX_GRANTS * NOTE_LONGS];
 
     private long overdue;
@@ -81,8 +77,7 @@ final class Viewer {
         return (((nowUs < overdueUntilUs ? overdue : 0) | (nowUs < downUntilUs ? down : 0)) >>> shard & 1) != 0;
     }
 
-    void note(Grant grant, int booked, float bytesPerS) {
-        firstBooked = grants == 0 ? booked : firstBooked;
+    void note(Grant grant, float bytesPerS) {
         int at = NOTE_LONGS * grants++;
         notes[at] = grant.box();
         notes[at + 1] = grant.mint();

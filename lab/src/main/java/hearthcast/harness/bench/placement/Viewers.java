@@ -6,7 +6,6 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.harness.bench.placement.Tally.Time;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,15 +18,13 @@ final class Viewers {
     /** So many neighbours share a socket and a phase, which is the burst that the baselines' generator sends. */
     private static final int BURST = 4;
 
-    /** The rest of the failed sources were only slow, which starts no roll call. */
-    private static final double SILENT_SHARE = 0.55;
+    private static final double TITLE_CHANGES = 4.0 / 1_200;
 
     /** In the bare mix's first period only some ask, so that cold code is not swamped. */
     private static final int FIRST_PERIOD_ONE_IN = 4;
 
     private final Fleet fleet;
     private final Wire wire;
-    private final Asks asks;
     private final Needs needs;
     private final Errands errands;
     private final List<Viewer> viewers = new ArrayList<>();
@@ -38,10 +35,9 @@ final class Viewers {
     private double gapUs = 1;
     private long turns;
 
-    Viewers(Fleet fleet, Wire wire, Asks asks, Needs needs, Errands errands) {
+    Viewers(Fleet fleet, Wire wire, Needs needs, Errands errands) {
         this.fleet = fleet;
         this.wire = wire;
-        this.asks = asks;
         this.needs = needs;
         this.errands = errands;
     }
@@ -59,13 +55,12 @@ final class Viewers {
             viewer.segment = live
                     ? fleet.library().liveEdge(wire.wallMs())
                     : fleet.library().draw(wire.random());
-            int sequence = SegmentKey.sequence(viewer.segment);
+            viewer.crowd = live;
             viewer.left = live
-                    ? wire.random().nextInt(Shelf.RUN - 2)
-                    : Math.min(Shelf.runEnd(sequence), Library.SEGMENTS) - sequence - 1;
+                    ? wire.random().nextInt(Shelf.RUN)
+                    : fleet.library().lasts(viewer.segment) - 1;
             viewer.left = cold || fleet.mix() == Mix.BARE ? 0 : viewer.left;
             viewer.served = false;
-            viewer.ending = Viewer.Ending.PLAYED;
             viewer.grants = 0;
         }
     }
@@ -127,18 +122,16 @@ final class Viewers {
         double excess = (wire.window.overload() - 1) * (double) wire.window.within(Time.OVERLOADED, dueUs);
         errands.onRequest(excess);
         viewer.segment++;
-        if (viewer.left == 0) {
-            renew(viewer, dueUs);
-        } else if (excess > 0 && wire.random().nextDouble() < excess * asksPerRequest()) {
-            // An ask besides the usual ones. If it is not answered, the run in hand goes on.
-            int left = viewer.left - 1;
-            boolean served = viewer.served;
-            viewer.ending = Viewer.Ending.PLAYED;
-            renew(viewer, dueUs);
-            viewer.left = left;
-            viewer.served = served;
+        double draw = wire.random().nextDouble();
+        if (viewer.left == 0 || draw < TITLE_CHANGES) {
+            renew(viewer, draw < TITLE_CHANGES, dueUs);
+            return;
+        }
+        viewer.left--;
+        double topUps = fleet.mix().topUps + (excess > 0 ? excess * asksPerRequest() : 0);
+        if (draw < TITLE_CHANGES + topUps) {
+            needs.open(viewer, true, false, dueUs);
         } else {
-            viewer.left--;
             wire.tally.onCovered(wire.window, dueUs, viewer.served ? 1 : 0);
         }
     }
@@ -149,31 +142,17 @@ final class Viewers {
         return (double) asked / (double) Math.max(1, wire.tally.decided(Time.BEFORE_OVERLOAD) - asked);
     }
 
-    /** Ends the run in hand as was drawn, and asks for the next. */
-    private void renew(Viewer viewer, long dueUs) {
+    /** Asks for the next run, or for new grants on a channel. A viewer that has just come starts at the channel's anchor. */
+    private void renew(Viewer viewer, boolean isNew, long dueUs) {
         Library library = fleet.library();
         boolean live = library.isLive(viewer.segment);
-        int chunks = viewer.whole;
-        viewer.purpose = Purpose.PLAY;
-        viewer.avoid = 0;
-        if (viewer.ending == Viewer.Ending.SOURCE_FAILED && viewer.grants > 0) {
-            asks.report(viewer, 0, wire.random().nextDouble() < SILENT_SHARE ? Outcome.SILENT : Outcome.SLOW);
-            chunks = viewer.firstBooked;
-            viewer.avoid = viewer.box(0);
-            viewer.grants = 0;
-        } else if (viewer.ending == Viewer.Ending.TITLE_CHANGED
-                || (!live && SegmentKey.sequence(viewer.segment) >= Library.SEGMENTS)) {
-            while (viewer.grants > 0) {
-                asks.report(viewer, --viewer.grants, Outcome.UNUSED);
-            }
-            viewer.purpose = Purpose.STARTUP;
-            viewer.segment = library.draw(wire.random());
-        }
-        viewer.segment = live ? library.liveEdge(wire.wallMs()) : viewer.segment;
-        needs.open(viewer, chunks, viewer.purpose == Purpose.STARTUP || viewer.avoid != 0, dueUs);
+        boolean starts = isNew || (!live && SegmentKey.sequence(viewer.segment) >= Library.SEGMENTS);
+        viewer.crowd &= !starts;
+        viewer.segment = live ? library.liveEdge(wire.wallMs()) : starts ? library.draw(wire.random()) : viewer.segment;
+        needs.open(viewer, false, starts, dueUs);
     }
 
-    /** A viewer of the bare mix skips to a run of its own shard's, since each ask gives up that shard's last grant. */
+    /** A viewer of the bare mix skips to a run of its own shard's. */
     private void skip(Viewer viewer, long dueUs) {
         Region region = fleet.ownRegion();
         viewer.ownShard = Math.floorMod(Scatter.mix(viewer.id), region.shards().size());
@@ -183,6 +162,6 @@ final class Viewers {
                     ? SegmentKey.withSequence(viewer.segment, sequence)
                     : fleet.library().draw(wire.random());
         } while (!region.keeps(Shelf.of(viewer.segment), viewer.ownShard));
-        needs.open(viewer, viewer.whole, false, dueUs);
+        needs.open(viewer, false, false, dueUs);
     }
 }

@@ -59,11 +59,6 @@ record Window(long startUs, long fromUs, long toUs, long periodUs, long killUs, 
         return ((fromUs(span) - 1 - dueUs) & (dueUs - toUs(span))) >>> 63;
     }
 
-    /** The earliest that a run which is to last so many requests is given up. An overload cuts any run short. */
-    long keptUntilUs(long dueUs, int requests) {
-        return Math.min(dueUs + requests * periodUs, dueUs < toUs(Time.OVERLOADED) ? overloadUs() : NEVER);
-    }
-
     long endUs() {
         return toUs + SETTLE_US;
     }
