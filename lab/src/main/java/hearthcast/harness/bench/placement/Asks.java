@@ -1,13 +1,10 @@
 package hearthcast.harness.bench.placement;
 
 import hearthcast.core.catalog.Reel;
-import hearthcast.core.auth.Grant;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskEncoder;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.ReportEncoder;
 import java.util.Arrays;
-import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what one thread's homes send about runs, and remembers their latest asks until they are answered. */

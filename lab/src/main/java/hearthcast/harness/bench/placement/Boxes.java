@@ -1,7 +1,5 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.wire.OrderDecoder;
-import java.util.ArrayDeque;
 import hearthcast.core.Counters;
 import hearthcast.core.Env;
 import hearthcast.core.HomeCounter;
@@ -24,8 +22,10 @@ import hearthcast.harness.bench.placement.Tally.Time;
 import hearthcast.wire.AckDecoder;
 import hearthcast.wire.BeatEncoder;
 import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.OrderDecoder;
 import hearthcast.wire.StockEncoder;
 import hearthcast.wire.WelcomeDecoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -215,7 +215,9 @@ final class Boxes {
         Title title = Objects.requireNonNull(fleet.catalog().title(SegmentKey.title(grant.segment)));
         long reel = fleet.library().reel(grant.segment);
         wire.counts.increment(Count.GRANTS_CHECKED);
-        if (box == null || grant.address != wire.sockets.address(own % wire.sockets.size()) || !box.opened(grant.term)) {
+        if (box == null
+                || grant.address != wire.sockets.address(own % wire.sockets.size())
+                || !box.opened(grant.term)) {
             wire.counts.increment(Count.WRONG_BOX);
         } else if (grant.shelved > 0 && !box.truth.shelves(title, grant.segment, grant.shelved)) {
             wire.counts.increment(Count.WRONG_SEGMENT);

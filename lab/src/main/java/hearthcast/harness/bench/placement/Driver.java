@@ -1,11 +1,11 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.wire.OrderDecoder;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.wire.Inbound;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Loop;
 import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.OrderDecoder;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

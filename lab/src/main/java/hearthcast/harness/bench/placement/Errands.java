@@ -1,15 +1,12 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.wire.OrderDecoder;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.HomeId;
-import hearthcast.core.catalog.Shelf;
-import hearthcast.core.transfer.Chunks;
+import hearthcast.wire.OrderDecoder;
 import hearthcast.wire.PublishedEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** What a shard is sent on behalf of no viewer: boxes' asks to relay and to copy, and the origin's word on the live edge. */
 final class Errands {

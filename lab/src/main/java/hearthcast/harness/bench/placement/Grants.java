@@ -1,15 +1,13 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.core.auth.Pass;
-import hearthcast.core.wire.Sizes;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
-import hearthcast.core.auth.Ticket;
+import hearthcast.core.auth.Pass;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
 import hearthcast.core.wire.Inbound;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.Router;
 import org.jspecify.annotations.Nullable;

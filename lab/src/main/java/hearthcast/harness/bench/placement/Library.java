@@ -1,9 +1,9 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.core.catalog.Shelf;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.util.ArrayList;
@@ -23,8 +23,7 @@ final class Library {
     private static final int LIVE_SEGMENTS = 21;
 
     private static final double ZIPF = 0.9;
-    static final List<Track> LADDER =
-            List.of(rung(4_000, 1), rung(2_000, 2), rung(1_000, 3), rung(400, Track.NONE));
+    static final List<Track> LADDER = List.of(rung(4_000, 1), rung(2_000, 2), rung(1_000, 3), rung(400, Track.NONE));
 
     /** One box for each hundredth of the fleet. */
     private static final List<Offer> OFFERS = List.of(

@@ -6,10 +6,8 @@ import hearthcast.core.auth.Key;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
 import hearthcast.harness.bench.placement.Tally.Time;
 import hearthcast.wire.AnswerDecoder;
 
@@ -84,7 +82,8 @@ final class Needs {
         boolean isOpen = ask.dueUs == viewer.dueUs && viewer.open;
         boolean live = fleet.library().isLive(ask.segment);
         // An answer for a channel says whether it has relays for every stripe.
-        boolean enough = take(ask, inbound, isOpen) > 0 && (!live || answer.flags().more());
+        boolean enough =
+                take(ask, inbound, isOpen) > 0 && (!live || answer.flags().more());
         enough |= viewer.topsUp && viewer.served;
         boolean taken = isOpen && enough;
         if (!fleet.isBox(viewer.id)) {

@@ -1,14 +1,13 @@
 package hearthcast.harness.bench.placement;
 
-import hearthcast.wire.BeatEncoder;
 import hearthcast.core.box.Membership;
-import hearthcast.core.wire.Sizes;
-import java.util.ArrayList;
-import java.util.List;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.BeatEncoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 
 /** What one box really holds and has been granted, against which each grant on it is checked, and which its beats report. */

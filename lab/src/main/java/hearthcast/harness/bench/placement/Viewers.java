@@ -5,7 +5,6 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.harness.bench.placement.Tally.Time;
-import hearthcast.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -56,9 +55,8 @@ final class Viewers {
                     ? fleet.library().liveEdge(wire.wallMs())
                     : fleet.library().draw(wire.random());
             viewer.crowd = live;
-            viewer.left = live
-                    ? wire.random().nextInt(Shelf.RUN)
-                    : fleet.library().lasts(viewer.segment) - 1;
+            viewer.left =
+                    live ? wire.random().nextInt(Shelf.RUN) : fleet.library().lasts(viewer.segment) - 1;
             viewer.left = cold || fleet.mix() == Mix.BARE ? 0 : viewer.left;
             viewer.served = false;
             viewer.grants = 0;
