@@ -9,6 +9,19 @@ public final class K {
         return value == null ? otherwise : Double.parseDouble(value);
     }
 
+    private static final java.util.Map<String, Integer> COUNTS = new java.util.TreeMap<>();
+    public static final boolean WHY = d("why", 0) > 0;
+
+    static {
+        if (WHY) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> System.out.println("WHY " + COUNTS)));
+        }
+    }
+
+    public static synchronized void count(String what) {
+        COUNTS.merge(what, 1, Integer::sum);
+    }
+
     public static boolean on(String name) {
         return d(name, 1) != 0;
     }

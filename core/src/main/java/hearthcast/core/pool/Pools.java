@@ -142,7 +142,9 @@ public final class Pools {
         alarm.wakeAt(nowUs() + 500);
     }
 
-    public String describe() {
+    public boolean isScored() { return link.env().wallMs() - 1_799_096_400_000L > 1000 * K.d("from", 30); }
+
+public String describe() {
         return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v"
                 + (link.me().id() & 0xffffff) + " r" + link.region() + " " + asker.router();
     }

@@ -135,7 +135,7 @@ final class Search {
                     judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
-        boolean free = asks < (urgent ? FREE_ASKS : 1);
+        boolean free = asks < (urgent ? FREE_ASKS : isNew() ? 2 : 1);
         long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(urgent));
         if (nowUs < dueUs) {
             return dueUs;

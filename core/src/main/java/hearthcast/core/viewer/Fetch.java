@@ -35,6 +35,9 @@ final class Fetch extends Download {
 
     boolean hurried;
 
+/** Whether it has had time to spare throughout, so that it put up with slow boxes. */
+boolean leisurely = true;
+
     /** Whether a player is waiting for it. */
     boolean requested;
 
@@ -71,6 +74,11 @@ final class Fetch extends Download {
 
     boolean isUrgent(long nowUs) {
         return dueUs - nowUs <= turns.urgentUs();
+    }
+
+    /** Whether it has so far come about as fast as the line can carry it. */
+    boolean keepsUpWithLine() {
+        return heldBytes() > 0 && paceUs() < 1.25e6 * home.line.seconds(missingBytes());
     }
 
     /** How long the rest would take at the pace so far. */

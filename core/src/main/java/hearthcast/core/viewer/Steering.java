@@ -122,8 +122,7 @@ final class Steering {
      */
     int safest(Reel reel, @Nullable Pool pool, int top, int sequence, double queuedBytes, long timeUs) {
         for (int rung = top; rung > 0 && (rung == top || home.isBlind()); rung--) {
-            if (reel.bytesPerS(rung) < 0.8 * rate
-                    && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
+            if ((reel.bytesPerS(rung) < 0.8 * rate || no(reel, rung, rate == 0 ? "fresh" : "lowRate")) && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
                 return rung;
             }
         }
@@ -134,7 +133,7 @@ final class Steering {
     boolean isSafe(Reel reel, @Nullable Pool pool, int rung, int sequence, double bytes, long timeUs) {
         double bytesPerS = reel.bytesPerS(rung);
         if (bytesPerS > ceiling() || (home.isBlind() && bytesPerS > lastBytesPerS * mostClimb())) {
-            return false;
+return no(reel, rung, bytesPerS > ceiling() ? "ceiling" + lowered : "price");
         }
         boolean central = !reel.isLive() && home.origins.willDo(bytesPerS);
         boolean unknown = pool == null || pool.isNew();
@@ -142,7 +141,7 @@ final class Steering {
         if (pool == null || unknown) {
             boolean likely = central || (home.isPlentiful() && reel.title().popularity() > 0 && !reel.isLive());
             if (!likely || home.nowUs() - troubledUs < CALM_US * 2 / 3) {
-                return false;
+return no(reel, rung, likely ? "startTrouble" : "startThin");
             }
         } else if (!central || !isUncrowded(pool, rung, sequence)) {
             // Relays that have the segment before it will soon have this one.
@@ -154,14 +153,22 @@ final class Steering {
             boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0)
                     && pool.supply(rung, shown, true) >= FAIR_TIMES * bytesPerS;
             if (!enough) {
-                return false;
+return no(reel, rung, pool.holders(rung, shown, -1) < SAFE_HOLDERS - (reel.isLive() ? 1 : 0) ? "holders" : "crowd");
             }
             supply = Math.min(supply, 0.8 * pool.supply(rung, shown, false));
         }
         double line = home.line.bytesPerS();
         double timeS = (double) (timeUs - (unknown ? 6 : 3) * home.roundTripUs()) / 1e6;
-        return bytes < timeS * (supply >= 0.95 * line ? LINE_SHARE * line : supply / SAFETY);
-    }
+        return bytes < timeS * (supply >= 0.95 * line ? LINE_SHARE * line : supply / SAFETY) || no(reel, rung, (unknown ? "start" : "") + (supply >= 0.95 * line ? "Line" : supply == rate ? "Rate" : "Supply"));
+}
+
+String why = "";
+String lowered = "";
+
+boolean no(Reel reel, int rung, String reason) {
+why = rung == reel.top() ? reason : why;
+return false;
+}
 
     /** Takes a promised fetch that is still open when the next promise is due. */
     void onOpen(Fetch fetch) {
@@ -192,7 +199,7 @@ final class Steering {
         if (fetch.isDone()) {
             home.line.onCarried(0.95e6 * fetch.heldBytes() / (double) Math.max(1_000, fetch.activeUs));
         }
-        boolean planned = fetch.isDone() && !isOverdue(fetch);
+        boolean planned = fetch.isDone() && (!isOverdue(fetch) || (fetch.leisurely && fetch.busy + fetch.stuck < HINDERED && LEISURE));
         if (planned) {
             rate = Math.max(got, rate * (fetch.rung == reel.top() ? 1.5 : CLIMB));
         } else if (fetch.isDone() || fetch.activeUs > fetch.plannedUs) {
@@ -204,7 +211,8 @@ final class Steering {
         rate = Math.min(Math.max(rate, reel.bytesPerS(0) / 2), home.line.bytesPerS());
     }
 
-    private static final double CLIMB = K.d("climb", 1.2);
+    private static final boolean LEISURE = K.on("leisure");
+private static final double CLIMB = K.d("climb", 1.2);
 
     /** Few boxes will do while the origin has room, unless a crowd is about to turn to it too. */
     private boolean isUncrowded(Pool pool, int rung, int sequence) {
@@ -229,6 +237,7 @@ final class Steering {
         double bytesPerS = reel.bytesPerS(fetch.rung) / divisor;
         if (reel.top() > 0 && bytesPerS < ceiling() && CEILING) {
             ceiling = bytesPerS;
+lowered = divisor + (fetch.hurried ? "S" : "");
             loweredUs = home.nowUs();
             doublingUs = (double) Backoff.spread(Math.max(3_000_000, (long) (reel.periodUs() * HOLD)), home.random());
         }

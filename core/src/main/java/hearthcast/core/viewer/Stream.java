@@ -55,6 +55,7 @@ final class Stream {
     private boolean steered;
     private int promisedSequence = -1;
     private int promisedRung;
+private String[] whys = {"", ""};
     private int ownRung;
     private int deviations;
 
@@ -233,7 +234,9 @@ final class Stream {
     private int promise(int sequence, int rung) {
         promisedSequence = sequence;
         promisedRung = rung;
-        return rung;
+whys = new String[] {whys[1], steering.why};
+steering.why = "";
+return rung;
     }
 
     /** The rung that is read ahead while all is well. */
@@ -270,7 +273,7 @@ final class Stream {
             long neededUs = positionUs + Math.max(0, sequence - position - Math.max(1, ahead)) * reel.periodUs();
             long lastUs = reel.isLive()
                     ? Times.NEVER
-                    : positionUs + allowedUs + Math.max(0, pool.reel.end() - 1 - position - ahead) * reel.periodUs();
+                    : positionUs + allowedUs + (pool.reel.end() - 1L - position - ahead) * reel.periodUs();
             pool.expect(sequence, neededUs, lastUs);
             pool.like(1 << aim() | (deviations > 0 ? 1 << ownRung : 0));
             if (pool.reel.end() > last || pool.reel.end() <= sequence) {
@@ -308,7 +311,8 @@ final class Stream {
         long timeUs = want.dueUs - spareUs(want) - home.nowUs();
         double bytes = reel.bytes(rung) + queuedBytes;
         boolean worthATry = isLast && want.requester == null && home.line.seconds(bytes) < (double) timeUs / 1e6;
-        return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
+        want.why = steering.fits(bytes, timeUs) || worthATry ? (rung < top ? "carried" : "") : steering.rate() < 0.9 * home.line.bytesPerS() ? "choseRate" : "choseLine";
+return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
     }
 
     /** How long before it is due an upper rung has to be in. */
@@ -389,7 +393,10 @@ final class Stream {
         if (!best.isDone() && !missing && reason != Refusal.NOT_PUBLISHED) {
             want.giveUp(best);
         }
-        if (TRACE > 0 && (played == null || (TRACE > 1 && played.rung < top && home.hashCode() % (int) TRACE == 0))) {
+        if (K.WHY && played != null && played.rung < top && home.isScored()) {
+K.count((reel.isLive() ? "L." : "") + (best.hurried ? "S." : "") + want.why + "/" + (pinned ? whys[promisedSequence == want.sequence ? 1 : 0] : ""));
+}
+if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung < top && home.hashCode() % (int) TRACE == 0))) {
             System.out.println((played == null ? "REFUSED" : "LOW") + " " + home.describe()
                     + (best.hurried ? " START" : "") + (reel.isLive() ? " LIVE" : "")
                     + (best.rung == 0 ? " low " : " HIGH ") + steering + " | " + best + " busy " + best.busy + " stuck "

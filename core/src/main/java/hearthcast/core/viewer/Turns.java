@@ -91,7 +91,8 @@ final class Turns {
         for (Fetch fetch : fetches) {
             long leftUs = fetch.dueUs() - now;
             boolean urgent = fetch.isUrgent(now);
-            boolean smallRescue =
+            fetch.leisurely &= leftUs > 3 * Fetch.URGENT_US;
+boolean smallRescue =
                     urgent && fetch.must && fetch.rung == 0 && line.seconds(fetch.bytes()) < 0.25e-6 * (double) leftUs;
             if (reserved && !smallRescue) {
                 fetch.hangUp();

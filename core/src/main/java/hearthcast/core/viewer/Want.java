@@ -30,6 +30,7 @@ final class Want {
     boolean fixed;
 
     boolean upgraded;
+String why = "";
 
     private final Pools home;
     private final Steering steering;
@@ -116,7 +117,7 @@ final class Want {
     }
 
     private static final long RESERVE_US = (long) K.d("reserve", 600_000);
-    private static final double STEADY = K.d("steady", 1);
+    private static final long STEADY_US = (long) K.d("steady", 200_000);
 
     /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
     void insure(Fetch upper, boolean readsAhead, long nowUs) {
@@ -135,8 +136,9 @@ final class Want {
                 && etaUs > dueUs
                 && leftUs < steering.allowedUs() + pool.reel.periodUs();
         long slackUs = Math.min(reserveUs, leftUs * 6 / 10);
-        // On a full line a second fetch would only slow the first, which is as safe as the line is.
-        if (home.line.isFull() && STEADY > 0 && etaUs < dueUs - leftUs / 10) {
+        // Where the line is the limit, a second fetch would only slow the first. Another box can mend a failure as quickly.
+        if (low == null && !scarce && upper.keepsUpWithLine() && upper.paceUs() + STEADY_US + 3 * roundTripUs < leftUs) {
+            upper.must = leftUs < reserveUs;
             return;
         }
         if (low == null && (hopeless || (leftUs < fromUs && !tooEarly && etaUs > dueUs - slackUs))) {
@@ -146,6 +148,7 @@ final class Want {
                 low = turns.start(pool, 0, sequence, dueUs - 1);
                 low.must = true;
                 low.requested = requester != null;
+why = hopeless ? "hopeless" : troubled ? "insureTroubled" : "insure";
             }
             steering.onTrouble();
         }
