@@ -130,7 +130,11 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
 
     void onUnknownSignature() {}
 
-    long newestAtHomes() {
+    /** Throws if the new version must not replace this node's. */
+    void vet(Listing known, Listing next) throws IOException {}
+
+    /** A version that control has to outrank, if this node has met one. */
+    long versionToOutrank() {
         return 0;
     }
 
@@ -146,7 +150,7 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
     /** Takes whatever the source has that is newer. Returns null if it failed, or its answer. */
     final Supply.@Nullable Offer pull(URI source, long waitMs) {
         try {
-            Supply.Offer offer = fetcher.poll(source, listing, newestAtHomes(), waitMs);
+            Supply.Offer offer = fetcher.poll(source, listing, versionToOutrank(), waitMs);
             adopt(source, offer);
             heardAtNs = System.nanoTime();
             return offer;
@@ -189,8 +193,12 @@ public abstract sealed class CachedDirectory implements Directory, AutoCloseable
 
     private synchronized void adopt(URI source, Supply.Offer offer) throws IOException {
         Part.Source parts = fetcher.parts(source);
-        Listing next = fetcher.complete(offer, cache.before(parts), listing);
+        Listing known = listing;
+        Listing next = fetcher.complete(offer, cache.before(parts), known);
         if (next.version() != appliedVersion) {
+            if (known != null && fetcher.standingVersion(known) > 0) {
+                vet(known, next);
+            }
             listing = next;
             onAdopted(next);
             listeners.forEach(Runnable::run);

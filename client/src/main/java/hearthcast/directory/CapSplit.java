@@ -34,6 +34,22 @@ public record CapSplit(long bytesPerS, List<Share> shares) {
         return raise(capBytesPerS, next);
     }
 
+    /** This split, given that origins may still be keeping to another. */
+    public CapSplit alsoHeld(CapSplit other, long version) {
+        List<Share> next = new ArrayList<>(shares);
+        for (int origin = 0; origin < other.shares.size(); origin++) {
+            if (origin == next.size()) {
+                next.add(new Share(0, 0, version));
+            }
+            Share theirs = other.shares.get(origin);
+            Share ours = next.get(origin);
+            next.set(
+                    origin,
+                    new Share(Math.min(ours.granted, theirs.granted), Math.max(ours.held, theirs.held), version));
+        }
+        return new CapSplit(bytesPerS, next);
+    }
+
     /** The origin has stored this version of the directory and keeps to its share in it. */
     public CapSplit confirm(int origin, long version) {
         Share share = shares.get(origin);

@@ -19,13 +19,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,12 +43,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     public static final String VERSION_AT_HOMES = "directory_version_at_homes";
 
     private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
+    private static final String UNHEARD =
+            "control was restored, and has yet to take in the changes that this server knows";
     private static final Duration RETRY_AFTER = Duration.ofMillis(250);
     private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(2);
     private static final int PEERS_ASKED = 8;
-
-    /** How long a server gives the others to correct its cached copy before it serves from that. */
-    private static final Duration CACHE_GRACE = Duration.ofSeconds(2);
 
     /** The cap is judged over one second, so the old rate must have left that window before another origin speeds up. */
     private static final Duration SHARE_SETTLES = Duration.ofMillis(1_500);
@@ -59,7 +56,14 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private final Server me;
     private final Witnesses witnesses;
     private volatile boolean heardControl;
-    private volatile boolean hadCache;
+    private final Set<Server> heardPeers = ConcurrentHashMap.newKeySet();
+
+    /** Whether anything since its start rules out that the disk was old. */
+    private volatile boolean isLevel;
+
+    /** One past the last version that it refused, or 0. */
+    private volatile long unheardBelow;
+
     private final Supply supply;
     private final BusyTitles playedFromCaches = new BusyTitles();
     private final @Nullable Listener homes;
@@ -76,7 +80,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     }
 
     /**
-     * Returns once it has a directory that lists this server. An origin starts only on the word of control or of most
+     * Returns once it has a directory that lists this server, and has given the others a chance to correct it. An origin starts only on the word of control or of most
      * {@link Witnesses}, because an old disk could hold a share of the cap that has since been lowered.
      */
     public static DirectorySync start(ClusterDir cluster, Server me, Path dataDir, AdminServer admin)
@@ -157,16 +161,36 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
 
     @Override
     void onAdopted(Listing adopted) {
+        unheardBelow = 0;
         supply.publish(adopted);
     }
 
+    /** Keeps what a restored control has not heard. Its next poll has control come and fetch that. */
     @Override
-    long newestAtHomes() {
-        return supply.newestAtHomes();
+    void vet(Listing known, Listing next) throws IOException {
+        if (next.settings().hasNotHeard(known)) {
+            unheardBelow = next.version() + 1;
+            throw new IOException(UNHEARD);
+        }
+    }
+
+    @Override
+    long versionToOutrank() {
+        return Math.max(unheardBelow, supply.newestAtHomes());
+    }
+
+    private @Nullable String problem() {
+        if (unheardBelow > 0) {
+            return UNHEARD;
+        }
+        if (ready.getCount() > 0) {
+            return "waiting for one that lists this server";
+        }
+        return isLevel ? null : "its copy may be old: neither control nor a server that has heard it is in reach";
     }
 
     private void serve(AdminServer admin) {
-        admin.health("directory", () -> ready.getCount() == 0 ? null : "waiting for one that lists this server");
+        admin.health("directory", this::problem);
         reportTo(admin.metrics());
         admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
         admin.metrics()
@@ -175,7 +199,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                         "1 if its addresses, ports or shards are not as listed.",
                         () -> needsRestart() ? 1 : 0);
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
-                (double) newestAtHomes());
+                (double) supply.newestAtHomes());
         supply.serveServers(admin);
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         if (homes != null) {
@@ -194,12 +218,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private void follow() {
         Listing cached = current();
         if (cached != null) {
-            hadCache = true;
             supply.publish(cached);
-            if (me.role() != Role.ORIGIN) {
-                CompletableFuture.delayedExecutor(CACHE_GRACE.toMillis(), TimeUnit.MILLISECONDS)
-                        .execute(this::markReadyIfListed);
-            }
         }
         for (Server control : configured.controls()) {
             repeat(() -> pollControl(control.index()));
@@ -217,6 +236,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
             Thread.sleep(RETRY_AFTER);
         } else {
             heardControl = true;
+            isLevel = true;
             answeringControls.add(index);
             markReadyIfListed();
         }
@@ -227,30 +247,37 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         if (!answeringControls.isEmpty()) {
             return;
         }
+        boolean isStarting = ready.getCount() > 0;
         List<Server> peers = new ArrayList<>(knownSpec().servers());
         peers.removeIf(peer -> peer.role() == Role.CONTROL || peer.isSameAs(me));
         Collections.shuffle(peers);
-        List<Future<Boolean>> answers = threads.invokeAll(peers.stream()
-                .limit(PEERS_ASKED)
-                .<Callable<Boolean>>map(peer -> () -> askPeer(peer))
+        threads.invokeAll(Stream.concat(
+                        peers.stream().limit(PEERS_ASKED), isStarting ? configured.controls().stream() : Stream.of())
+                .map(peer -> Executors.callable(() -> ask(peer)))
                 .toList());
-        boolean answered =
-                answers.stream().anyMatch(answer -> answer.state() == Future.State.SUCCESS && answer.resultNow());
-        if (answered
-                && ready.getCount() > 0
+        if (heardPeers.containsAll(peers)) {
+            isLevel = true;
+        }
+        if (isStarting
+                && current() != null
                 && (me.role() != Role.ORIGIN
                         || witnesses.knowNothingNewer(spec(), listing().version()))) {
             markReadyIfListed();
         }
     }
 
-    /** With no copy at all, the first answer is enough to start on, except for an origin. */
-    private boolean askPeer(Server peer) {
-        boolean answered = pull(peer.adminUri(), 0) != null;
-        if (answered && !hadCache && me.role() != Role.ORIGIN) {
-            markReadyIfListed();
+    /** The peer's word comes first, so that it covers what is then taken. */
+    private void ask(Server peer) {
+        boolean vouches = !isLevel && peer.role() != Role.CONTROL && witnesses.hasHeardControl(peer);
+        if (pull(peer.adminUri(), 0) != null) {
+            heardPeers.add(peer);
+            if (vouches) {
+                isLevel = true;
+                if (me.role() != Role.ORIGIN) {
+                    markReadyIfListed();
+                }
+            }
         }
-        return answered;
     }
 
     private void confirmShare() throws InterruptedException {

@@ -58,12 +58,12 @@ public final class Fetcher {
         return null;
     }
 
-    /** Control must outrank {@code seenAtHomes} as well as what is known. */
-    Supply.Offer poll(URI source, @Nullable Listing known, long seenAtHomes, long waitMs) throws IOException {
+    /** Control must outrank {@code seen} as well as what is known. */
+    Supply.Offer poll(URI source, @Nullable Listing known, long seen, long waitMs) throws IOException {
         long after = standingVersion(known);
         byte[] body = get(
                 source,
-                Supply.HEAD + "?after=" + after + "&seen=" + Math.max(after, seenAtHomes) + "&wait_ms=" + waitMs
+                Supply.HEAD + "?after=" + after + "&seen=" + Math.max(after, seen) + "&wait_ms=" + waitMs
                         + "&rotations=" + trust.now().rotations().size(),
                 TIMEOUT.plusMillis(waitMs));
         try {
@@ -93,7 +93,7 @@ public final class Fetcher {
     }
 
     /** A directory whose key has been retired gives way to any other, since a thief may have signed a very high version. */
-    private long standingVersion(@Nullable Listing known) {
+    long standingVersion(@Nullable Listing known) {
         if (known == null) {
             return 0;
         }

@@ -67,13 +67,15 @@ public record Page(
         Map<Integer, String> stored = union(withdrawn, later.withdrawn);
         later.titles.forEach((id, title) -> stored.put(id, title.name()));
         stored.keySet().removeAll(titles.keySet());
+        Map<Integer, Publication> begun = without(union(drafts, later.drafts), stored.keySet());
+        begun.keySet().removeAll(titles.keySet());
         return new Page(
                 without(titles, deleted),
                 without(stored, deleted),
                 deleted,
                 without(replaced, deleted),
                 without(union(publications, later.publications), deleted),
-                without(later.drafts, deleted),
+                without(begun, deleted),
                 without(fallbacks, deleted));
     }
 

@@ -33,15 +33,19 @@ public record Settings(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Rotation> rotations,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Gap> gaps) {
     public static final int ALL_PPM = 1_000_000;
 
     public Settings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, Keys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0);
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of());
     }
 
     public Settings {
         rotations = List.copyOf(rotations);
+        gaps = List.copyOf(gaps);
         lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
     }
@@ -56,23 +60,39 @@ public record Settings(
                 .toList();
     }
 
+    /** The restores that the other settings have not been through. */
+    public List<Gap> gapsSince(Settings other) {
+        return gaps.stream()
+                .filter(gap -> other.gaps.stream().noneMatch(theirs -> theirs.resumedIn() == gap.resumedIn()))
+                .toList();
+    }
+
+    /** Whether a restore has left out changes that this other directory has. */
+    public boolean hasNotHeard(Listing other) {
+        return gapsSince(other.settings()).stream().anyMatch(gap -> gap.heard() < other.version());
+    }
+
+    public Settings withGaps(List<Gap> all) {
+        return new Settings(spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all);
+    }
+
     public Settings withRotations(List<Rotation> all) {
-        return new Settings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm);
+        return new Settings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm, gaps);
     }
 
     public Settings withLookups(Map<String, List<String>> found) {
-        return new Settings(spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm);
+        return new Settings(spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm, gaps);
     }
 
     public Settings leavingOut(int ppm) {
-        return new Settings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm);
+        return new Settings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm, gaps);
     }
 
     public Settings with(CapSplit split) {
-        return new Settings(spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm);
+        return new Settings(spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm, gaps);
     }
 
     public Settings with(Keys changed) {
-        return new Settings(spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm);
+        return new Settings(spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm, gaps);
     }
 }

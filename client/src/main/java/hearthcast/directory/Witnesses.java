@@ -1,5 +1,6 @@
 package hearthcast.directory;
 
+import hearthcast.BadInput;
 import hearthcast.admin.Access;
 import hearthcast.admin.AdminClient;
 import hearthcast.admin.AdminServer;
@@ -7,6 +8,7 @@ import hearthcast.admin.Reply;
 import hearthcast.cluster.ClusterSpec;
 import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -37,6 +39,14 @@ final class Witnesses {
 
     static void serve(AdminServer admin, LongSupplier version) {
         admin.route("GET", ROUTE, Access.SERVER, 0, _ -> Reply.json(version.getAsLong()));
+    }
+
+    boolean hasHeardControl(Server server) {
+        try {
+            return client.get(server, ROUTE, Long.class) != UNSURE;
+        } catch (IOException | BadInput silent) {
+            return false;
+        }
     }
 
     boolean mostlyKnow(ClusterSpec spec, long version) throws InterruptedException {

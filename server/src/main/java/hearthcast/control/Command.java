@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 sealed interface Command {
-    /** The first command of a new cluster, which its leader makes from the cluster's folder. After a restore only its time counts. */
+    /** The first command of a new cluster, which its leader makes from the cluster's folder. In stored logs it also ends a restore. */
     record Found(ClusterSpec spec, Key master, String enrolmentTokenHash) implements Command {}
 
     /** Takes the next serial; an empty region means the first. */
@@ -26,11 +26,24 @@ sealed interface Command {
     /** Changes nothing, and so tells the version in force. */
     record Barrier() implements Command {}
 
-    /** What the servers' newest directory says, when control has lost the changes that led to it. */
-    record CatchUp(long version, Settings settings) implements Command {}
+    /** What control learns from the servers after it has lost changes. Nobody else may give these commands. */
+    sealed interface OfRecall extends Command {}
 
-    /** One page of that directory, for a restored control that has yet to resume. */
-    record CatchUpPage(int number, Page page) implements Command {}
+    /** Outranks a version that other nodes hold. Stored logs also hold it with a server's settings. */
+    record CatchUp(long version, Settings settings) implements OfRecall {}
+
+    /** One page of a server's directory. */
+    record CatchUpPage(int number, Page page) implements OfRecall, OfCatalog {}
+
+    /** Later editions from that directory, in place of those that cannot be played any more. */
+    record Relist(List<Title> titles) implements OfRecall, OfCatalog {
+        public Relist {
+            titles = List.copyOf(titles);
+        }
+    }
+
+    /** The rest of that directory. A restored control resumes with it. */
+    record TakeIn(long version, Settings settings) implements OfRecall {}
 
     sealed interface OfCatalog extends Command {}
 

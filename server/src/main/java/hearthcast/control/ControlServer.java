@@ -90,7 +90,7 @@ public final class ControlServer implements AutoCloseable {
         supply = new Supply(cluster.trust(), () -> started.health().isServing());
         lookups = new Lookups(log);
         resources.add(new Housekeeper(cluster, log, () -> listing));
-        recall = resources.add(new Recall(cluster, log));
+        recall = resources.add(new Recall(cluster, log, state::view));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
@@ -158,7 +158,7 @@ public final class ControlServer implements AutoCloseable {
 
     /** These refusals come before the log, since entries that are in it already must replay as they first did. */
     private void vet(Command command, ControlState.View view) throws IOException, InterruptedException {
-        if (command instanceof Command.CatchUp || command instanceof Command.CatchUpPage) {
+        if (command instanceof Command.OfRecall) {
             throw new BadInput("only control itself gives this command");
         }
         if (command instanceof Command.Rotate(List<Rotation> all)) {
@@ -257,10 +257,10 @@ public final class ControlServer implements AutoCloseable {
         List<Rotation> rotations = cluster.trust().now().rotations();
         long newestAtServers = supply.takeNewestAtCallers();
         ControlState.View view = state.view();
-        if (view == null) {
-            if (restored == null || recall.afterRestore(restored)) {
-                log.commit(Entry.REPEATABLE, founding);
-            }
+        if (restored != null) {
+            recall.afterRestore(restored);
+        } else if (view == null) {
+            log.commit(Entry.REPEATABLE, founding);
         } else if (newestAtServers > view.version()) {
             recall.afterSetback(view);
         } else if (rotations.size() > view.settings().rotations().size()) {

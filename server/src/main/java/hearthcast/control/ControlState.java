@@ -12,7 +12,6 @@ import hearthcast.replica.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,7 @@ final class ControlState implements StateMachine {
         this.onChange = onChange;
     }
 
-    /** It has no view until its first {@link Command.Found}, which brings the time. */
+    /** It has no view until its first {@link Command.TakeIn}, which brings the time. */
     static ControlState fromBackup(Image backup) {
         ControlState state = new ControlState(() -> {});
         state.backup = backup;
@@ -174,7 +173,12 @@ final class ControlState implements StateMachine {
             Settings settings = old == null ? found(entry.command(), version) : old.settings;
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _, Command.CatchUpPage _ -> {}
+                case Command.Found _, Command.Barrier _ -> {}
+                case Command.TakeIn(long seen, Settings theirs) -> {
+                    version = Math.max(version, seen + SKIPPED_VERSIONS);
+                    settings = Gaps.merged(settings, theirs, seen, version);
+                    old = null;
+                }
                 case Command.CatchUp(long seen, Settings theirs) -> {
                     if (seen > oldVersion) {
                         version = Math.max(version, seen + SKIPPED_VERSIONS);
@@ -184,7 +188,8 @@ final class ControlState implements StateMachine {
                 }
                 case Command.Enrol(String region) -> value = enrol(settings.spec(), region);
                 case Command.OfCatalog command -> value = titles.apply(command, entry.atMs());
-                case Command.OfSettings command -> settings = SettingsRules.apply(settings, command, version);
+                case Command.OfSettings command ->
+                    settings = Gaps.noted(settings, SettingsRules.apply(settings, command, version));
             }
             if (new View(oldVersion, settings, titles.pages()).equals(old)) {
                 return new Outcome(entry.request(), oldVersion, value, "");
@@ -202,17 +207,21 @@ final class ControlState implements StateMachine {
         View was = image.view;
         switch (entry.command()) {
             case Command.Found _ -> {
-                return resume(image, entry);
+                return resume(image, entry, Math.max(was.version + 1, entry.atMs()), was.settings);
+            }
+            case Command.TakeIn(long seen, Settings theirs) -> {
+                long version = Math.max(Math.max(was.version, seen) + SKIPPED_VERSIONS, entry.atMs());
+                return resume(image, entry, version, Gaps.opened(theirs, seen, version));
             }
             case Command.CatchUp(long seen, Settings theirs) -> {
                 View next = new View(Math.max(was.version, seen + SKIPPED_VERSIONS), theirs, was.pages);
                 backup = image.with(next, image.nextTitle);
             }
-            case Command.CatchUpPage(int number, Page theirs) -> {
-                Map<Integer, Page> pages = new HashMap<>(was.pages);
-                pages.put(number, pages.getOrDefault(number, Page.EMPTY).restoredAfter(theirs));
-                backup = image.with(
-                        new View(was.version, was.settings, pages), Math.max(image.nextTitle, (number + 1) * Page.IDS));
+            case Command.OfCatalog command
+            when command instanceof Command.OfRecall -> {
+                Titles known = new Titles(was.pages, image.nextTitle);
+                known.apply(command, entry.atMs());
+                backup = image.with(new View(was.version, was.settings, known.pages()), known.nextId());
             }
             default -> {
                 return new Outcome(entry.request(), 0, 0, STARTING);
@@ -221,13 +230,12 @@ final class ControlState implements StateMachine {
         return new Outcome(entry.request(), 0, 0, "");
     }
 
-    private Outcome resume(Image image, Entry entry) {
+    private Outcome resume(Image image, Entry entry, long version, Settings settings) {
         long ageS = Math.max(0, entry.atMs() - image.backedUpMs) / 1_000;
         long nextTitle = image.nextTitle + SKIPPED_TITLES + ageS / SECONDS_PER_SKIPPED_TITLE;
         titles = new Titles(image.view.pages, (int) Math.min(nextTitle, SegmentKey.MAX_TITLES));
         enrolled = new Enrolled(image.nextSerial + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S, image.enrolled);
-        long version = Math.max(image.view.version + 1, entry.atMs());
-        view = new View(version, image.view.settings, titles.pages());
+        view = new View(version, settings, titles.pages());
         backup = null;
         onChange.run();
         return new Outcome(entry.request(), version, 0, "");

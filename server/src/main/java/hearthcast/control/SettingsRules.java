@@ -66,7 +66,8 @@ final class SettingsRules {
                         keys,
                         old.lookups(),
                         old.rotations(),
-                        old.leftOutPpm());
+                        old.leftOutPpm(),
+                        old.gaps());
             case Command.LeaveOut(int ppm) -> {
                 require(ppm >= 0 && ppm <= Settings.ALL_PPM, "a share of homes must be from 0 to 100%");
                 yield old.leavingOut(ppm);
@@ -118,7 +119,15 @@ final class SettingsRules {
         }
         CapSplit split = old.cap().change(cap, spec.origins().size(), version);
         return new Settings(
-                spec, old.peerUpload(), drained, split, old.keys(), old.lookups(), old.rotations(), old.leftOutPpm());
+                spec,
+                old.peerUpload(),
+                drained,
+                split,
+                old.keys(),
+                old.lookups(),
+                old.rotations(),
+                old.leftOutPpm(),
+                old.gaps());
     }
 
     private static Settings drain(Settings old, String scheduler, boolean on) {
@@ -139,7 +148,8 @@ final class SettingsRules {
                 old.keys(),
                 old.lookups(),
                 old.rotations(),
-                old.leftOutPpm());
+                old.leftOutPpm(),
+                old.gaps());
     }
 
     private static Keys revoke(Settings old, long home, boolean on) {

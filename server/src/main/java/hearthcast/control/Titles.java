@@ -72,6 +72,8 @@ final class Titles {
     int apply(Command.OfCatalog command, long nowMs) {
         int id = nextId;
         switch (command) {
+            case Command.CatchUpPage(int number, Page theirs) -> catchUp(number, theirs);
+            case Command.Relist(List<Title> later) -> later.forEach(this::relist);
             case Command.Allocate(int count) -> allocate(count);
             case Command.Begin begin ->
                 id = begin(new Publication(begin.name(), begin.fingerprint(), begin.inPlace(), nowMs));
@@ -93,6 +95,26 @@ final class Titles {
             pages = Map.copyOf(next);
         }
         return id;
+    }
+
+    private void catchUp(int number, Page theirs) {
+        Page ours = pages.getOrDefault(number, Page.EMPTY);
+        ours.titles().values().stream()
+                .filter(title -> theirs.purged().contains(title.id()))
+                .forEach(title -> named.remove(title.name()));
+        edits.put(number, new Edit(ours.restoredAfter(theirs)));
+        nextId = Math.max(nextId, (number + 1) * Page.IDS);
+    }
+
+    private void relist(Title later) {
+        Title old = named.get(later.name());
+        if (old != null && old.id() < later.id() && !page(later.id()).purged().contains(later.id())) {
+            withdraw(old);
+            setFallback(later.id(), page(old.id()).fallbacks().getOrDefault(old.id(), ""));
+            edit(later.id()).withdrawn.remove(later.id());
+            put(later);
+            nextId = Math.max(nextId, later.id() + 1);
+        }
     }
 
     private void allocate(int count) {

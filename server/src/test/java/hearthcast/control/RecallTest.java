@@ -4,6 +4,8 @@ import static hearthcast.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.admin.AdminClient;
+import hearthcast.admin.ServerStatus;
 import hearthcast.cluster.JoinFile;
 import hearthcast.cluster.Json;
 import hearthcast.cluster.Role;
@@ -25,9 +27,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +127,93 @@ class RecallTest {
         HomeDirectory home = running.add(HomeDirectory.start(join, 0, temp.resolve("home")));
         control.load(List.of(TestCluster.title(0, "after")));
         eventually("a home that was ahead of every server follows", () -> home.titleNamed("after") != null);
+    }
+
+    @Test
+    void whatOnlyTheLastServerToReturnKnowsComesBackInForceBesideLaterChanges() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long banned = Enrolment.credentials(join, null, temp.resolve("banned")).id();
+        control.load(List.of(TestCluster.title(0, "film"), TestCluster.title(1, "illegal")));
+        ControlBackup.save(control, backup);
+        try (Resources stale = new Resources()) {
+            cluster.followAll(stale);
+        }
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            control.useEpoch(1, 0);
+            control.revoke(banned);
+            control.purge("illegal");
+            control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            control.discard(0);
+            control.leaveOut(5);
+            long version = control.setCap(1_000);
+            eventually("it has all", () -> only.sync().listing().version() >= version);
+        }
+        cluster.stopControl();
+        DirectorySync stale = null;
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() == Role.LEDGER || server.role() == Role.SCHEDULER) {
+                stale = running.add(cluster.follow(server)).sync();
+            }
+        }
+        cluster.restoreControl(backup);
+        control.leaveOut(7);
+        control.commit(TestCluster.title(control.allocateTitles(1), "since"));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+        assertThat(back.originCapBytesPerS()).isLessThanOrEqualTo(1_000);
+        inForce(control.listing().version());
+        for (DirectorySync server : List.of(back, stale)) {
+            Settings settings = server.listing().settings();
+            assertThat(settings.cap().bytesPerS()).isEqualTo(1_000);
+            assertThat(settings.leftOutPpm()).isEqualTo(7);
+            assertThat(settings.keys().epoch()).isOne();
+            assertThat(server.get().isRevoked(banned)).isTrue();
+            assertThat(server.listing().titles()).extracting(Title::name).containsExactly("film", "since");
+            assertThat(server.titleNamed("film").id()).isEqualTo(2);
+        }
+        eventually("it has its share", () -> back.originCapBytesPerS() == 1_000);
+    }
+
+    @Test
+    void aNameKeepsItsLaterEditionIfTheBackupsIsGone() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        Title channel = TestCluster.title(2, "channel");
+        control.load(List.of(
+                TestCluster.title(0, "purged"),
+                TestCluster.title(1, "kept"),
+                new Title(2, "channel", channel.tracks(), true, 0, 0)));
+        ControlBackup.save(control, backup);
+        for (String name : List.of("purged", "kept", "channel")) {
+            control.commit(TestCluster.title(control.allocateTitles(1), name));
+        }
+        control.discard(0);
+        inForce(control.listing().version());
+
+        cluster.restoreControl(backup);
+        inForce(control.listing().version());
+        assertThat(Stream.of("purged", "kept", "channel")
+                        .map(name -> server.titleNamed(name).id()))
+                .containsExactly(3, 1, 5);
+    }
+
+    @Test
+    void aServerThatCannotCheckItsCopyIsUnhealthyUntilItCan() throws Exception {
+        List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
+        cluster.follow(schedulers.getFirst()).close();
+        cluster.stopControl();
+        running.add(cluster.follow(schedulers.getFirst()));
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
+            Callable<String> problems = () -> admin.get(schedulers.getFirst(), "/status", ServerStatus.class)
+                    .problems()
+                    .toString();
+            assertThat(problems.call()).contains("may be old");
+            running.add(cluster.follow(schedulers.getLast()));
+            assertThat(problems.call()).contains("may be old");
+            cluster.startControl();
+            eventually("it is level", () -> !problems.call().contains("directory"));
+        }
     }
 
     private Listing farAhead(Settings settings) throws IOException {
