@@ -25,7 +25,7 @@ public final class Trust {
     }
 
     /** The accepted keys are oldest first. */
-    private record Ring(List<Numbered> accepted, Numbered inUse) {}
+    private record Ring(List<Numbered> accepted, Numbered inUse, List<Numbered> retired) {}
 
     private final Map<KeyKind, Ring> rings;
     private final List<Rotation> rotations;
@@ -43,7 +43,7 @@ public final class Trust {
         Map<KeyKind, Ring> rings = new EnumMap<>(KeyKind.class);
         keys.forEach((kind, key) -> {
             Numbered first = checked(kind, new Numbered(0, ENCODER.encodeToString(key)));
-            rings.put(kind, new Ring(List.of(first), first));
+            rings.put(kind, new Ring(List.of(first), first, List.of()));
         });
         return new Trust(rings, List.of(), cluster.toString());
     }
@@ -55,6 +55,10 @@ public final class Trust {
     /** Oldest first. */
     public List<Numbered> accepted(KeyKind kind) {
         return ring(kind).accepted;
+    }
+
+    public List<Numbered> retired(KeyKind kind) {
+        return ring(kind).retired;
     }
 
     public Numbered inUse(KeyKind kind) {
@@ -119,9 +123,16 @@ public final class Trust {
                                 appended(
                                         was.accepted,
                                         checked(kind, new Numbered(newest.number + 1, rotation.publicKey()))),
-                                was.inUse);
-                    case USE -> new Ring(was.accepted, newest);
-                    case RETIRE -> new Ring(List.of(was.inUse), was.inUse);
+                                was.inUse,
+                                was.retired);
+                    case USE -> new Ring(was.accepted, newest, was.retired);
+                    case RETIRE ->
+                        new Ring(
+                                List.of(was.inUse),
+                                was.inUse,
+                                Stream.concat(was.retired.stream(), was.accepted.stream())
+                                        .filter(key -> !key.equals(was.inUse))
+                                        .toList());
                 });
         return new Trust(next, appended(rotations, rotation), Sha256.hex(statement));
     }

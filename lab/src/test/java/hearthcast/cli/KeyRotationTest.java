@@ -22,14 +22,19 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.transfer.Segment;
 import hearthcast.directory.DirectorySync;
 import hearthcast.directory.HomeDirectory;
+import hearthcast.media.Location;
 import hearthcast.media.Signer;
+import hearthcast.origin.Link;
 import hearthcast.origin.OriginClient;
 import hearthcast.origin.OriginProcess;
 import hearthcast.process.Resources;
+import hearthcast.source.SourceAccess;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -111,6 +116,45 @@ class KeyRotationTest {
                 assertThat(home.verifier().isGenuine(SEGMENT, after)).isTrue();
             }
             assertThat(run("status").output()).contains("All servers are healthy");
+        }
+    }
+
+    @Test
+    void segmentsFromABackupThatARetiredKeySignedAreReportedAndSignedAgain() throws Exception {
+        try (Resources running = new Resources()) {
+            TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
+            ClusterDir dir = cluster.dir();
+            operator = dir.path();
+            Server origin = dir.spec().origins().getFirst();
+            Signer first = Signer.of(dir.manifestSigningKey());
+            Path segments = dir.dataDir(origin).resolve("segments");
+            OriginClient origins = running.add(OriginClient.open(dir));
+            try (var _ = OriginProcess.start(dir, origin, dir.dataDir(origin), OriginProcess.Hooks.NONE)) {
+                origins.put(List.of(first.sign(SEGMENT, new byte[1_000])));
+                Location source = new Location(URI.create("http://127.0.0.1:0/unread"), 0);
+                origins.link(
+                        0,
+                        SourceAccess.NONE,
+                        List.of(new Link(first.sign(SEGMENT + 1, new byte[9]).manifest(), source)));
+                cluster.control()
+                        .load(List.of(
+                                new Title(0, "film", List.of(new Track(8, 1_000, 1_000, 2, Track.NONE)), false, 0, 0)));
+                copy(segments, temp.resolve("backup"));
+                run("rotate-keys", "--manifest-key", "--force").output();
+                run("rotate-keys", "--manifest-key", "--retire", "--force").output();
+            }
+            copy(temp.resolve("backup"), segments);
+            running.add(OriginProcess.start(dir, origin, dir.dataDir(origin), OriginProcess.Hooks.NONE));
+            AdminClient admin = running.add(AdminClient.operator(dir));
+            Callable<List<String>> problems =
+                    () -> admin.get(origin, "/status", ServerStatus.class).problems();
+            eventually("it is noticed", () -> problems.call().toString().matches(".*2 missing.*retired key.*"));
+            assertThat(origins.manifests(0)).isEmpty();
+
+            run("rotate-keys", "--manifest-key", "--retire", "--force").output();
+            eventually("it is mended", () -> problems.call().isEmpty());
+            assertThat(origins.read(SEGMENT).content()).hasSize(1_000);
+            assertThat(origins.stock(0)).containsExactlyInAnyOrder(SEGMENT, SEGMENT + 1);
         }
     }
 

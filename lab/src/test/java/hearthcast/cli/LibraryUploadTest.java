@@ -43,6 +43,10 @@ class LibraryUploadTest {
         cluster.titles.remove("c");
         assertThat(run()).containsExactly("a unchanged", "b published", "broken failed", "c published");
         assertThat(cluster.text("b/b.ts")).isEqualTo("new");
+
+        cluster.discard(cluster.current("a").id());
+        assertThat(run()).containsExactly("a published", "b unchanged", "broken failed", "c unchanged");
+        assertThat(cluster.text("a/a.ts")).isEqualTo("old");
     }
 
     /** With the same date each time, as a reproducible build gives it. */

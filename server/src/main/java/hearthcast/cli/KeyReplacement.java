@@ -101,9 +101,11 @@ final class KeyReplacement {
                 + ", and copy that to every server.");
     }
 
+    /** Repeating it signs what has come back from a backup. */
     int retireManifestKeys() throws IOException {
         List<Server> origins = control.listing().settings().spec().origins();
-        if (trust().accepted(kind).getFirst().equals(trust().inUse(kind))) {
+        boolean acceptsEarlier = !trust().accepted(kind).getFirst().equals(trust().inUse(kind));
+        if (!acceptsEarlier && trust().retired(kind).isEmpty()) {
             throw new BadInput("there is no earlier manifest key to retire; run `rotate-keys --manifest-key` first");
         }
         List<Server> down = lacking(origins, _ -> true);
@@ -113,6 +115,9 @@ final class KeyReplacement {
         }
         awaitServers();
         signAgain(origins.stream().filter(origin -> !down.contains(origin)).toList());
+        if (!acceptsEarlier) {
+            return finish("What retired keys had signed is now signed with " + newFile() + ".");
+        }
         take(Rotation.Step.RETIRE, new byte[0]);
         return finish("Only " + newFile() + " is accepted. Boxes replace the copies that earlier keys signed.");
     }

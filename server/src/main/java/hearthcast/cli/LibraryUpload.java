@@ -66,7 +66,7 @@ final class LibraryUpload {
     private void add(String name, Edition edition) throws IOException {
         String stamp = edition.stamp();
         Title current = destination.current(name);
-        if (current != null && stamps.vouchesFor(current, stamp)) {
+        if (current != null && stamps.vouchesFor(current, stamp) && upload.isStored(edition, current.id())) {
             finish(new Result(name, current, true, null), edition.entries());
         } else {
             group.put(name, edition);

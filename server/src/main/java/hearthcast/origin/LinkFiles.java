@@ -97,6 +97,18 @@ final class LinkFiles {
         return keys;
     }
 
+    /** From gzip's own checksums, so that it reads no more than taking stock does. */
+    long digest(int title) throws IOException {
+        long digest = 0;
+        for (long block : blocks(title)) {
+            try (InputStream in = Files.newInputStream(path(block))) {
+                in.skipNBytes(Math.max(0, Files.size(path(block)) - Long.BYTES));
+                digest += Long.rotateLeft(maskOf(in.readNBytes(Long.BYTES)), (int) (block / Long.SIZE));
+            }
+        }
+        return digest;
+    }
+
     /** The first key of each file. */
     List<Long> blocks(int title) throws IOException {
         List<Long> blocks = new ArrayList<>();

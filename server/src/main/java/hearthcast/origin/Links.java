@@ -15,6 +15,9 @@ record Links(int title, Permit permit, List<Link> links) {
         }
     }
 
+    /** Enough to tell whether two origins' links of a title differ. */
+    record Summary(Permit permit, long digest) {}
+
     /** New values of headers, for those of these titles that read from the headers' hosts. */
     record NewHeaders(List<Integer> titles, List<SourceAccess.Header> headers) {}
 

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -202,6 +203,13 @@ public final class OriginClient implements AutoCloseable {
             }
         }
         return manifests;
+    }
+
+    /** The keys that the origins in reach hold of a title between them. */
+    public Set<Long> stock(int title) throws IOException {
+        return onEach("GET", OriginRoutes.STOCK + "?title=" + title, new byte[0]).stream()
+                .flatMap(json -> Arrays.stream(Json.MAPPER.readValue(json, Long[].class)))
+                .collect(Collectors.toSet());
     }
 
     /** The key of the newest segment on each of a title's tracks, by track. */

@@ -137,6 +137,9 @@ public final class OriginProcess implements AutoCloseable {
         directory.onChange(chores.repeat("bring the store up to date with the directory", this::sweep));
         if (served.equals(reads)) {
             startRepairs(chores, watch);
+            LinkRepair links = new LinkRepair(store, directory::listing, peers);
+            chores.repeat("compare links", links);
+            admin.health("links", links::problem);
         }
         decideLending();
         chores.repeat("decide whether to lend", this::decideLending);

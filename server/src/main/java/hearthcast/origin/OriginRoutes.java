@@ -93,6 +93,7 @@ final class OriginRoutes {
         admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
         admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
         admin.route("PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinks));
+        admin.route("GET", LINKS, Access.SERVER, small, on(routes, OriginRoutes::summary));
         admin.route("PUT", HEADERS, Access.ADMIN, small, on(routes, OriginRoutes::putHeaders));
         admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinkCopies));
         admin.route("POST", LINK_COPIES, Access.SERVER, small, on(routes, OriginRoutes::linkCopies));
@@ -142,8 +143,16 @@ final class OriginRoutes {
         }
         Links stored = store.publish(sent);
         uploading.touch(stored.title());
+        long unshared = peers.unshared();
         peers.share(LINK_COPIES, Json.MAPPER.writeValueAsBytes(stored), PATIENCE);
+        if (peers.unshared() != unshared) {
+            peers.onRelinked();
+        }
         return Reply.empty();
+    }
+
+    private Reply summary(Request request) throws IOException {
+        return Reply.json(store.summary(Arguments.title(request)));
     }
 
     private Reply putHeaders(Request request) throws IOException {
@@ -152,6 +161,7 @@ final class OriginRoutes {
         for (int title : sent.titles()) {
             if (store.replaceHeaders(title, sent.headers())) {
                 changed.add(title);
+                peers.onRelinked();
             }
         }
         return Reply.json(changed);
@@ -210,7 +220,7 @@ final class OriginRoutes {
     }
 
     private Reply manifests(Request request) throws IOException {
-        List<byte[]> manifests = store.manifests(Arguments.title(request));
+        List<byte[]> manifests = store.manifests(Arguments.title(request), request.optional("unsound") != null);
         return Reply.stream("application/octet-stream", out -> {
             for (byte[] signed : manifests) {
                 out.write(signed);
@@ -262,7 +272,7 @@ final class OriginRoutes {
     }
 
     private Reply standing() {
-        return Reply.json(new OriginWatch.Standing(repair.lacking(), peers.unshared()));
+        return Reply.json(new OriginWatch.Standing(repair.lacking(), peers.unshared(), peers.relinked()));
     }
 
     private static int term(Request request) {

@@ -18,15 +18,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,10 @@ final class OriginStore implements AutoCloseable {
     private static final Duration RECENT = Duration.ofMinutes(1);
 
     private final SegmentFiles files;
+
+    /** The same files, whoever signed them. */
+    private final SegmentFiles unverified;
+
     private final LinkFiles links;
 
     /** An empty file for each title that was purged. */
@@ -66,11 +73,15 @@ final class OriginStore implements AutoCloseable {
     /** Files that failed their check. They stay until they are replaced, since their other chunks may be the only ones. */
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
 
+    /** Titles with signatures that are not accepted, as after a key's retirement. They count as missing. */
+    private final Set<Integer> outdated = ConcurrentHashMap.newKeySet();
+
     /** By rendition, the sequence number below which a live track was trimmed, so that no repair undoes that. */
     private final Map<Integer, Integer> floors = new ConcurrentHashMap<>();
 
     OriginStore(Path folder, Verifier verifier, IntPredicate purgedByControl) throws IOException {
         this.files = new SegmentFiles(folder, verifier);
+        this.unverified = new SegmentFiles(folder, (signed, _) -> Manifest.parse(signed));
         this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
         this.terms = folder.resolve("terms");
@@ -147,7 +158,7 @@ final class OriginStore implements AutoCloseable {
     /** Stores links from another origin. Neither they nor their permit replace anything newer. */
     void put(Links sent) throws IOException {
         for (Link link : sent.links()) {
-            if (SegmentKey.title(link.key()) != sent.title() || verifier.verify(link.manifest(), link.key()) == null) {
+            if (SegmentKey.title(link.key()) != sent.title() || !isAccepted(link)) {
                 throw unsigned(link.key());
             }
         }
@@ -164,16 +175,30 @@ final class OriginStore implements AutoCloseable {
                 if (old != null && !Manifest.stateTheSame(old.manifest(), link.manifest())) {
                     throw taken(link.key());
                 }
-                if (old == null || link.stamp() >= old.stamp()) {
+                if (old == null || link.stamp() > old.stamp()) {
                     newer.add(link);
+                } else if (!isAccepted(old)) {
+                    newer.add(new Link(link.manifest(), old.location(), old.stamp()));
                 }
             }
-            if (sent.permit().stamp() > permit(sent.title()).stamp()) {
-                links.write(sent.title(), sent.permit());
-            }
+            takeNewer(sent.title(), sent.permit());
             links.write(newer);
         }
         refuseIfPurged(sent.title());
+    }
+
+    void takeNewer(int title, Links.Permit theirs) throws IOException {
+        synchronized (titleLock(title)) {
+            if (theirs.stamp() > permit(title).stamp()) {
+                links.write(title, theirs);
+            }
+        }
+    }
+
+    Links.Summary summary(int title) throws IOException {
+        synchronized (titleLock(title)) {
+            return new Links.Summary(permit(title), links.digest(title));
+        }
     }
 
     /** The links that it has for these keys of one title, if a key that is still accepted signed them. */
@@ -188,7 +213,7 @@ final class OriginStore implements AutoCloseable {
                             title,
                             permit,
                             links.read(own).values().stream()
-                                    .filter(link -> verifier.verify(link.manifest(), link.key()) != null)
+                                    .filter(this::isAccepted)
                                     .toList());
         }
     }
@@ -242,12 +267,30 @@ final class OriginStore implements AutoCloseable {
         return keys;
     }
 
-    /** The keys that this origin holds of a title, less those known to be damaged. */
+    /** The keys that this origin holds of a title, less those known to be damaged or outdated. */
     NavigableSet<Long> stock(int title) throws IOException {
         NavigableSet<Long> keys = files(title);
-        keys.addAll(linked(title));
+        NavigableSet<Long> linked = linked(title);
+        // Titles are signed again in order of key, so any that was left out or half done shows at one end.
+        if (outdated.contains(title)
+                || !refused(title, ends(keys), ends(linked)).isEmpty()) {
+            Set<Long> refused = refused(title, keys, linked);
+            keys.removeAll(refused);
+            linked.removeAll(refused);
+            if (refused.isEmpty()) {
+                outdated.remove(title);
+            } else {
+                outdated.add(title);
+            }
+        }
+        keys.addAll(linked);
         damaged(title).forEach(keys::remove);
         return keys;
+    }
+
+    /** As of each title's last {@link #stock}. */
+    Set<Integer> outdated() {
+        return Set.copyOf(outdated);
     }
 
     NavigableSet<Long> stock(int title, int track) throws IOException {
@@ -262,18 +305,19 @@ final class OriginStore implements AutoCloseable {
         return damaged.subSet(SegmentKey.of(title, 0, 0), true, last, true);
     }
 
-    /** The signed manifests of the title's stock. Their signatures are not checked. */
-    List<byte[]> manifests(int title) throws IOException {
+    /** The signed manifests of the title's stock, or also of what is damaged or outdated. */
+    List<byte[]> manifests(int title, boolean withUnsound) throws IOException {
+        Predicate<Long> isWanted = withUnsound ? _ -> true : stock(title)::contains;
         List<byte[]> manifests = new ArrayList<>();
         for (long key : files(title)) {
-            byte[] signed = damaged.contains(key) ? null : files.manifest(key);
+            byte[] signed = isWanted.test(key) ? files.manifest(key) : null;
             if (signed != null) {
                 manifests.add(signed);
             }
         }
-        if (!linked(title).isEmpty()) {
-            allLinks(title).forEach(link -> manifests.add(link.manifest()));
-        }
+        allLinks(title).stream()
+                .filter(link -> isWanted.test(link.key()))
+                .forEach(link -> manifests.add(link.manifest()));
         return manifests;
     }
 
@@ -284,11 +328,12 @@ final class OriginStore implements AutoCloseable {
             throw new BadInput("the manifest is not signed with this cluster's key");
         }
         synchronized (lock(claim.segment())) {
-            Segment stored = files.read(claim.segment());
+            Segment stored = unverified.read(claim.segment());
             if (stored != null
                     && Manifest.stateTheSame(stored.manifest(), signed)
                     && !Arrays.equals(stored.manifest(), signed)) {
                 files.write(claim.segment(), new Segment(signed, stored.content()));
+                damaged.remove(claim.segment());
             }
         }
         synchronized (titleLock(SegmentKey.title(claim.segment()))) {
@@ -362,6 +407,30 @@ final class OriginStore implements AutoCloseable {
             erase(title);
             throw new BadInput("title id " + title + " has been purged; publish again for a new id");
         }
+    }
+
+    private Set<Long> refused(int title, Collection<Long> inFiles, Collection<Long> inLinks) throws IOException {
+        Set<Long> refused = new TreeSet<>();
+        for (long key : inFiles) {
+            byte[] signed = files.manifest(key);
+            if (signed != null && verifier.verify(signed, key) == null) {
+                refused.add(key);
+            }
+        }
+        Collection<Link> stored;
+        synchronized (titleLock(title)) {
+            stored = links.read(inLinks).values();
+        }
+        stored.stream().filter(link -> !isAccepted(link)).forEach(link -> refused.add(link.key()));
+        return refused;
+    }
+
+    private boolean isAccepted(Link link) {
+        return verifier.verify(link.manifest(), link.key()) != null;
+    }
+
+    private static List<Long> ends(NavigableSet<Long> keys) {
+        return keys.isEmpty() ? List.of() : List.of(keys.first(), keys.last());
     }
 
     private void forEachFile(int title, int track, LongConsumer action) throws IOException {

@@ -36,8 +36,12 @@ final class OriginWatch implements AutoCloseable {
      *
      * @param lacking segments of the catalogue that it cannot supply
      * @param unshared changes whenever it takes an upload that some other origin did not get
+     * @param relinked changes whenever its links or headers change and some other origin's may not have
      */
-    record Standing(long lacking, long unshared) {}
+    record Standing(long lacking, long unshared, long relinked) {
+        /** What an origin of an earlier version has for {@code relinked}. */
+        static final long NOT_KEPT = 0;
+    }
 
     private final AdminClient http;
     private final Supplier<List<Server>> origins;

@@ -30,6 +30,8 @@ final class Peers {
     /** Starts anywhere, so that a restart is a change too. */
     private final AtomicLong unshared = new AtomicLong(new SecureRandom().nextInt());
 
+    private final AtomicLong relinked = new AtomicLong(new SecureRandom().nextLong(1, 1L << 52));
+
     Peers(OriginWatch watch) {
         this.watch = watch;
     }
@@ -52,6 +54,15 @@ final class Peers {
 
     long unshared() {
         return unshared.get();
+    }
+
+    long relinked() {
+        return relinked.get();
+    }
+
+    /** Has the others compare their links with this origin's. */
+    void onRelinked() {
+        relinked.incrementAndGet();
     }
 
     /**
@@ -87,6 +98,11 @@ final class Peers {
     Links links(Server peer, int title, List<Long> keys) throws IOException {
         String path = OriginRoutes.LINK_COPIES + "?title=" + title;
         return Json.MAPPER.readValue(watch.call(peer, "POST", path, Json.MAPPER.writeValueAsBytes(keys)), Links.class);
+    }
+
+    Links.Summary summary(Server peer, int title) throws IOException {
+        byte[] json = watch.call(peer, "GET", OriginRoutes.LINKS + "?title=" + title, new byte[0]);
+        return Json.MAPPER.readValue(json, Links.Summary.class);
     }
 
     static List<Segment> copies(OriginWatch watch, Server origin, List<Long> keys) throws IOException {

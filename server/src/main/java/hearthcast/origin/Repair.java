@@ -61,6 +61,7 @@ final class Repair {
     private Set<Integer> known = Set.of();
 
     private @Nullable Catalog followed;
+    private int followedRotations;
 
     /** {@link #catchUpLive} owns it. */
     private final Map<Server, Long> unsharedSeen = new HashMap<>();
@@ -97,6 +98,10 @@ final class Repair {
         String outlook = peers.reachable().isEmpty()
                 ? "no other origin is in reach"
                 : Objects.requireNonNullElse(obstacle, "fetching them from the other origins");
+        if (!listing.get().settings().rotations().isEmpty()
+                && store.outdated().stream().anyMatch(this::isCurrent)) {
+            outlook += "; some are signed with a retired key, which `rotate-keys --manifest-key --retire` mends";
+        }
         return "%,d missing or damaged in %,d titles; %s%s"
                 .formatted(lacking, lackingByTitle.size(), outlook, isFarBehind() ? "; taking no requests" : "");
     }
@@ -115,7 +120,11 @@ final class Repair {
     /** Checks the titles that are new in the catalogue, those of which the disk has nothing first. From one thread. */
     void follow() throws IOException {
         Catalog now = listing.get().catalog();
-        if (now.equals(followed)) {
+        int rotations = listing.get().settings().rotations().size();
+        if (rotations != followedRotations) {
+            // A key may have been retired.
+            known = Set.of();
+        } else if (now.equals(followed)) {
             return;
         }
         listedSegments =
@@ -130,6 +139,7 @@ final class Repair {
         }
         known = Set.copyOf(now.titles().stream().map(Title::id).toList());
         followed = now;
+        followedRotations = rotations;
     }
 
     /** One round over the titles that are due: live ones first, then the most popular. */

@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** Puts the manifest key's signature in place of earlier keys' on what an origin holds, so that those can be retired. */
+/**
+ * Puts the manifest key's signature in place of earlier keys' on what an origin holds, so that those can be retired. Keys
+ * that are retired already count too, since a backup brings their signatures back.
+ */
 public final class Resigning {
     /** The origin writes each segment again, so a call must stay short. */
     private static final int PER_CALL = 32;
@@ -31,7 +34,7 @@ public final class Resigning {
         Trust.Numbered inUse = trust.inUse(KeyKind.MANIFEST);
         this.client = client.withTimeout(TIMEOUT);
         signer = Signer.of(cluster.keys().signingKey(KeyKind.MANIFEST, inUse));
-        earlier = trust.accepted(KeyKind.MANIFEST).stream()
+        earlier = Stream.concat(trust.accepted(KeyKind.MANIFEST).stream(), trust.retired(KeyKind.MANIFEST).stream())
                 .filter(key -> !key.equals(inUse))
                 .map(key -> Verifier.of(key.bytes()))
                 .toList();
@@ -40,7 +43,7 @@ public final class Resigning {
     /** Signs only what an earlier key had signed, and returns how many manifests that was. */
     public int title(Server origin, int title) throws IOException {
         List<byte[]> fresh = Manifest.split(
-                        client.send(origin, "GET", OriginRoutes.MANIFESTS + "?title=" + title, new byte[0]))
+                        client.send(origin, "GET", OriginRoutes.MANIFESTS + "?unsound=1&title=" + title, new byte[0]))
                 .parallelStream()
                 .flatMap(signed -> Stream.ofNullable(Manifest.parse(signed))
                         .filter(claim -> earlier.stream().anyMatch(key -> key.verify(signed, claim.segment()) != null)))

@@ -451,6 +451,49 @@ class OriginsTest {
         }
     }
 
+    @Test
+    void anOriginThatMissedANewUrlAndTokenIsUnhealthyUntilItHasThemAndThenServesAlone() throws Exception {
+        Map<String, byte[]> files = new ConcurrentHashMap<>();
+        AtomicReference<String> token = new AtomicReference<>("first");
+        HttpServer store = store(files, token);
+        try {
+            URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
+            int id = cluster.control.begin("far", "", true);
+            long first = SegmentKey.of(id, 0, 0);
+            for (String place : List.of("old", "new")) {
+                List<Link> links = new ArrayList<>();
+                for (long key = first; key < first + 70; key++) {
+                    files.put("/" + place + key, content(key));
+                    links.add(new Link(cluster.sign(key).manifest(), new Location(base.resolve(place + key), 0)));
+                }
+                publisher.link(id, token(base, "first"), links);
+                if (place.equals("old")) {
+                    commit(id, "far", 70, false);
+                    cluster.awaitDirectory(1);
+                    eventually(
+                            "both hold the links",
+                            () -> Files.exists(cluster.data(1, "segments/" + id + "/links/0-1")));
+                    cluster.stop(1);
+                }
+            }
+            files.keySet().removeIf(path -> path.startsWith("/old"));
+            token.set("second");
+            publisher.replaceHeaders(
+                    cluster.origin(0), List.of(id), token(base, "second").headers());
+            cluster.stop(0);
+
+            cluster.start(1);
+            cluster.awaitProblem(1, "may be old: no other origin is in reach");
+            cluster.start(0);
+            cluster.awaitHealthy(1);
+            cluster.stop(0);
+            assertThat(cluster.play(first + 3)).isEqualTo(content(first + 3));
+            assertThat(cluster.play(first + 69)).isEqualTo(content(first + 69));
+        } finally {
+            store.stop(0);
+        }
+    }
+
     /** Serves whole files to whoever has the token. */
     private static HttpServer store(Map<String, byte[]> files, AtomicReference<String> token) throws IOException {
         HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -128,6 +129,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     @Override
     public Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
         return origins.persist(() -> hashes(title), trouble);
+    }
+
+    @Override
+    public Set<Long> stock(int title) throws IOException {
+        return origins.stock(title);
     }
 
     @Override

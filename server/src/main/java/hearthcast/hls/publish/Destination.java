@@ -9,6 +9,7 @@ import hearthcast.source.SourceAccess;
 import java.io.IOException;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -72,6 +73,11 @@ public interface Destination {
     /** The same, but it waits out a broken line. */
     default Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
         return hashes(title);
+    }
+
+    /** Just the keys of those segments. */
+    default Set<Long> stock(int title) throws IOException {
+        return hashes(title).keySet();
     }
 
     /** The key of the newest stored segment on each of a title's tracks, by track. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -114,6 +115,19 @@ public final class Upload {
         }
         destination.awaitPlayers();
         return results;
+    }
+
+    /** Whether the origins are known to hold every segment of the edition under this id. It reads none of them. */
+    public boolean isStored(Edition edition, int id) throws InterruptedIOException {
+        try {
+            Set<Long> stock = outage == null ? destination.stock(id) : Set.of();
+            return edition.parts().stream().allMatch(part -> stock.contains(key(id, part)));
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            outage = e;
+            return false;
+        }
     }
 
     private Result attempt(Edition edition, String name) throws InterruptedException {
