@@ -101,11 +101,6 @@ public final class Home implements Node, Viewer, Source {
     }
 
     @Override
-    public int advise(long segment) {
-        return fetcher.advise(segment);
-    }
-
-    @Override
     public int outlook(long segment) {
         return fetcher.outlook(segment);
     }

@@ -61,6 +61,13 @@ final class Segments {
      */
     Fetched fetch(long segment, Duration attempt, Duration patience, boolean startup, Memory.Share room)
             throws Unavailable, InterruptedException {
+        return fetch(segment, attempt, patience, startup, room, () -> {});
+    }
+
+    /** @param requested runs as soon as the viewer has each request */
+    Fetched fetch(
+            long segment, Duration attempt, Duration patience, boolean startup, Memory.Share room, Runnable requested)
+            throws Unavailable, InterruptedException {
         long startNs = System.nanoTime();
         if (isShortage()) {
             giveWay(segment, Collections.min(List.of(MOST_GIVING_WAY, patience.dividedBy(4))));
@@ -70,8 +77,11 @@ final class Segments {
         while (true) {
             Duration deadline = isShortage() ? LONG_ATTEMPT : Collections.min(List.of(left, attempt));
             try {
+                CompletableFuture<Fetched> begun = room.keepFor(start(segment, deadline, startup));
+                requested.run();
                 // A fetch that another request began may run on after this one's time is up.
-                Fetched fetched = await(room.keepFor(start(segment, deadline, startup)), left.plus(GRACE));
+                Fetched fetched = await(
+                        begun, patience.minusNanos(System.nanoTime() - startNs).plus(GRACE));
                 if (System.nanoTime() - startNs > attempt.toNanos()) {
                     onShortage();
                 }

@@ -10,7 +10,7 @@ import hearthcast.core.catalog.Track;
  * to 95% and climb to one at up to 85%, so the pace is just too slow for the rung above the advised one. No lower pace is used, because players also remember it,
  * and would be slower to climb back. Rungs count at their mean rates, the least that any player takes them for.
  */
-public final class HandOver {
+final class HandOver {
     /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */
     private static final double MOST_OF_PLAYING_TIME = 0.99;
 
@@ -25,21 +25,14 @@ public final class HandOver {
     private HandOver() {}
 
     /**
-     * How long after the request the last byte is due: 0 if no rung is above the advised one, and never past the deadline
-     * or the segment's playing time. A segment that a person is waiting for should not be paced at all.
+     * How long after the request the last byte is due: 0 if no rung is above the advised one.
      *
      * @param track the one that was asked for
      * @param advised the one for the next segment
+     * @param spareUs what the player's buffer can afford beyond the segment's playing time. It then steps down sooner,
+     *     and lives on its buffer while others need the supply.
      */
-    public static int delayUs(Title title, int track, int advised, int bytes, int deadlineUs) {
-        return delayUs(title, track, advised, bytes, deadlineUs, 0);
-    }
-
-    /**
-     * The same for a player whose buffer can afford more than the playing time. It then steps down sooner, and lives on
-     * its buffer while others need the supply.
-     */
-    public static int delayUs(Title title, int track, int advised, int bytes, int deadlineUs, long spareUs) {
+    static int delayUs(Title title, int track, int advised, int bytes, long spareUs) {
         int above = above(title, advised);
         if (above == Track.NONE) {
             return 0;
@@ -49,14 +42,14 @@ public final class HandOver {
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
         double mostUs = MOST_OF_PLAYING_TIME * playingUs + Math.min((double) spareUs, playingUs);
-        return (int) Math.max(0, Math.min(pacedUs, Math.min(mostUs, deadlineUs)));
+        return (int) Math.max(0, Math.min(pacedUs, mostUs));
     }
 
     /**
      * The least time for a player that averages its throughput over time, and has a short buffer. Having measured a
      * gigabit, it would need more time to believe in a shortage than its buffer and the segments in hand last.
      */
-    public static int briskUs(int topKbps, int bytes) {
+    static int briskUs(int topKbps, int bytes) {
         return (int) Math.min(Integer.MAX_VALUE, bytes * 8_000L / BRISK_TIMES_TOP / Math.max(1, topKbps));
     }
 

@@ -59,13 +59,6 @@ public final class Fetcher implements Viewer {
     }
 
     @Override
-    public int advise(long segment) {
-        Title title = title(segment);
-        int top = SegmentKey.track(segment);
-        return title == null ? top : stream(title, top, Purpose.PLAY, -1).advise(SegmentKey.sequence(segment), top);
-    }
-
-    @Override
     public int outlook(long segment) {
         Title title = title(segment);
         int top = SegmentKey.track(segment);

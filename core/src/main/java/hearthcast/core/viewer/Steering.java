@@ -9,14 +9,12 @@ import java.util.Objects;
  * has a rung of its own in mind.
  */
 final class Steering {
-    /** A player that has ignored the advice so many times in a row is taken to have chosen. */
+    /** A player that has insisted on one rung so many times in a row is taken to have chosen. */
     private static final int STUBBORN = 2;
 
     private final Downlink downlink;
     private int ceiling;
     private int limit = Track.NONE;
-    private int advisedSequence = -1;
-    private int advisedTrack;
     private int deviations;
     private long allowedUs = Integer.MAX_VALUE;
 
@@ -30,29 +28,13 @@ final class Steering {
         return ceiling;
     }
 
-    boolean hasAdvised() {
-        return advisedSequence >= 0;
-    }
-
     boolean isStubborn() {
         return deviations >= STUBBORN;
     }
 
-    /** The track that the player has been told for this segment, or {@link Track#NONE}. */
-    int advised(int sequence) {
-        return sequence == advisedSequence && !isStubborn() ? advisedTrack : Track.NONE;
-    }
-
-    void onRequest(int sequence, int track, boolean mayDowngrade) {
-        boolean follows = sequence == advisedSequence && track == advisedTrack;
-        deviations = follows || mayDowngrade ? 0 : track == ceiling ? deviations + 1 : 1;
-        ceiling = follows ? ceiling : track;
-    }
-
-    void onAdvice(int sequence, int top, int track) {
-        advisedSequence = sequence;
-        advisedTrack = track;
-        ceiling = deviations == 0 ? top : ceiling;
+    void onRequest(int track, boolean mayDowngrade) {
+        deviations = mayDowngrade ? 0 : track == ceiling ? deviations + 1 : 1;
+        ceiling = track;
     }
 
     /** Nothing is read ahead, so each segment has to come within the time that its request allows. */

@@ -109,9 +109,9 @@ final class Stream {
     void request(int sequence, int track, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
         long now = home.nowUs();
         home.downlink().restraint().onRequest(now);
-        steering.onRequest(sequence, track, mayDowngrade);
+        steering.onRequest(track, mayDowngrade);
         steering.allow(segmentsAhead() == 0 ? timeUs : Integer.MAX_VALUE);
-        sequential = sequence == position + 1 || mayDowngrade || steering.hasAdvised();
+        sequential = sequence == position + 1 || mayDowngrade;
         position = sequence;
         positionUs = now;
         released = false;
@@ -135,13 +135,7 @@ final class Stream {
         hurried = startup ? fetch : hurried;
         for (Fetch other : List.copyOf(fetches)) {
             boolean inWindow = other.sequence > sequence && other.sequence <= sequence + segmentsAhead();
-            if (other.requester != null
-                    && other.sequence == sequence
-                    && other.track() != fetch.track()
-                    && steering.hasAdvised()) {
-                // A player that asks again on another rung has given the first one up.
-                other.timing.limit(0, now);
-            } else if (other.requester == null && (!inWindow || (steering.isStubborn() && other.track() != track))) {
+            if (other.requester == null && (!inWindow || (steering.isStubborn() && other.track() != track))) {
                 drop(other);
             }
         }
@@ -175,20 +169,6 @@ final class Stream {
     int outlook(int top) {
         boolean starved = fetches.reversed().stream().limit(2).anyMatch(fetch -> fetch.starved);
         return starved ? title.lowest(top) : steering.sustainable(title, top);
-    }
-
-    int advise(int sequence, int top) {
-        int track = steering.sustainable(title, top);
-        Fetch fetch = ahead(sequence);
-        if (fetch != null && !steering.isStubborn() && title.isWithin(fetch.track(), top)) {
-            if (!fetch.pinned && fetch.missing(home.nowUs()) != 0 && title.isWithin(track, fetch.track())) {
-                fetch.switchTo(track);
-            }
-            fetch.pinned = true;
-            track = fetch.track();
-        }
-        steering.onAdvice(sequence, top, track);
-        return track;
     }
 
     /** Returns whether the stream is still needed. */
@@ -350,13 +330,10 @@ final class Stream {
                 || !fetches.stream().allMatch(Fetch::isComplete)) {
             return next;
         }
-        int advised = steering.advised(next);
-        Fetch fetch = advised != Track.NONE
-                ? begin(next, advised, advised)
-                : steering.isStubborn()
-                        ? begin(next, steering.ceiling(), steering.ceiling())
-                        : begin(next, bookedTrack(next, wished), wished);
-        fetch.pinned = advised != Track.NONE || steering.isStubborn();
+        Fetch fetch = steering.isStubborn()
+                ? begin(next, steering.ceiling(), steering.ceiling())
+                : begin(next, bookedTrack(next, wished), wished);
+        fetch.pinned = steering.isStubborn();
         pace(fetch, nowUs);
         return next + 1;
     }

@@ -17,17 +17,11 @@ public interface Viewer {
     default void readAhead(int durationUs) {}
 
     /**
-     * Chooses the track to ask for a coming segment on, and prepares that one.
+     * The track, at or below this segment's, that a player should ask for it on. {@link hearthcast.core.gateway.Guide}
+     * asks this of the next segment just after each request, and may ask again. The viewer may prepare what it names,
+     * but a real player takes several segments to follow, or never does.
      *
      * @param segment on the highest track that the player could take
-     */
-    default int advise(long segment) {
-        return SegmentKey.track(segment);
-    }
-
-    /**
-     * The track, at or below this segment's, that supply can sustain now, whatever is held. It changes nothing. A real
-     * player needs several segments' notice to step down, so the gateway paces by this before {@link #advise} falls.
      */
     default int outlook(long segment) {
         return SegmentKey.track(segment);

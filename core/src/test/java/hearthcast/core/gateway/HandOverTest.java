@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,6 @@ class HandOverTest {
     private static final int MIDDLE = 1;
     private static final int LOWEST = 2;
     private static final int SOUND = 3;
-    private static final int LONG_US = 8_000_000;
     private static final Title FILM = new Title(
             0,
             "film",
@@ -23,33 +23,45 @@ class HandOverTest {
 
     @Test
     void nothingWaitsWhileTheTopIsAdvised() {
-        assertThat(delayUs(TOP, TOP, LONG_US)).isZero();
-        assertThat(delayUs(LOWEST, TOP, LONG_US)).isZero();
-        assertThat(delayUs(SOUND, SOUND, LONG_US)).isZero();
+        assertThat(delayUs(TOP, TOP)).isZero();
+        assertThat(delayUs(LOWEST, TOP)).isZero();
+        assertThat(delayUs(SOUND, SOUND)).isZero();
     }
 
     @Test
     void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOne() {
-        assertThat(delayUs(LOWEST, LOWEST, LONG_US)).isBetween(1_701_000, 1_800_000);
-        assertThat(delayUs(LOWEST, MIDDLE, LONG_US)).isBetween(851_000, 900_000);
+        assertThat(delayUs(LOWEST, LOWEST)).isBetween(1_701_000, 1_800_000);
+        assertThat(delayUs(LOWEST, MIDDLE)).isBetween(851_000, 900_000);
     }
 
     @Test
-    void theLastByteComesWithinThePlayingTimeAndTheDeadline() {
-        assertThat(delayUs(TOP, LOWEST, LONG_US)).isBetween(3_800_000, 3_999_999);
-        assertThat(delayUs(TOP, LOWEST, 1_500_000)).isEqualTo(1_500_000);
+    void theLastByteComesWithinThePlayingTime() {
+        assertThat(delayUs(TOP, LOWEST)).isBetween(3_800_000, 3_999_999);
     }
 
     @Test
     void aLongBufferIsSpentAtUpToTwiceThePlayingTime() {
-        assertThat(HandOver.delayUs(FILM, TOP, LOWEST, 2_000_000, LONG_US, 1_000_000))
-                .isBetween(4_800_000, 5_000_000);
-        assertThat(HandOver.delayUs(FILM, TOP, LOWEST, 4_000_000, 60_000_000, 60_000_000))
-                .isBetween(7_800_000, 8_000_000);
+        assertThat(HandOver.delayUs(FILM, TOP, LOWEST, 2_000_000, 1_000_000)).isBetween(4_800_000, 5_000_000);
+        assertThat(HandOver.delayUs(FILM, TOP, LOWEST, 4_000_000, 60_000_000)).isBetween(7_800_000, 8_000_000);
     }
 
-    private static int delayUs(int track, int advised, int deadlineUs) {
-        return HandOver.delayUs(FILM, track, advised, FILM.tracks().get(track).segmentBytes(), deadlineUs);
+    @Test
+    void aWarningOutlastsAFlickerOnlyForAPlayerStillOnTheTopRung() {
+        for (int track : new int[] {TOP, MIDDLE}) {
+            long[] nowUs = {0};
+            Guide guide = new Guide(TOP, _ -> nowUs[0] == 0 ? LOWEST : TOP, () -> nowUs[0]);
+            List<Integer> advice = new ArrayList<>();
+            for (int sequence = 0; sequence < 3; sequence++, nowUs[0] += 4_000_000) {
+                assertThat(guide.moveTo(FILM, sequence)).isEqualTo(sequence == 0);
+                guide.onRequested(FILM, track, sequence);
+                advice.add(guide.advised());
+            }
+            assertThat(advice).containsExactly(LOWEST, track == TOP ? LOWEST : TOP, TOP);
+        }
+    }
+
+    private static int delayUs(int track, int advised) {
+        return HandOver.delayUs(FILM, track, advised, FILM.tracks().get(track).segmentBytes(), 0);
     }
 
     private static Track track(int kbps, int lower) {

@@ -41,6 +41,8 @@ public final class Player implements Node, Viewer {
     /** The last request, on the top rung. */
     private long asked = -1;
 
+    private long promised = -1;
+    private int promisedTrack;
     private long askedDueUs;
     private boolean starting;
     /** About how many segments the next failure keeps it on the lowest rung. */
@@ -65,14 +67,23 @@ public final class Player implements Node, Viewer {
         return (long) ahead.stream().mapToDouble(Download::heldBytes).sum();
     }
 
+    /** Its first word on the next segment is a promise, and stands. */
     @Override
-    public int advise(long segment) {
+    public int outlook(long segment) {
         if (!around.knows(segment)) {
             return SegmentKey.track(segment);
         }
         if (segment != asked + 1) {
             return SegmentKey.track(around.isLive(segment) || isWary() ? around.lowest(segment) : segment);
         }
+        if (segment != promised) {
+            promised = segment;
+            promisedTrack = promise(segment);
+        }
+        return promisedTrack;
+    }
+
+    private int promise(long segment) {
         Download top = readAhead(segment);
         long chosen = expects(segment, top) ? segment : around.lowest(segment);
         if (top != null && chosen == segment) {

@@ -3,7 +3,7 @@ package hearthcast.harness.world;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.core.gateway.HandOver;
+import hearthcast.core.gateway.Guide;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transport;
 import hearthcast.core.viewer.Refusal;
@@ -13,6 +13,7 @@ import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.Recorder;
 import hearthcast.harness.record.Timing;
 import hearthcast.harness.scenario.Scenario;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Plays the person in one home: makes each request when it is due, and records how it ended. */
@@ -46,8 +47,8 @@ public final class ViewerDriver {
     private final int home;
     private final int region;
     private @Nullable Viewer known;
-    /** The track advised for the request that is due next. */
-    private int advised = Track.NONE;
+    /** The gateway's steering, for the title that an HLS viewer is in. */
+    private @Nullable Guide guide;
 
     public ViewerDriver(World world, int home, Recorder recorder, Stage stage) {
         this.world = world;
@@ -80,16 +81,14 @@ public final class ViewerDriver {
         long top = viewing.segment();
         if (!viewer.equals(known)) {
             known = viewer;
-            advised = Track.NONE;
+            guide = null;
             viewer.readAhead(world.scenario().viewers().readAheadUs());
         }
         meter.onAsk(top, viewing.dueUs());
-        boolean hls = world.scenario().viewers().player() == Scenario.Player.HLS;
-        long segment = hls
-                ? SegmentKey.onTrack(top, advised == Track.NONE || viewing.startup() ? viewer.advise(top) : advised)
-                : top;
-        Request request = new Request(segment, hls);
-        boolean follows = viewing.hasSuccessor();
+        Request request = world.scenario().viewers().player() == Scenario.Player.HLS
+                ? steered(viewer, top)
+                : new Request(top, viewing.startup(), null);
+        long segment = request.asked;
         long deadlineUs = request.dueUs + allowedUs();
         recorder.ask(
                 request.number,
@@ -101,18 +100,23 @@ public final class ViewerDriver {
                 request.dueUs,
                 deadlineUs);
         advance();
-        viewer.request(
-                segment, Math.clamp(deadlineUs - request.askedUs, 0, allowedUs()), request.startup, !hls, request);
-        if (hls) {
-            // The player does not know that it is about to change title.
-            advised = follows ? viewer.advise(top + 1) : Track.NONE;
-            request.onAdvice(follows ? Math.max(advised, viewer.outlook(top + 1)) : 0);
+        request.make(viewer, Math.clamp(deadlineUs - request.askedUs, 0, allowedUs()));
+    }
+
+    private Request steered(Viewer viewer, long top) {
+        if (guide == null || viewing.startup()) {
+            guide = new Guide(SegmentKey.track(top), viewer::outlook, stage::nowUs);
         }
+        boolean isAwaited = guide.moveTo(title(top, viewing.dueUs()), SegmentKey.sequence(top));
+        return new Request(SegmentKey.onTrack(top, guide.advised()), isAwaited, guide);
+    }
+
+    private Title title(long segment, long atUs) {
+        return Objects.requireNonNull(world.programme().catalogAt(atUs).title(SegmentKey.title(segment)));
     }
 
     /** Passes over the request that is due, because the viewer is not running. */
     public void skip() {
-        advised = Track.NONE;
         advance();
     }
 
@@ -140,32 +144,44 @@ public final class ViewerDriver {
         private final boolean startup = viewing.startup();
         private final long askedUs = stage.nowUs();
         private final long asked;
-        private final boolean hls;
-        /** The track advised for the following segment, which sets the pace of handing this one over. */
-        private int nextTrack = Track.NONE;
+        private final boolean isAwaited;
+        /** Null for a library viewer. */
+        private final @Nullable Guide guide;
 
-        private @Nullable Runnable awaitingAdvice;
+        private boolean isMade;
+        private @Nullable Runnable playedAtOnce;
 
-        Request(long asked, boolean hls) {
+        Request(long asked, boolean isAwaited, @Nullable Guide guide) {
             this.asked = asked;
-            this.hls = hls;
+            this.isAwaited = isAwaited;
+            this.guide = guide;
+        }
+
+        void make(Viewer viewer, int timeUs) {
+            viewer.request(asked, timeUs, isAwaited, guide == null, this);
+            if (guide != null) {
+                guide.onRequested(title(asked, dueUs), SegmentKey.track(asked), SegmentKey.sequence(asked));
+            }
+            isMade = true;
+            if (playedAtOnce != null) {
+                playedAtOnce.run();
+            }
         }
 
         @Override
         public void onPlayed(long segment, Segment content, int centralBytes) {
-            if (segment != (hls ? asked : SegmentKey.onTrack(asked, SegmentKey.track(segment)))) {
+            if (segment != (guide != null ? asked : SegmentKey.onTrack(asked, SegmentKey.track(segment)))) {
                 throw new IllegalStateException(
                         "asked for " + SegmentKey.format(asked) + " and got " + SegmentKey.format(segment));
             }
-            if (hls && nextTrack == Track.NONE) {
-                awaitingAdvice = () -> onPlayed(segment, content, centralBytes);
-                return;
-            }
-            long handOverUs = askedUs + (hls ? paceUs() : 0);
-            if (handOverUs > stage.nowUs()) {
-                stage.urgentlyAt(handOverUs, () -> handOver(segment, content, centralBytes));
+            Guide pacer = guide;
+            Runnable lastByte = () -> handOver(segment, content, centralBytes);
+            if (pacer == null || isAwaited) {
+                lastByte.run();
+            } else if (isMade) {
+                pace(pacer, lastByte);
             } else {
-                handOver(segment, content, centralBytes);
+                playedAtOnce = () -> pace(pacer, lastByte);
             }
         }
 
@@ -175,24 +191,22 @@ public final class ViewerDriver {
             end(allowedUs());
         }
 
-        void onAdvice(int track) {
-            nextTrack = track;
-            if (awaitingAdvice != null) {
-                awaitingAdvice.run();
+        private void pace(Guide pacer, Runnable lastByte) {
+            Guide.Pace pace = pacer.pace(
+                    title(asked, dueUs),
+                    SegmentKey.track(asked),
+                    SegmentKey.sequence(asked),
+                    track(asked).segmentBytes(),
+                    false);
+            long atUs = Math.min(askedUs + pace.timeUs(), dueUs + allowedUs() - HAND_OVER_MARGIN_US);
+            long reviewUs = stage.nowUs() + Guide.REVIEW_US;
+            if (atUs <= stage.nowUs()) {
+                lastByte.run();
+            } else if (atUs <= reviewUs) {
+                stage.urgentlyAt(atUs, lastByte);
+            } else {
+                stage.urgentlyAt(reviewUs, () -> pace(pacer, lastByte));
             }
-        }
-
-        private long paceUs() {
-            Title title = world.programme().catalogAt(dueUs).title(SegmentKey.title(asked));
-            int leftUs = (int) (dueUs + allowedUs() - HAND_OVER_MARGIN_US - askedUs);
-            return startup || title == null
-                    ? 0
-                    : HandOver.delayUs(
-                            title,
-                            SegmentKey.track(asked),
-                            nextTrack,
-                            track(asked).segmentBytes(),
-                            leftUs);
         }
 
         private void handOver(long segment, Segment content, int centralBytes) {

@@ -49,7 +49,7 @@ class ViewerDriverTest {
             }
 
             @Override
-            public int advise(long segment) {
+            public int outlook(long segment) {
                 return tracks.size() == 3 || tracks.size() == 4 ? 1 : 0;
             }
         });
@@ -57,6 +57,30 @@ class ViewerDriverTest {
         assertThat(tracks).containsExactly(0, 0, 0, 1, 1, 0, 0, 0, 0, 0);
         assertThat(waitsUs.stream().map(Long::signum)).startsWith(0, 0, 1, 1, 0);
         assertThat(report.score().downgraded(0, 100)).isEqualTo(2);
+    }
+
+    @Test
+    void anHlsViewerMakesTheGatewaysCallsAndIsNeverPacedPastItsDeadline() {
+        List<String> calls = new ArrayList<>();
+        List<Long> asked = new ArrayList<>();
+        Report report = run("player = \"hls\"", _ -> new Viewer() {
+            @Override
+            public void request(long segment, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
+                calls.add((startup ? "start " : "request ") + (SegmentKey.sequence(segment) - asked.getFirst()));
+                play(segment, requester);
+            }
+
+            @Override
+            public int outlook(long segment) {
+                asked.add((long) SegmentKey.sequence(segment));
+                calls.add("outlook " + (asked.getLast() - asked.getFirst()));
+                return asked.size() < 5 ? 0 : 1;
+            }
+        });
+
+        assertThat(calls).startsWith("outlook 0", "start 0", "outlook 1", "request 1", "outlook 2", "request 2");
+        assertThat(waitsUs.get(3)).isEqualTo(3_900_000);
+        assertThat(report.score().downgraded(0, 100)).isEqualTo(6);
     }
 
     @Test
