@@ -198,6 +198,13 @@ final class Evidence {
         cap.judge(Long.MAX_VALUE, Math.max(1, CapRule.SECOND_US - (severalOrigins ? 2 * clockErrorUs : 0)));
         long leases = slots.all().stream().mapToLong(SlotRule::leases).sum();
         checkTotals(leases);
+        long excess = total.total(Measure.UPLOADS_OVER_SLOTS);
+        if (excess > 0) {
+            findings.add(
+                    Promise.SLOTS,
+                    Findings.WHOLE_RUN,
+                    () -> excess + " uploads began to move on a box with no slot free");
+        }
         Context context = new Context(
                 regions.names(),
                 List.copyOf(events),

@@ -132,7 +132,9 @@ public final class Fleet {
         World world = rig.world();
         Int2ObjectHashMap<TokenCache> disks = new Int2ObjectHashMap<>();
         Catalog onDemand = world.programme().onDemand();
-        homes.filter(home -> home < world.boxes()).forEach(box -> disks.put(box, new TokenCache(onDemand)));
+        homes.filter(home -> home < world.boxes())
+                .forEach(box ->
+                        disks.put(box, new TokenCache(onDemand, world.offer(box).cacheBytes())));
         for (int region :
                 disks.keySet().stream().mapToInt(world::region).distinct().toArray()) {
             Region shards = rig.cluster().spec().topology(true).regions().get(region);

@@ -87,6 +87,7 @@ final class FleetBox {
     private Session powerOn() {
         if (session == null) {
             UptimeHistory past = Objects.requireNonNull(history);
+            disk.onFull(() -> lane.count(Measure.COPIES_OVER_CACHE, region(), 1));
             session = lane.begin(
                     home, new Home.Box(lane.world().offer(home), disk, past, receipts), UnaryOperator.identity());
             session.serveFrom(new Store());

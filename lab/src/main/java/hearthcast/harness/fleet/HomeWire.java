@@ -8,13 +8,15 @@ import hearthcast.harness.world.Attachment;
 import hearthcast.harness.world.World;
 import hearthcast.net.DatagramSocket;
 import hearthcast.net.Sender;
+import hearthcast.net.peer.PeerPath;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The network as one home meets it: its routers, which act on every packet, and distance, loss and partitions. It
- * outlasts the home's sessions. A packet between two homes is delayed and lost by its sender's wire alone.
+ * outlasts the home's sessions. A packet between two homes is delayed and lost by its sender's wire alone. Jitter
+ * acts on a transfer's start, in {@link ShapedCall}, and not on each of its packets.
  */
 final class HomeWire implements Sender {
     private final Lane lane;
@@ -88,7 +90,8 @@ final class HomeWire implements Sender {
             post(
                     overlay.socketOf(to),
                     Overlay.wrap(datagram, length, from, to),
-                    paths.peerDelayUs(region, world.region(other)));
+                    paths.peerDelayUs(region, world.region(other))
+                            + (PeerPath.isPacket(datagram, length) ? 0 : paths.jitterUs()));
         }
     }
 

@@ -9,6 +9,7 @@ import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.ledger.Submitter;
 import hearthcast.core.transfer.Transport;
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.rig.DelayLine;
 import hearthcast.harness.rig.DriftingEnv;
 import hearthcast.harness.world.BoxLife;
@@ -23,6 +24,7 @@ import hearthcast.net.OriginDialer;
 import hearthcast.net.Rate;
 import hearthcast.net.peer.PeerPath;
 import hearthcast.net.peer.Supply;
+import hearthcast.net.seal.Packet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -55,6 +57,7 @@ final class Session implements Node {
     private final PeerPath path;
     private @Nullable OriginDialer origins;
     private int originsRebinds;
+    private @Nullable MovingUploads moving;
     private boolean frozen;
     private boolean over;
 
@@ -90,6 +93,8 @@ final class Session implements Node {
 
     /** Lets a box upload from this store. */
     void serveFrom(SegmentStore store) {
+        moving = new MovingUploads(
+                lane.world().offer(home).slots(), () -> lane.count(Measure.UPLOADS_OVER_SLOTS, region, 1));
         FaultyUploads uploads = new FaultyUploads(this, store);
         path.serve(new Supply(uploads, uploads, uplink, lane.world().shrink()), lane.loop());
     }
@@ -193,7 +198,11 @@ final class Session implements Node {
     }
 
     private void deliver(DirectBuffer datagram, int length, long from) {
-        (PeerPath.isPacket(datagram, length) ? path : core).onDatagram(datagram, length, from);
+        boolean isPacket = PeerPath.isPacket(datagram, length);
+        if (isPacket && moving != null && Packet.kindOf(datagram).isFromHolder()) {
+            moving.onHolderHeard(Packet.transferOf(datagram));
+        }
+        (isPacket ? path : core).onDatagram(datagram, length, from);
     }
 
     private void wakePath() {
@@ -202,6 +211,9 @@ final class Session implements Node {
 
     private void sendPacket(long to, DirectBuffer packet, int length) {
         if (!frozen && !over) {
+            if (moving != null && Packet.kindOf(packet).isData()) {
+                moving.onDataSent(Packet.transferOf(packet));
+            }
             wire.send(to, packet, length);
         }
     }

@@ -51,10 +51,13 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         }
         Dialer dialer = isCentral ? session.origins() : session.peers();
         Runnable connect = () -> connect(path -> dialer.dial(address, ticket, first, end, path));
+        long jitterUs = lane.paths().jitterUs();
         if (isCentral) {
             long handshakeUs =
                     session.origins().keeps(address) ? 0 : rttUs + (lane.paths().loses() ? LOST_SYN_US : 0);
-            lane.timers().after(handshakeUs + rttUs, () -> inTurn(connect));
+            lane.timers().after(jitterUs + handshakeUs + rttUs, () -> inTurn(connect));
+        } else if (jitterUs > 0) {
+            lane.timers().after(jitterUs, () -> inTurn(connect));
         } else {
             connect.run();
         }

@@ -1,6 +1,8 @@
 package hearthcast.harness.record;
 
-/** Something that is added up by second and region for the report. No promise rests on these. */
+import java.util.List;
+
+/** Something that is added up by second and region for the report. */
 public enum Measure {
     PLAYED_BYTES,
     /** The part of the bytes played that came from the origin. */
@@ -22,7 +24,15 @@ public enum Measure {
     /** Transfers that a viewer began beyond what it may read ahead. None is served. */
     FETCHES_NOT_ALLOWED,
     /** Uploads that a source took on without having the chunks. None is served. */
-    UPLOADS_NOT_HELD;
+    UPLOADS_NOT_HELD,
+    /** Segments that a box put beyond its class's cache. None is stored. */
+    COPIES_OVER_CACHE,
+    /** Uploads that began to move while as many as the box has slots were moving. Each breaks promise 3. */
+    UPLOADS_OVER_SLOTS;
+
+    /** What a sound core never does. */
+    public static final List<Measure> BREACHES =
+            List.of(FETCHES_NOT_ALLOWED, UPLOADS_NOT_HELD, COPIES_OVER_CACHE, UPLOADS_OVER_SLOTS);
 
     public boolean isBytes() {
         return ordinal() <= COPIED_BYTES.ordinal();

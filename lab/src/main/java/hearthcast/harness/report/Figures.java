@@ -7,7 +7,6 @@ import hearthcast.harness.record.Timing;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
@@ -99,8 +98,8 @@ final class Figures {
         json.put("peak_asks_per_request", requests == 0 ? null : ratio(peakAsks(), 1));
         long datagrams = measured(Measure.SCHEDULER_DATAGRAMS);
         json.put("scheduler_datagrams_per_request", ratio((double) datagrams, datagrams == 0 ? 0 : requests));
-        for (Measure count :
-                List.of(Measure.SCHEDULER_DATAGRAMS_DROPPED, Measure.FETCHES_NOT_ALLOWED, Measure.UPLOADS_NOT_HELD)) {
+        json.put(Kind.word(Measure.SCHEDULER_DATAGRAMS_DROPPED), score.total(Measure.SCHEDULER_DATAGRAMS_DROPPED));
+        for (Measure count : Measure.BREACHES) {
             json.put(Kind.word(count), score.total(count));
         }
     }

@@ -68,7 +68,7 @@ public final class Report {
         List<String> lines = new ArrayList<>(violations());
         context.notApplied().forEach(text -> lines.add("not applied: " + text));
         context.filesCutShort().forEach(name -> lines.add("cut short: " + name));
-        for (Measure breach : List.of(Measure.FETCHES_NOT_ALLOWED, Measure.UPLOADS_NOT_HELD)) {
+        for (Measure breach : Measure.BREACHES) {
             if (score.total(breach) > 0) {
                 lines.add(Kind.word(breach).replace('_', ' ') + ": " + score.total(breach));
             }

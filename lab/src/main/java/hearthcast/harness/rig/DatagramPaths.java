@@ -48,11 +48,16 @@ public final class DatagramPaths {
         return ((long) network.peerRttUs() + (region == other ? 0 : network.crossRegionRttUs())) / 2;
     }
 
-    /** One way between that server and a node in {@code region}. */
+    /** One way between that server and a node in {@code region}, with a fresh draw of jitter. */
     public long delayUs(int region, long server) {
         long other = regionOf.get(server);
         boolean crosses = region >= 0 && other >= 0 && other != region;
-        return ((long) network.schedulerRttUs() + (crosses ? network.crossRegionRttUs() : 0)) / 2;
+        return ((long) network.schedulerRttUs() + (crosses ? network.crossRegionRttUs() : 0)) / 2 + jitterUs();
+    }
+
+    /** A fresh draw, for one datagram or one transfer's start. */
+    public long jitterUs() {
+        return network.drawJitterUs(ThreadLocalRandom.current());
     }
 
     /** A fresh draw. */

@@ -2,6 +2,7 @@ package hearthcast.harness.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** A checked scenario file. */
 public record Scenario(
@@ -108,11 +109,17 @@ public record Scenario(
             int peerRttUs,
             int schedulerRttUs,
             int crossRegionRttUs,
+            int jitterUs,
             long crossRegionBytesPerS,
             double loss,
             double unreachableShare,
             double clockDriftPpm,
-            Routers routers) {}
+            Routers routers) {
+        /** Draws the further delay of one datagram, or of one transfer's start. */
+        public long drawJitterUs(RandomGenerator random) {
+            return jitterUs == 0 ? 0 : (long) (-jitterUs * StrictMath.log1p(-random.nextDouble()));
+        }
+    }
 
     /**
      * One {@code [[region]]}.

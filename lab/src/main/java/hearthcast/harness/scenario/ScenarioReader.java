@@ -116,11 +116,12 @@ final class ScenarioReader {
 
     private static Network network(Table table) {
         table.allowing("peer_rtt_ms scheduler_rtt_ms cross_region_rtt_ms cross_region_mbps loss unreachable_share"
-                + " clock_drift_ppm nat ipv6_share");
+                + " jitter_ms clock_drift_ppm nat ipv6_share");
         return new Network(
-                roundTripUs(table, "peer_rtt_ms"),
-                roundTripUs(table, "scheduler_rtt_ms"),
-                roundTripUs(table, "cross_region_rtt_ms"),
+                delayUs(table, "peer_rtt_ms"),
+                delayUs(table, "scheduler_rtt_ms"),
+                delayUs(table, "cross_region_rtt_ms"),
+                delayUs(table, "jitter_ms"),
                 table.has("cross_region_mbps") ? table.mbps("cross_region_mbps", 0) : Long.MAX_VALUE,
                 table.shareOrZero("loss"),
                 table.shareOrZero("unreachable_share"),
@@ -143,7 +144,7 @@ final class ScenarioReader {
                 network.shareOrZero("ipv6_share"));
     }
 
-    private static int roundTripUs(Table table, String key) {
+    private static int delayUs(Table table, String key) {
         return (int) Math.round(table.number(key, 0, 60_000, 0) * 1e3);
     }
 

@@ -64,6 +64,9 @@ public final class WorldGenerator {
         }
         limitSchedulers();
         sizeCachesAndCap();
+        if (random.nextInt(4) == 0) {
+            root.withObject("network").put("jitter_ms", oneOf(3, 10, 30));
+        }
         StringBuilder text = new StringBuilder();
         write(root, "", text);
         return text.toString();

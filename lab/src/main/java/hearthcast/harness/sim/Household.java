@@ -7,6 +7,7 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.ledger.Submitter;
 import hearthcast.core.transfer.Transport;
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.sim.net.Incarnation;
 import hearthcast.harness.sim.net.Machine;
 import hearthcast.harness.sim.net.Tokens;
@@ -74,6 +75,7 @@ final class Household extends HomeWitness implements Runnable {
         Offer usual = studio.world.offer(machine.number());
         desk.lane.at(atUs, () -> {
             if (process != null && core != null && core.node() instanceof Home home) {
+                machine.lend(slots);
                 process.call(() -> home.advertise(new Offer(slots, usual.uplinkBytesPerS(), usual.cacheBytes())));
             }
         });
@@ -195,6 +197,9 @@ final class Household extends HomeWitness implements Runnable {
         Incarnation started = studio.network.boot(machine);
         process = started;
         countOnline(1);
+        if (disk != null) {
+            disk.cache().onFull(() -> count(Measure.COPIES_OVER_CACHE, 1));
+        }
         Home.Box box = disk == null
                 ? null
                 : new Home.Box(studio.world.offer(machine.number()), disk.cache(), disk.history(), disk.receipts());

@@ -91,6 +91,7 @@ final class RandomScenario {
                         random.nextInt(60_000),
                         random.nextInt(20_000),
                         random.nextInt(80_000),
+                        0,
                         oneOf(Long.MAX_VALUE, 0L, 30 * MBPS),
                         oneOf(0.0, 0.001, 0.01),
                         oneOf(0.0, 0.0, 0.05),

@@ -108,6 +108,9 @@ public record RandomTrial(long seed, long requests, List<String> problems) {
         if (score.total(Measure.UPLOADS_NOT_HELD) > 0) {
             problems.add("sources took on uploads of chunks that they did not have");
         }
+        if (score.total(Measure.COPIES_OVER_CACHE) > 0) {
+            problems.add("boxes put more into their caches than fits");
+        }
         if (!drained) {
             problems.add("receipts were still unanswered " + Scenario.DRAIN_US / 1_000_000 + " s after viewing ended");
         }

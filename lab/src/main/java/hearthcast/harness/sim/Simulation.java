@@ -103,7 +103,7 @@ final class Simulation {
         List<BoxDisk> disks = IntStream.range(0, world.boxes())
                 .parallel()
                 .mapToObj(box -> new BoxDisk(
-                        new TokenCache(onDemand),
+                        new TokenCache(onDemand, world.offer(box).cacheBytes()),
                         world.history(box, Household.firstStartUs(box), Incarnation.WALL_START_S),
                         new MemoryReceiptStore()))
                 .toList();

@@ -106,7 +106,7 @@ public abstract class HomeWitness implements Witness {
         recorder.receipt(receipt.box(), receipt.term(), receipt.number(), receipt.bytes(), state, nowUs());
     }
 
-    private void count(Measure measure, long amount) {
+    protected final void count(Measure measure, long amount) {
         recorder.count(measure, HomeId.region(id), nowUs(), amount);
     }
 }

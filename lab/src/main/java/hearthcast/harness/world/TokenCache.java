@@ -2,7 +2,6 @@ package hearthcast.harness.world;
 
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Segment;
 import java.util.ArrayList;
@@ -10,26 +9,40 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A box's disk: which segments it has, without their bytes. A shelf counts only if all its segments were really put. */
+/**
+ * A box's disk: which segments it has, without their bytes. A shelf counts only if all its segments were really put, and
+ * a segment that does not fit is not stored.
+ */
 public final class TokenCache implements Cache {
     private final Catalog onDemand;
+    private final long limitBytes;
+    private long shelvedBytes;
+    private long looseBytes;
+    private Runnable onFull = () -> {};
+    private boolean wasFull;
 
     /** Sorted; each holds a shelf's number above its mask of titles. */
     private long[] shelves = new long[0];
 
-    /** Segments that no shelf covers. */
-    private @Nullable LongHashSet loose;
+    /** Segments that no shelf covers, and their sizes. */
+    private @Nullable Long2LongHashMap loose;
 
     private List<Relayed> relayed = List.of();
 
     /** Some chunks of a segment, held in memory. */
     public record Relayed(long segment, int first, int end, Segment part) {}
 
-    public TokenCache(Catalog onDemand) {
+    public TokenCache(Catalog onDemand, long limitBytes) {
         this.onDemand = onDemand;
+        this.limitBytes = limitBytes;
+    }
+
+    /** The listener hears of each segment that did not fit. */
+    public void onFull(Runnable listener) {
+        onFull = listener;
     }
 
     public void warm(Map<Integer, Integer> dealt) {
@@ -37,17 +50,22 @@ public final class TokenCache implements Cache {
                 .mapToLong(shelf -> entry(shelf.getKey(), shelf.getValue()))
                 .sorted()
                 .toArray();
+        dealt.forEach((shelf, cells) -> shelvedBytes += Shelf.bytes(shelf, cells, onDemand));
+        if (shelvedBytes > limitBytes) {
+            throw new IllegalStateException("a warm cache of " + limitBytes + " bytes was dealt " + shelvedBytes);
+        }
     }
 
     /** What a restart would find now. */
     public TokenCache durablePart() {
-        TokenCache copy = new TokenCache(onDemand);
+        TokenCache copy = new TokenCache(onDemand, limitBytes);
+        copy.shelvedBytes = shelvedBytes;
         copy.shelves = shelves.clone();
         return copy;
     }
 
     public boolean has(long segment) {
-        return Shelf.covers(segment, onDemand, this::titles) || (loose != null && loose.contains(segment));
+        return Shelf.covers(segment, onDemand, this::titles) || (loose != null && loose.containsKey(segment));
     }
 
     /** The relayed part that covers these chunks, if there is one. */
@@ -86,8 +104,18 @@ public final class TokenCache implements Cache {
     }
 
     @Override
-    public void saveShelf(int shelf, int titles) {
-        Shelf.forEachSegment(shelf, titles & ~titles(shelf), onDemand, this::shelve);
+    public void saveShelf(int shelf, int wanted) {
+        int before = titles(shelf);
+        List<Long> added = new ArrayList<>();
+        Shelf.forEachSegment(shelf, wanted & ~before, onDemand, added::add);
+        boolean isWhole = added.stream().allMatch(this::has);
+        if (isWhole) {
+            added.forEach(this::remove);
+        } else if (!wasFull) {
+            throw new IllegalStateException("a box saved shelf " + shelf + " without all of its segments");
+        }
+        int titles = isWhole ? wanted : wanted & before;
+        shelvedBytes += Shelf.bytes(shelf, titles, onDemand) - Shelf.bytes(shelf, before, onDemand);
         int place = place(shelf);
         if (!holds(place, shelf)) {
             shelves = Arrays.copyOf(shelves, shelves.length + 1);
@@ -98,22 +126,26 @@ public final class TokenCache implements Cache {
 
     @Override
     public void put(long segment, Segment content) {
-        if (loose == null) {
-            loose = new LongHashSet();
+        if (has(segment)) {
+            return;
         }
-        loose.add(segment);
+        int bytes = content.content().length;
+        if (shelvedBytes + looseBytes + bytes > limitBytes) {
+            wasFull = true;
+            onFull.run();
+            return;
+        }
+        if (loose == null) {
+            loose = new Long2LongHashMap(-1);
+        }
+        loose.put(segment, bytes);
+        looseBytes += bytes;
     }
 
     @Override
     public void remove(long segment) {
         if (loose != null) {
-            loose.remove(segment);
-        }
-    }
-
-    private void shelve(long segment) {
-        if (loose == null || !loose.remove(segment)) {
-            throw new IllegalStateException("a box saved a shelf without segment " + SegmentKey.format(segment));
+            looseBytes -= Math.max(0, loose.remove(segment));
         }
     }
 

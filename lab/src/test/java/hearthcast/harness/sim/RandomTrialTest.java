@@ -79,7 +79,7 @@ class RandomTrialTest {
     }
 
     /** The product, for a test to spoil one part of. */
-    private static class Sabotaged implements Policy {
+    static class Sabotaged implements Policy {
         @Override
         public String name() {
             return "sabotaged";

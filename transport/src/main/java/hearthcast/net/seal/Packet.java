@@ -44,6 +44,15 @@ public final class Packet {
         return length < HEADER_BYTES ? -1 : ~datagram.getLong(0, ByteOrder.LITTLE_ENDIAN);
     }
 
+    /** What a well-formed packet claims to be. Unlike {@link #read}, this and {@link #transferOf} disturb no other packet. */
+    public static Kind kindOf(DirectBuffer packet) {
+        return KINDS[packet.getByte(KIND_AT) - FIRST_CODE];
+    }
+
+    public static long transferOf(DirectBuffer packet) {
+        return packet.getLong(TRANSFER_AT, ByteOrder.LITTLE_ENDIAN);
+    }
+
     /** Null if it is no packet of this version. */
     public static @Nullable Packet read(DirectBuffer datagram, int length) {
         if (length < HEADER_BYTES || length > MAX_BYTES) {

@@ -101,11 +101,17 @@ public abstract class AccessLink {
         frozen = false;
     }
 
-    void shareUplink() {
+    /** Those that have bytes left to send. */
+    int movingUploads() {
         int moving = 0;
         for (Upload upload = uploads; upload != null; upload = upload.next) {
             moving += upload.bytesToGoal() > 0 ? 1 : 0;
         }
+        return moving;
+    }
+
+    void shareUplink() {
+        int moving = movingUploads();
         double level = frozen ? 0 : moving < 2 ? uplinkPerUs : fairUplink(moving);
         for (Upload upload = uploads; upload != null; upload = upload.next) {
             double share = upload.contentPerUs(level);

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The holder's end of a transfer, on the holder's lane.
  *
  * <p>Between homes the first pull leaves at once and passes both routers, or is repeated. The first byte comes a round
- * trip later. The origin's handshake comes first. The holder's close takes half a round trip, and the source sends until
+ * trip later. The origin's handshake comes first, and any jitter before that. The holder's close takes half a round trip, and the source sends until
  * it arrives.
  */
 final class Download extends Flow<Download> implements Transfer {
     /** TCP's first retransmission. */
     private static final int TCP_RETRY_US = 1_000_000;
+
+    /** Linux's least and longest waits to repeat a segment of an open connection. */
+    private static final int TCP_REPEAT_US = 200_000;
+
+    private static final int LONGEST_TCP_REPEAT_US = 120_000_000;
 
     private static final int FIRST_REPEAT_US = 120_000;
     private static final int LONGEST_REPEAT_US = 300_000;
@@ -50,6 +55,7 @@ final class Download extends Flow<Download> implements Transfer {
     private int verified;
     private int receivedBytes;
     private boolean corrupt;
+    private boolean truncated;
     private boolean ended;
     private boolean closed;
 
@@ -83,15 +89,42 @@ final class Download extends Flow<Download> implements Transfer {
 
     void dial() {
         lane.transfers++;
-        pull();
+        long jitterUs = transfers.network.drawJitterUs(lane);
+        if (jitterUs == 0) {
+            pull();
+        } else {
+            lane.after(jitterUs, () -> process.call(this::pull));
+        }
     }
 
     /** The pull did not get through. */
     void onMissed() {
         if (repeats++ < MOST_REPEATS) {
             lane.at(pulledUs + (source.kind.isHome() ? repeatUs : TCP_RETRY_US), () -> process.call(this::pull));
-            repeatUs = Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2);
+            repeatUs = longer(repeatUs);
         }
+    }
+
+    /**
+     * Draws how much later than it was first said a refusal or reset gets through, from either lane. A box says it again
+     * only when the holder's repeated pull reaches it. The origin's kernel repeats it unasked.
+     */
+    long drawLastWordLateUs(Lane on) {
+        Network network = transfers.network;
+        boolean fromHome = source.kind.isHome();
+        long lateUs = 0;
+        int waitUs = fromHome ? FIRST_REPEAT_US : TCP_REPEAT_US + 2 * oneWayUs;
+        for (int lost = 0;
+                lost < MOST_REPEATS && (network.drawLoss(on) || (lost > 0 && fromHome && network.drawLoss(on)));
+                lost++) {
+            lateUs += waitUs;
+            waitUs = fromHome ? longer(waitUs) : Math.min(2 * waitUs, LONGEST_TCP_REPEAT_US);
+        }
+        return lateUs;
+    }
+
+    private static int longer(int repeatUs) {
+        return Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2);
     }
 
     /** The holder's router has rebound. */
@@ -217,11 +250,16 @@ final class Download extends Flow<Download> implements Transfer {
         if (corrupt || first + verified >= end) {
             finish(corrupt ? End.CORRUPT : End.COMPLETE);
         } else if (position() >= lastPosition(fault)) {
-            if (fault.kind() == UploadFault.Kind.TRUNCATE) {
-                finish(End.BROKEN);
-            } else {
-                onOffer(0, null);
+            if (fault.kind() == UploadFault.Kind.TRUNCATE && !truncated) {
+                truncated = true;
+                long lateUs = drawLastWordLateUs(lane);
+                if (lateUs == 0) {
+                    finish(End.BROKEN);
+                } else {
+                    lane.after(lateUs, () -> finish(End.BROKEN));
+                }
             }
+            onOffer(0, null);
         }
     }
 

@@ -34,6 +34,9 @@ public final class Machine extends AccessLink {
     @Nullable
     DatagramBudget budget;
 
+    /** The most uploads that may move at once, whatever the core says. */
+    int slots;
+
     private final Attachment attachment;
 
     Machine(
@@ -74,6 +77,11 @@ public final class Machine extends AccessLink {
 
     public @Nullable Incarnation running() {
         return running;
+    }
+
+    /** The household has lent this many slots. A fall is left to the record's check, since leases outlast it. */
+    public void lend(int lent) {
+        slots = Math.max(slots, lent);
     }
 
     /** The home's router forgets everything, which breaks its transfers. An open home has none. */

@@ -47,6 +47,7 @@ public final class Network {
                     (double) world.downlinkBytesPerS(home),
                     Goodput.ofLine(spec.loss()),
                     world.attach(home, home));
+            machine.slots = kind == Kind.BOX ? world.offer(home).slots() : 0;
             machines.add(machine);
             planRebind(machine, 0);
         }
@@ -125,6 +126,10 @@ public final class Network {
         return lane.random.nextDouble() < spec.loss();
     }
 
+    long drawJitterUs(Lane lane) {
+        return spec.drawJitterUs(lane.random);
+    }
+
     void send(Machine from, long address, DirectBuffer datagram, int length, boolean aside) {
         Lane lane = from.lane;
         SplittableRandom random = lane.random;
@@ -140,11 +145,14 @@ public final class Network {
         Datagram travelling = new Datagram(aside ? Attachment.aside(source) : source, address, to, bytes);
         long delayUs = waitUs + roundTripUs(from, to) / 2;
         if (weather == null) {
-            lane.post(to.lane, delayUs, travelling);
+            lane.post(to.lane, delayUs + drawJitterUs(lane), travelling);
         } else if (random.nextDouble() >= weather.loss) {
             do {
                 boolean held = random.nextDouble() < weather.delayShare;
-                lane.post(to.lane, delayUs + (held ? random.nextLong(weather.longestDelayUs + 1L) : 0), travelling);
+                lane.post(
+                        to.lane,
+                        delayUs + drawJitterUs(lane) + (held ? random.nextLong(weather.longestDelayUs + 1L) : 0),
+                        travelling);
             } while (random.nextDouble() < weather.duplicateShare);
         }
     }

@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Transport;
+import hearthcast.harness.record.Measure;
 import hearthcast.harness.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,9 @@ public final class Transfers {
             pacer.add(upload);
         } else {
             source.add(upload);
+            if (source.kind.isHome() && source.movingUploads() > source.slots) {
+                source.lane.recorder().count(Measure.UPLOADS_OVER_SLOTS, source.region, source.lane.nowUs(), 1);
+            }
         }
     }
 }

@@ -110,7 +110,7 @@ final class Upload extends Flow<Upload> {
             sendAt(0);
             stop();
             if (isConnected()) {
-                tell(download::onReset);
+                tellLastWord(download::onReset);
             }
         }
     }
@@ -133,7 +133,11 @@ final class Upload extends Flow<Upload> {
         boolean keyed = download.ticket.seal() != 0;
         Source.Secret secret = keyed && core != null ? core.secret(download.ticket) : null;
         if (keyed && (secret == null || !secret.key().equals(download.ticket.secret()))) {
-            tell(source.kind.isHome() ? download::onMissed : download::onReset);
+            if (source.kind.isHome()) {
+                tell(download::onMissed);
+            } else {
+                tellLastWord(download::onReset);
+            }
             return;
         }
         source.send(holderAddress);
@@ -152,7 +156,7 @@ final class Upload extends Flow<Upload> {
         slot = core == null ? null : core.open(download.ticket, download.first, download.requestedEnd, this::reset);
         if (slot == null) {
             stopped = true;
-            tell(download::onTurnedAway);
+            tellLastWord(download::onTurnedAway);
         } else if (!download.transfers.stock.has(
                 source, download.ticket.segment(), download.first, download.requestedEnd)) {
             lane.recorder().count(Measure.UPLOADS_NOT_HELD, download.holder().region, lane.nowUs(), 1);
@@ -204,6 +208,22 @@ final class Upload extends Flow<Upload> {
             stopped = true;
             source.remove(this);
         }
+    }
+
+    /** A refusal or a reset is a packet, and may be lost. A box that has gone since does not say it again. */
+    private void tellLastWord(Runnable news) {
+        long lateUs = download.drawLastWordLateUs(lane);
+        if (lateUs == 0) {
+            tell(news);
+            return;
+        }
+        Incarnation process = server;
+        Runnable again = () -> {
+            if (isConnected()) {
+                tell(news);
+            }
+        };
+        lane.after(lateUs, process != null && source.kind.isHome() ? () -> process.call(again) : again);
     }
 
     private void tell(Runnable news) {

@@ -12,6 +12,7 @@ import hearthcast.core.auth.Ticket;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.core.transfer.Transfer.End;
 import hearthcast.harness.check.Audit;
@@ -219,6 +220,53 @@ class NetworkTest {
                 .isCloseTo(measuredMs, within(0.05 * measuredMs));
     }
 
+    /** One in five is lost, and then each repeat needs a pull and an answer to get through. */
+    @ParameterizedTest
+    @CsvSource({"true, TURNED_AWAY", "false, BROKEN"})
+    void refusalsAndResetsAreLostAndRepeated(boolean refuses, End expected) {
+        open(edited("[network]", "[network]\nloss = 0.2", "viewers = 60", "viewers = 200"));
+        long[] saidUs = new long[200];
+        List<Pull> pulls = IntStream.range(0, 200)
+                .mapToObj(n -> {
+                    Machine box = network.machine(n);
+                    serve(box, (_, _, _, cutOff) -> {
+                        saidUs[n] = box.lane().nowUs();
+                        box.lane().after(0, cutOff);
+                        return refuses ? null : (_, _) -> {};
+                    });
+                    return new Pull(VIEWER + n, box);
+                })
+                .toList();
+        lanes.runUntil(9_000_000);
+
+        assertThat(pulls).allMatch(pull -> pull.end == expected);
+        List<Long> lateUs = IntStream.range(0, 200)
+                .mapToObj(n -> pulls.get(n).endedUs - saidUs[n] - 10_000)
+                .filter(late -> late > 0)
+                .toList();
+        assertThat(lateUs).hasSizeBetween(25, 55).contains(120_000L, 300_000L).allMatch(late -> late >= 120_000);
+    }
+
+    @Test
+    void jitterDelaysEachDatagramAndEachStartByItsOwnExponentialTime() {
+        open(edited("[network]", "[network]\njitter_ms = 30", "viewers = 60", "viewers = 200"));
+        Machine server = network.addServer(lanes.all().getLast(), Machine.Kind.SERVER, 0);
+        serve(server);
+        List<Pull> pulls = IntStream.range(0, 200)
+                .mapToObj(n -> new Pull(VIEWER + n, box(n)))
+                .toList();
+        pulls.forEach(_ -> process(0).send(server.address(), new UnsafeBuffer(new byte[4]), 4));
+        lanes.runUntil(5_000_000);
+
+        for (List<Long> lateUs : List.of(
+                heardAtUs.stream().map(atUs -> atUs - 4_000).toList(),
+                pulls.stream().map(pull -> pull.endedUs - 1_020_000).toList())) {
+            assertThat(lateUs).hasSize(200).allMatch(late -> late >= 0).anyMatch(late -> late > 90_000);
+            assertThat(lateUs.stream().mapToLong(late -> late).average().orElseThrow())
+                    .isCloseTo(30_000, within(6_000.0));
+        }
+    }
+
     @Test
     void aSchedulersShardsShareItsBudgetAndDropWhatWouldWaitTooLong() {
         open(edited("schedulers = 3", "schedulers = 3\nscheduler_datagrams_per_s = 50"));
@@ -276,6 +324,10 @@ class NetworkTest {
     }
 
     private Incarnation serve(Machine machine) {
+        return serve(machine, (_, _, _, _) -> (_, _) -> {});
+    }
+
+    private Incarnation serve(Machine machine, Source source) {
         Incarnation process = network.boot(machine);
         Node listener = new Node() {
             @Override
@@ -286,7 +338,7 @@ class NetworkTest {
             @Override
             public void onWake() {}
         };
-        process.start(listener, (_, _, _, _) -> (_, _) -> {});
+        process.start(listener, source);
         return process;
     }
 
