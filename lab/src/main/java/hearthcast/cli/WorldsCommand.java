@@ -1,5 +1,6 @@
 package hearthcast.cli;
 
+import hearthcast.BadInput;
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.search.Outcome;
 import hearthcast.harness.search.Survey;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Spec;
         name = "worlds",
         description = "Simulates random worlds, and finds those in which viewers get less than they could.")
 final class WorldsCommand implements Callable<Integer> {
+    private static final String TABLE = "worlds.csv";
     private static final int MOST_WORLDS = 100_000;
     private static final int LEAST_BOXES = 100;
     private static final int MOST_BOXES = 100_000;
@@ -70,8 +72,28 @@ final class WorldsCommand implements Callable<Integer> {
             description = "How many worlds run at once (default: one for each core).")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(
+            names = "--merge",
+            paramLabel = "DIR",
+            arity = "1..*",
+            description = "Runs nothing, and judges these folders' sweeps, over different seeds, as one.")
+    List<Path> parts = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (!parts.isEmpty() && spec.commandLine().getParseResult().matchedOptionsSet().size() > 2) {
+            throw new BadInput("--merge goes only with --out");
+        }
+        Survey survey = parts.isEmpty()
+                ? sweep()
+                : Survey.merge(parts.stream().map(part -> part.resolve(TABLE)).toList());
+        SimCommand.createFolder(out);
+        Files.writeString(out.resolve(TABLE), survey.csv());
+        spec.commandLine().getOut().println(survey.summary());
+        return survey.marks().stream().allMatch(Survey.Mark::isMet) ? 0 : 1;
+    }
+
+    private Survey sweep() throws InterruptedException, ExecutionException {
         Options.requireWithin("--count", count, 1, MOST_WORLDS);
         Options.requireWithin("--seed", seed, Long.MIN_VALUE, Long.MAX_VALUE - count);
         Options.requireWithin("--boxes", boxes, LEAST_BOXES, MOST_BOXES);
@@ -87,10 +109,7 @@ final class WorldsCommand implements Callable<Integer> {
                 outcomes.add(run.get());
             }
         }
-        Survey survey = new Survey(outcomes);
-        Files.writeString(out.resolve("worlds.csv"), survey.csv());
-        spec.commandLine().getOut().println(survey.summary());
-        return survey.marks().stream().allMatch(Survey.Mark::isMet) ? 0 : 1;
+        return new Survey(outcomes);
     }
 
     private Outcome run(long worldSeed, Policy policy) throws IOException {

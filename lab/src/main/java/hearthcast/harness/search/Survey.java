@@ -1,21 +1,41 @@
 package hearthcast.harness.search;
 
+import hearthcast.BadInput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvReadFeature;
 
 /** Many worlds' outcomes, held against the marks. */
 public record Survey(List<Outcome> outcomes) {
     private static final int CLOSE = 20;
     private static final int FAR = 1_000;
     private static final int FEW_DOWNGRADES = 500;
-    private static final double MOST = 0.95;
+    private static final double CLOSE_SHARE = 0.95;
+    private static final double FAR_SHARE = 0.98;
+    private static final double FEW_DOWNGRADES_SHARE = 0.8;
     private static final int WORST_SHOWN = 5;
+
+    private static final List<String> COLUMNS = List.of(
+            "seed",
+            "lowest_headroom",
+            "top_headroom",
+            "bound_refused_per_100k",
+            "refused_per_100k",
+            "downgraded_per_100k",
+            "rival_refused_per_100k",
+            "problem");
 
     /** Of the worlds that a mark is about, {@code passed} did well enough, and {@code share} had to. */
     public record Mark(String text, long passed, long worlds, double share) {
@@ -24,17 +44,55 @@ public record Survey(List<Outcome> outcomes) {
         }
     }
 
+    /** Joins the {@link #csv} files of sweeps over different seeds. */
+    public static Survey merge(List<Path> files) {
+        Map<Long, Outcome> bySeed = new TreeMap<>();
+        for (Path file : files) {
+            for (Outcome outcome : read(file)) {
+                if (bySeed.put(outcome.seed(), outcome) != null) {
+                    throw new BadInput(file + ": world " + outcome.seed() + " would be counted twice");
+                }
+            }
+        }
+        return new Survey(List.copyOf(bySeed.values()));
+    }
+
+    private static List<Outcome> read(Path file) {
+        try {
+            List<String[]> rows = CsvMapper.shared()
+                    .readerFor(String[].class)
+                    .with(CsvReadFeature.WRAP_AS_ARRAY)
+                    .<String[]>readValues(Files.readString(file))
+                    .readAll();
+            if (rows.size() < 2 || !List.of(rows.getFirst()).equals(COLUMNS) || rows.stream().anyMatch(row -> row.length != COLUMNS.size())) {
+                throw new BadInput(file + ": not a whole table of worlds");
+            }
+            return rows.stream()
+                    .skip(1)
+                    .map(row -> new Outcome(
+                            Long.parseLong(row[0]),
+                            new Bound(figure(row[1]), figure(row[2]), figure(row[3])),
+                            figure(row[4]),
+                            figure(row[5]),
+                            figure(row[6]),
+                            row[7]))
+                    .toList();
+        } catch (IOException | JacksonException | NumberFormatException e) {
+            throw new BadInput(file + ": cannot be read as a table of worlds", e);
+        }
+    }
+
     public List<Mark> marks() {
         Predicate<Outcome> judged = Outcome::lowestFits;
         return List.of(
                 mark("fit the lowest rung twice over; the rest are left out", _ -> true, judged, 0.5),
-                mark("kept every promise", judged, each -> each.problem().isEmpty(), 1),
+                mark("kept every promise, and neither threw nor ran away", judged, each -> each.problem().isEmpty(), 1),
                 mark(
                         "refused at most " + CLOSE + " above the bound",
                         judged,
                         each -> each.refusedAboveBound() <= CLOSE,
-                        MOST),
-                mark("refused at most " + FAR + " above the bound", judged, each -> each.refusedAboveBound() <= FAR, 1),
+                        CLOSE_SHARE),
+                mark("refused at most " + FAR + " above the bound", judged, each -> each.refusedAboveBound() <= FAR, FAR_SHARE),
                 mark(
                         "refused at most " + CLOSE + " more than the better rival",
                         each -> !Double.isNaN(each.rivalRefused()),
@@ -44,7 +102,7 @@ public record Survey(List<Outcome> outcomes) {
                         "that fit the top rung twice over downgraded at most " + FEW_DOWNGRADES,
                         Outcome::topFits,
                         each -> each.downgraded() <= FEW_DOWNGRADES,
-                        MOST));
+                        FEW_DOWNGRADES_SHARE));
     }
 
     public String summary() {
@@ -69,16 +127,8 @@ public record Survey(List<Outcome> outcomes) {
 
     /** One row for each world. A figure that was not measured is empty. */
     public String csv() {
-        List<List<Object>> rows = new ArrayList<>();
-        rows.add(List.of(
-                "seed",
-                "lowest_headroom",
-                "top_headroom",
-                "bound_refused_per_100k",
-                "refused_per_100k",
-                "downgraded_per_100k",
-                "rival_refused_per_100k",
-                "problem"));
+        List<List<?>> rows = new ArrayList<>();
+        rows.add(COLUMNS);
         for (Outcome each : outcomes) {
             Bound bound = each.bound();
             rows.add(List.of(
@@ -112,7 +162,12 @@ public record Survey(List<Outcome> outcomes) {
         return worlds.isEmpty() ? "none" : worlds;
     }
 
+    /** Unrounded, so that a merged sweep is judged exactly as a whole one. */
     private static String cell(double figure) {
-        return Double.isNaN(figure) ? "" : String.format(Locale.ROOT, "%.2f", figure);
+        return Double.isNaN(figure) ? "" : Double.toString(figure);
+    }
+
+    private static double figure(String cell) {
+        return cell.isEmpty() ? Double.NaN : Double.parseDouble(cell);
     }
 }

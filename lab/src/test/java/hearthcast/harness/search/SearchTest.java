@@ -4,15 +4,21 @@ import static hearthcast.harness.scenario.Scenarios.SMALL;
 import static hearthcast.harness.scenario.Scenarios.edited;
 import static hearthcast.harness.scenario.Scenarios.parse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.sim.ProductPolicy;
+import hearthcast.BadInput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The small scenario has 4,200 Mbps of uplink, a cap of 40, and 80 viewers on lines of 50. Its rungs are 4 and 1 Mbps. */
 class SearchTest {
@@ -87,15 +93,31 @@ class SearchTest {
     @Test
     void aMarkIsMissedByOneWorldTooMany() {
         Bound ample = new Bound(9, 3, 100);
-        List<Outcome> outcomes = new ArrayList<>(Collections.nCopies(19, new Outcome(1, ample, 120, 500, 100, "")));
-        outcomes.add(new Outcome(2, ample, 1_100, 9_000, 1_080, ""));
+        List<Outcome> outcomes = new ArrayList<>(Collections.nCopies(80, new Outcome(1, ample, 120, 500, 100, "")));
+        outcomes.addAll(Collections.nCopies(15, new Outcome(1, ample, 120, 9_000, 100, "")));
+        outcomes.addAll(Collections.nCopies(3, new Outcome(1, ample, 1_100, 9_000, 1_080, "")));
+        outcomes.addAll(Collections.nCopies(2, new Outcome(2, ample, 1_101, 9_000, 1_081, "")));
         outcomes.add(new Outcome(3, new Bound(1.9, 0, 0), Double.NaN, Double.NaN, Double.NaN, ""));
         assertThat(new Survey(outcomes).marks()).allMatch(Survey.Mark::isMet);
 
-        outcomes.add(new Outcome(4, ample, 1_101, 501, 1_080, ""));
+        outcomes.set(0, new Outcome(4, ample, 1_102, 501, 1_080, ""));
         assertThat(new Survey(outcomes).marks().stream().filter(mark -> !mark.isMet()))
                 .hasSize(4);
-        assertThat(new Survey(outcomes).summary()).contains("world 4 (1001), world 2 (1000)");
+        assertThat(new Survey(outcomes).summary()).contains("world 4 (1002), world 2 (1001)");
+    }
+
+    @Test
+    void aSweepInPartsMergesIntoTheWholeAndNoWorldCountsTwice(@TempDir Path folder) throws IOException {
+        List<Outcome> all = List.of(
+                new Outcome(1, new Bound(1.999, 0, 0), Double.NaN, Double.NaN, Double.NaN, ""),
+                new Outcome(2, new Bound(Double.POSITIVE_INFINITY, 3, 1 / 3.0), 20.334, 7, 5, "slots: \"a\", b"));
+        Path first = Files.writeString(folder.resolve("a"), new Survey(all.subList(0, 1)).csv());
+        Path second = Files.writeString(folder.resolve("b"), new Survey(all.subList(1, 2)).csv());
+        Path cut = Files.writeString(folder.resolve("c"), Files.readString(first) + "3,2.5");
+
+        assertThat(Survey.merge(List.of(second, first))).isEqualTo(new Survey(all));
+        assertThatThrownBy(() -> Survey.merge(List.of(first, first))).hasMessageContaining("twice");
+        assertThatThrownBy(() -> Survey.merge(List.of(cut))).isInstanceOf(BadInput.class);
     }
 
     private static Scenario world(long seed) {
