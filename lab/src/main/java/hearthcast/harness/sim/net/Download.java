@@ -110,6 +110,9 @@ final class Download extends Flow<Download> implements Transfer {
      * only when the holder's repeated pull reaches it. The origin's kernel repeats it unasked.
      */
     long drawLastWordLateUs(Lane on) {
+        if (transfers.world.scenario().network().loss() == 0) {
+            return 0;
+        }
         Network network = transfers.network;
         boolean fromHome = source.kind.isHome();
         long lateUs = 0;
