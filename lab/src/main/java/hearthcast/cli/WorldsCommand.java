@@ -81,7 +81,8 @@ final class WorldsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (!parts.isEmpty() && spec.commandLine().getParseResult().matchedOptionsSet().size() > 2) {
+        if (!parts.isEmpty()
+                && spec.commandLine().getParseResult().matchedOptionsSet().size() > 2) {
             throw new BadInput("--merge goes only with --out");
         }
         Survey survey = parts.isEmpty()

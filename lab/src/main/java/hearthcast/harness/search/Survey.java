@@ -64,7 +64,9 @@ public record Survey(List<Outcome> outcomes) {
                     .with(CsvReadFeature.WRAP_AS_ARRAY)
                     .<String[]>readValues(Files.readString(file))
                     .readAll();
-            if (rows.size() < 2 || !List.of(rows.getFirst()).equals(COLUMNS) || rows.stream().anyMatch(row -> row.length != COLUMNS.size())) {
+            if (rows.size() < 2
+                    || !List.of(rows.getFirst()).equals(COLUMNS)
+                    || rows.stream().anyMatch(row -> row.length != COLUMNS.size())) {
                 throw new BadInput(file + ": not a whole table of worlds");
             }
             return rows.stream()
@@ -86,13 +88,21 @@ public record Survey(List<Outcome> outcomes) {
         Predicate<Outcome> judged = Outcome::lowestFits;
         return List.of(
                 mark("fit the lowest rung twice over; the rest are left out", _ -> true, judged, 0.5),
-                mark("kept every promise, and neither threw nor ran away", judged, each -> each.problem().isEmpty(), 1),
+                mark(
+                        "kept every promise, and neither threw nor ran away",
+                        judged,
+                        each -> each.problem().isEmpty(),
+                        1),
                 mark(
                         "refused at most " + CLOSE + " above the bound",
                         judged,
                         each -> each.refusedAboveBound() <= CLOSE,
                         CLOSE_SHARE),
-                mark("refused at most " + FAR + " above the bound", judged, each -> each.refusedAboveBound() <= FAR, FAR_SHARE),
+                mark(
+                        "refused at most " + FAR + " above the bound",
+                        judged,
+                        each -> each.refusedAboveBound() <= FAR,
+                        FAR_SHARE),
                 mark(
                         "refused at most " + CLOSE + " more than the better rival",
                         each -> !Double.isNaN(each.rivalRefused()),

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import hearthcast.BadInput;
 import hearthcast.harness.scenario.Scenario;
 import hearthcast.harness.sim.ProductPolicy;
-import hearthcast.BadInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
