@@ -167,7 +167,8 @@ final class Stream {
 
     /** Asks that can wait are too rare to find a shortage while there is still time to warn a real player of it. */
     int outlook(int top) {
-        // A player on a low rung has its sources for a whole run, so no answer would come to say that a shortage is over.
+        // A player on a low rung has its sources for a whole run, so no answer would come to say that a shortage is
+        // over.
         if (recollection.limit(title, top, home.nowUs()) == title.top(top)) {
             steering.limitTo(Track.NONE);
         }
