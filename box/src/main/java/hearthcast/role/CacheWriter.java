@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a cache's folder up to date on a thread of its own: deletions, then segments, then the shelf file. Thread-safe.
+ * Brings a cache's folder up to date on a thread of its own: deletions, then segments, then the lists of runs and shelves. Thread-safe.
  * Only closing blocks, and it calls back without holding its lock.
  */
 final class CacheWriter implements AutoCloseable {
@@ -33,9 +33,20 @@ final class CacheWriter implements AutoCloseable {
 
     private static final int BLOCK_BYTES = 4096;
 
+    /** A {@link ShelfFile}, and where to get its entries. */
+    record Listing(Path file, Supplier<long[]> entries) {
+        private void write() {
+            try {
+                ShelfFile.write(file, entries.get());
+            } catch (IOException e) {
+                LOG.warn("cannot write {}: {}", file, e.toString());
+            }
+        }
+    }
+
     private final SegmentFiles files;
-    private final Path shelfFile;
-    private final Supplier<Map<Integer, Integer>> shelves;
+    private final Listing shelves;
+    private final Listing runs;
     private final LongConsumer onFailure;
 
     /** One queued catch-up covers any number of changes. */
@@ -46,11 +57,12 @@ final class CacheWriter implements AutoCloseable {
     private long unwrittenBytes;
     private long bytesSinceShelves;
     private long shelvesDueBytes = Long.MAX_VALUE;
+    private boolean runsChanged;
 
     /** @param onFailure hears of each segment that the disk would not take */
-    CacheWriter(SegmentFiles files, Path shelfFile, Supplier<Map<Integer, Integer>> shelves, LongConsumer onFailure) {
+    CacheWriter(SegmentFiles files, Listing shelves, Listing runs, LongConsumer onFailure) {
         this.files = files;
-        this.shelfFile = shelfFile;
+        this.runs = runs;
         this.shelves = shelves;
         this.onFailure = onFailure;
     }
@@ -77,6 +89,11 @@ final class CacheWriter implements AutoCloseable {
         thread.offer(this::catchUp);
     }
 
+    synchronized void onRunsChanged() {
+        runsChanged = true;
+        thread.offer(this::catchUp);
+    }
+
     synchronized @Nullable Segment waiting(long key) {
         return unwritten.get(key);
     }
@@ -94,19 +111,21 @@ final class CacheWriter implements AutoCloseable {
     private void catchUp() {
         List<Long> deletions;
         Map<Long, Segment> writes;
+        boolean runsDue;
         synchronized (this) {
             deletions = List.copyOf(undeleted);
             undeleted.clear();
             writes = Map.copyOf(unwritten);
+            runsDue = runsChanged;
+            runsChanged = false;
         }
         deletions.forEach(this::deleteFile);
         writes.forEach(this::writeFile);
+        if (runsDue) {
+            runs.write();
+        }
         if (takeShelvesIfDue()) {
-            try {
-                ShelfFile.write(shelfFile, shelves.get());
-            } catch (IOException e) {
-                LOG.warn("cannot write {}: {}", shelfFile, e.toString());
-            }
+            shelves.write();
         }
     }
 

@@ -2,6 +2,7 @@ package hearthcast.role;
 
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
@@ -13,6 +14,7 @@ import hearthcast.media.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -23,10 +25,10 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A box's segments: shelves on disk, within a hard limit, and relayed parts in memory. Thread-safe, and only opening and
+ * A box's segments: shelves and runs on disk, within a hard limit, and relayed parts in memory. Thread-safe, and only opening and
  * closing block.
  *
- * <p>What is in memory is the truth, and the disk follows it. Nothing on disk is trusted. Opening drops whatever a shelf
+ * <p>What is in memory is the truth, and the disk follows it. Nothing on disk is trusted. Opening drops whatever a shelf or run
  * no longer has complete, and every read is checked against the signed manifest, so a failing disk costs the box its copy
  * and not its good name.
  */
@@ -42,19 +44,30 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     private final SavedShelves shelves;
     private final CacheWriter writer;
     private final ReadBuffers buffers = new ReadBuffers();
-    private final RelayedParts relayed = new RelayedParts(Runtime.getRuntime().maxMemory() / RELAY_PARTS);
+    private final RelayedParts relayed;
     private final DiskThreads readers = new DiskThreads("cache-read", 2, MAX_QUEUED_READS);
 
     private long lostSegments;
     private LongConsumer onLost = _ -> {};
 
     DiskCache(Path folder, long limitBytes, Verifier verifier, Supplier<Catalog> catalog) throws IOException {
+        this(folder, limitBytes, Runtime.getRuntime().maxMemory() / RELAY_PARTS, verifier, catalog);
+    }
+
+    DiskCache(Path folder, long limitBytes, long relayBytes, Verifier verifier, Supplier<Catalog> catalog)
+            throws IOException {
         this.catalog = catalog;
+        relayed = new RelayedParts(relayBytes);
         Path shelfFile = folder.resolve("shelves");
+        Path runFile = folder.resolve("runs");
         files = new SegmentFiles(folder.resolve("segments"), verifier);
         room = new CacheRoom(limitBytes);
-        shelves = new SavedShelves(ShelfFile.read(shelfFile), catalog);
-        writer = new CacheWriter(files, shelfFile, this::shelves, this::onFull);
+        shelves = new SavedShelves(ShelfFile.read(shelfFile), ShelfFile.read(runFile), catalog);
+        writer = new CacheWriter(
+                files,
+                new CacheWriter.Listing(shelfFile, this::shelfEntries),
+                new CacheWriter.Listing(runFile, this::runEntries),
+                this::onFull);
         recover();
     }
 
@@ -104,6 +117,18 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     }
 
     @Override
+    public List<Long> runs() {
+        return LongStream.of(runEntries()).boxed().toList();
+    }
+
+    @Override
+    public synchronized void saveRun(long firstSegment, boolean kept) {
+        if (shelves.setRun(firstSegment, kept)) {
+            writer.onRunsChanged();
+        }
+    }
+
+    @Override
     public synchronized void put(long segment, Segment content) {
         if (has(segment)) {
             return;
@@ -125,8 +150,8 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     }
 
     @Override
-    public void relay(long segment, int first, int end, Segment part) {
-        relayed.add(segment, first, end, part);
+    public synchronized void relay(long segment, int first, int end, Segment part) {
+        relayed.add(segment, first, end, part).forEach(onLost::accept);
     }
 
     @Override
@@ -194,6 +219,14 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         writer.close();
     }
 
+    private synchronized long[] shelfEntries() {
+        return shelves.shelfEntries();
+    }
+
+    private synchronized long[] runEntries() {
+        return shelves.runEntries();
+    }
+
     private synchronized <T> @Nullable T loseIfNull(long key, @Nullable T read) {
         if (read == null && has(key) && writer.waiting(key) == null) {
             lose(key);
@@ -222,6 +255,12 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         files.takeStock(room::add);
         shelves.keepComplete(key -> room.bytes(key) >= Manifest.BYTES);
         removeAll(room.keys().filter(key -> !shelves.covers(key)));
+        for (long first : runs()) {
+            if (!room.fits(0)) {
+                saveRun(first, false);
+                removeAll(Reel.run(catalog.get(), first).filter(key -> !shelves.covers(key)));
+            }
+        }
         Iterator<Integer> highestFirst = shelves.copy().descendingKeySet().iterator();
         while (!room.fits(0) && highestFirst.hasNext()) {
             saveShelf(highestFirst.next(), 0);

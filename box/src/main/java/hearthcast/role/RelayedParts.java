@@ -3,7 +3,10 @@ package hearthcast.role;
 import hearthcast.core.transfer.Segment;
 import hearthcast.media.Manifest;
 import hearthcast.media.Stretch;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +23,25 @@ final class RelayedParts {
         this.limitBytes = limitBytes;
     }
 
-    /** @param part a verified manifest, and the bytes of just these chunks */
-    synchronized void add(long segment, int first, int end, Segment part) {
+    /**
+     * Returns the segments whose parts had to make way.
+     *
+     * @param part a verified manifest, and the bytes of just these chunks
+     */
+    synchronized List<Long> add(long segment, int first, int end, Segment part) {
         remove(segment, first);
         int size = Objects.requireNonNull(Manifest.parse(part.manifest())).size();
         parts.put(
                 new Place(segment, first),
                 new Stretch(part.manifest(), size, end, part.content(), 0, part.content().length));
         bytes += part.content().length;
+        List<Long> dropped = new ArrayList<>();
         while (bytes > limitBytes && parts.size() > 1) {
-            bytes -= parts.pollFirstEntry().getValue().length();
+            Map.Entry<Place, Stretch> oldest = parts.pollFirstEntry();
+            bytes -= oldest.getValue().length();
+            dropped.add(oldest.getKey().segment);
         }
+        return dropped;
     }
 
     synchronized void remove(long segment, int first) {

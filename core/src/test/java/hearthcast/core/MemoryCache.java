@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A cache that notes what the core puts in it. */
 final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
+    final Set<Long> runs = new TreeSet<>();
     final Set<Long> put = new HashSet<>();
 
     /** Segment, first chunk and end of each part. */
@@ -47,6 +49,20 @@ final class MemoryCache implements Cache {
     @Override
     public void saveShelf(int shelf, int cells) {
         saved.compute(shelf, (_, _) -> cells == 0 ? null : cells);
+    }
+
+    @Override
+    public List<Long> runs() {
+        return List.copyOf(runs);
+    }
+
+    @Override
+    public void saveRun(long firstSegment, boolean kept) {
+        if (kept) {
+            runs.add(firstSegment);
+        } else {
+            runs.remove(firstSegment);
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.control.TestCluster;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
@@ -16,6 +17,7 @@ import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -208,14 +211,79 @@ class DiskCacheTest {
     }
 
     @Test
-    void relayedChunksPastTheirLimitPushTheOldestOut() {
-        RelayedParts parts = new RelayedParts(2 * SIZE);
-        for (long key = 0; key < 3; key++) {
-            parts.add(key, 0, 32, segment(key, SIZE));
+    void relayedChunksPastTheirLimitPushTheOldestOutAndTheCoreIsTold() throws IOException {
+        try (DiskCache cache = new DiskCache(folder, ROOMY, 2 * SIZE, VERIFIER, () -> catalog)) {
+            cache.onLost(lost::add);
+            for (long key = 0; key < 3; key++) {
+                cache.relay(key, 0, 32, segment(key, SIZE));
+            }
+            assertThat(cache.relayedBytes()).isEqualTo(2 * SIZE);
+            assertThat(next(cache.reader(0, 0, 32))).isNull();
+            assertThat(next(cache.reader(1, 0, 32))).isNotNull();
+            assertThat(lost).containsExactly(0L);
         }
-        assertThat(parts.bytes()).isEqualTo(2 * SIZE);
-        assertThat(parts.find(0, 0, 32)).isNull();
-        assertThat(parts.find(1, 0, 32)).isNotNull();
+    }
+
+    @Test
+    void aSavedRunOutlastsARestartAndItsShelf() throws IOException {
+        long kept = SegmentKey.of(0, 0, Shelf.RUN);
+        long released = SegmentKey.of(1, 0, Shelf.RUN);
+        try (DiskCache cache = open(ROOMY)) {
+            copy(cache, kept);
+            copy(cache, released);
+            cache.saveRun(released, false);
+            cache.saveShelf(Shelf.of(kept), 1);
+            cache.saveShelf(Shelf.of(kept), 0);
+        }
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.runs()).containsExactly(kept);
+            assertThat(read(cache, kept + Shelf.RUN - 1)).isNotNull();
+        }
+        assertThat(files()).isEqualTo(Shelf.RUN);
+    }
+
+    @Test
+    void runsGoIfIncompleteOrPastALoweredLimitOrTheirListIsDamagedAndShelvesStay() throws IOException {
+        List<Long> runs = List.of(0L, 16L, 32L);
+        try (DiskCache cache = open(ROOMY)) {
+            Shelf.forEachSegment(Shelf.of(48), 1, CATALOG, key -> cache.put(key, segment(key, SIZE)));
+            cache.saveShelf(Shelf.of(48), 1);
+            runs.forEach(first -> copy(cache, first));
+        }
+        Files.delete(file(40));
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.runs()).containsExactly(0L, 16L);
+        }
+        try (DiskCache cache = open(2L * Shelf.RUN * FILE_BYTES)) {
+            assertThat(cache.runs()).containsExactly(16L);
+        }
+        byte[] bytes = Files.readAllBytes(folder.resolve("runs"));
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(folder.resolve("runs"), bytes);
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.runs()).isEmpty();
+            assertThat(cache.shelves()).isEqualTo(Map.of(Shelf.of(48), 1));
+        }
+        assertThat(files()).isEqualTo(Shelf.RUN);
+    }
+
+    @Test
+    void aShelfFileOfAnEarlierReleaseOpensAndIsWrittenBackTheSame() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+        }
+        ByteBuffer released = ByteBuffer.allocate(16)
+                .put(new byte[] {'H', 'C', 'S', 1})
+                .putInt(3)
+                .putInt(0b11);
+        CRC32C checksum = new CRC32C();
+        checksum.update(released.array(), 0, 12);
+        released.putInt((int) checksum.getValue());
+        assertThat(folder.resolve("shelves")).hasBinaryContent(released.array());
+        assertThat(folder.resolve("runs")).doesNotExist();
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11));
+        }
     }
 
     @Test
@@ -239,6 +307,11 @@ class DiskCacheTest {
             keys(shelf, title).forEach(key -> cache.put(key, segment(key, SIZE)));
         }
         cache.saveShelf(shelf, 0b11);
+    }
+
+    private static void copy(DiskCache cache, long first) {
+        Reel.run(CATALOG, first).forEach(key -> cache.put(key, segment(key, SIZE)));
+        cache.saveRun(first, true);
     }
 
     private static Segment read(DiskCache cache, long key) {

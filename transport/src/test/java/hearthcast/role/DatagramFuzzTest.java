@@ -274,6 +274,14 @@ class DatagramFuzzTest {
         public void saveShelf(int shelf, int titles) {}
 
         @Override
+        public List<Long> runs() {
+            return List.of();
+        }
+
+        @Override
+        public void saveRun(long firstSegment, boolean kept) {}
+
+        @Override
         public void put(long segment, Segment content) {}
 
         @Override

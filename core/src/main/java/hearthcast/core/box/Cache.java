@@ -16,21 +16,19 @@ public interface Cache {
     void saveShelf(int shelf, int cells);
 
     /** The runs saved so far, each by its first segment on one track. Read once, at the start. */
-    default List<Long> runs() {
-        return List.of();
-    }
+    List<Long> runs();
 
     /**
      * Records whether all of a run's segments on one track are to outlast a restart. Segments that are no longer covered
      * become temporary; the core removes them.
      */
-    default void saveRun(long firstSegment, boolean kept) {}
+    void saveRun(long firstSegment, boolean kept);
 
     void put(long segment, Segment content);
 
     void remove(long segment);
 
-    /** Keeps some chunks in memory, never on disk, to serve ranges among them. The core bounds how many parts there are. */
+    /** Keeps some chunks in memory, never on disk, to serve ranges among them. A part that there is no longer room for is reported as lost. */
     default void relay(long segment, int first, int end, Segment part) {}
 
     /** Frees the part that starts at chunk {@code first}. */

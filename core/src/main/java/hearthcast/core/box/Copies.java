@@ -106,8 +106,9 @@ final class Copies {
 
     void onLost(long segment) {
         Reel reel = Reel.of(link.directory().catalog(), segment);
-        if (reel != null && find(reel) instanceof RunCopy copy) {
+        if (reel != null && find(reel) instanceof Copy copy && has(segment)) {
             copy.onLost(reel.rung(segment), SegmentKey.sequence(segment));
+            listener.onHeld(reel);
         }
     }
 

@@ -66,6 +66,11 @@ abstract sealed class Copy permits RunCopy, Relay {
         return new Held(stripe, first, held.clone());
     }
 
+    /** The cache no longer has a segment that was held. */
+    void onLost(int rung, int sequence) {
+        held[rung] &= ~(1 << (sequence - first));
+    }
+
     /** Stops, and lets go of everything. */
     void drop() {
         stopFetching();

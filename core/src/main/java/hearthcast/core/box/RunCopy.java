@@ -89,11 +89,10 @@ final class RunCopy extends Copy {
         whole = false;
     }
 
+    @Override
     void onLost(int rung, int sequence) {
-        if (has(rung, sequence)) {
-            save(rung, false);
-            held[rung] &= ~(1 << (sequence - first));
-        }
+        save(rung, false);
+        super.onLost(rung, sequence);
     }
 
     @Override

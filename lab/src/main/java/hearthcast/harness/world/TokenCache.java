@@ -2,18 +2,21 @@ package hearthcast.harness.world;
 
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.transfer.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A box's disk: which segments it has, without their bytes. A shelf counts only if all its segments were really put, and
+ * A box's disk: which segments it has, without their bytes. A shelf or a run counts only if all its segments were really put, and
  * a segment that does not fit is not stored.
  */
 public final class TokenCache implements Cache {
@@ -30,6 +33,7 @@ public final class TokenCache implements Cache {
     /** Segments that no shelf covers, and their sizes. */
     private @Nullable Long2LongHashMap loose;
 
+    private List<Long> runs = List.of();
     private List<Relayed> relayed = List.of();
 
     /** Some chunks of a segment, held in memory. */
@@ -61,6 +65,12 @@ public final class TokenCache implements Cache {
         TokenCache copy = new TokenCache(onDemand, limitBytes);
         copy.shelvedBytes = shelvedBytes;
         copy.shelves = shelves.clone();
+        for (long first : runs) {
+            if (Reel.run(onDemand, first).allMatch(this::has)) {
+                copy.saveRun(first, true);
+                Reel.run(onDemand, first).forEach(segment -> copy.keep(segment, bytes(segment)));
+            }
+        }
         return copy;
     }
 
@@ -122,6 +132,25 @@ public final class TokenCache implements Cache {
             System.arraycopy(shelves, place, shelves, place + 1, shelves.length - place - 1);
         }
         shelves[place] = entry(shelf, titles);
+        Shelf.forEachSegment(shelf, before & ~titles, onDemand, segment -> {
+            if (runs.contains(segment - SegmentKey.sequence(segment) % Shelf.RUN)) {
+                keep(segment, bytes(segment));
+            }
+        });
+    }
+
+    @Override
+    public List<Long> runs() {
+        return List.copyOf(runs);
+    }
+
+    @Override
+    public void saveRun(long firstSegment, boolean kept) {
+        runs = runs.isEmpty() ? new ArrayList<>() : runs;
+        runs.removeIf(first -> first == firstSegment);
+        if (kept) {
+            runs.add(firstSegment);
+        }
     }
 
     @Override
@@ -135,11 +164,7 @@ public final class TokenCache implements Cache {
             onFull.run();
             return;
         }
-        if (loose == null) {
-            loose = new Long2LongHashMap(-1);
-        }
-        loose.put(segment, bytes);
-        looseBytes += bytes;
+        keep(segment, bytes);
     }
 
     @Override
@@ -147,6 +172,22 @@ public final class TokenCache implements Cache {
         if (loose != null) {
             looseBytes -= Math.max(0, loose.remove(segment));
         }
+    }
+
+    private void keep(long segment, long bytes) {
+        if (!has(segment)) {
+            loose = loose == null ? new Long2LongHashMap(-1) : loose;
+            loose.put(segment, bytes);
+            looseBytes += bytes;
+        }
+    }
+
+    /** A shelf counts each segment at its track's mean. */
+    private long bytes(long segment) {
+        Reel reel = Objects.requireNonNull(Reel.of(onDemand, segment));
+        return loose != null && loose.containsKey(segment)
+                ? loose.get(segment)
+                : reel.track(reel.rung(segment)).segmentBytes();
     }
 
     private int titles(int shelf) {

@@ -2,6 +2,7 @@ package hearthcast.core.catalog;
 
 import hearthcast.core.transfer.Chunks;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,14 @@ public final class Reel {
         return title == null || segment < 0 || title.track(SegmentKey.track(segment)) == null
                 ? null
                 : new Reel(title, SegmentKey.track(segment), SegmentKey.sequence(segment));
+    }
+
+    /** The segments of the run that starts with this one, on its track. None unless it is published on demand. */
+    public static LongStream run(Catalog catalog, long firstSegment) {
+        Reel reel = of(catalog, firstSegment);
+        return reel == null || reel.isLive() || reel.first != SegmentKey.sequence(firstSegment)
+                ? LongStream.empty()
+                : LongStream.range(firstSegment, firstSegment + reel.end() - reel.first);
     }
 
     /** The chunks of one of the {@link #STRIPES}. */

@@ -9,6 +9,7 @@ import hearthcast.core.auth.Mac;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.Router;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class GrantCheckTest {
     private static final long SEGMENT = SegmentKey.of(3, 0, 20);
+    private static final long REEL = SegmentKey.of(3, 0, Shelf.RUN);
 
     private final Keyring keys = new Keyring(Map.of(1, new Key(2, 3)), 1, Set.of());
     private final Library library = new Library(16, 1);
@@ -30,8 +32,8 @@ class GrantCheckTest {
 
     @Test
     void grantWithAnotherKeyOrMintIsWrong() {
-        Grant grant = grant(viewer, 12, mint(viewer));
-        Grant minted = grant(viewer, 12, mint(viewer + 1));
+        Grant grant = grant(viewer, REEL, mint(viewer));
+        Grant minted = grant(viewer, REEL, mint(viewer + 1));
 
         assertThat(fault(grant)).isNull();
         assertThat(grants.fault(grant, new Key(1, 2), false, SEGMENT)).isEqualTo(Count.WRONG_SEAL);
@@ -41,49 +43,47 @@ class GrantCheckTest {
     @Test
     void pairThatCannotConnectIsWrong() {
         long symmetric = home(own -> fleet.viewerId(0, own), Router.SYMMETRIC);
-        Grant grant = grant(viewer, 12, mint(viewer));
+        Grant grant = grant(viewer, REEL, mint(viewer));
 
-        assertThat(fault(grant(symmetric, 12, mint(symmetric)))).isEqualTo(Count.WRONG_PAIR);
+        assertThat(fault(grant(symmetric, REEL, mint(symmetric)))).isEqualTo(Count.WRONG_PAIR);
         assertThat(grants.fault(grant, wrapped(grant), true, SEGMENT)).isEqualTo(Count.WRONG_PAIR);
     }
 
     @Test
-    void runThatLeavesItsShelfOrMissesTheSegmentIsWrong() {
-        Grant grant = grant(viewer, 12, mint(viewer));
-
-        assertThat(fault(grant(viewer, 13, mint(viewer)))).isEqualTo(Count.WRONG_SEGMENT);
-        assertThat(grants.fault(grant, wrapped(grant), false, SEGMENT - 1)).isEqualTo(Count.WRONG_SEGMENT);
+    void grantForAnotherRunOrALowerRungIsWrong() {
+        assertThat(fault(grant(viewer, REEL + Shelf.RUN, mint(viewer)))).isEqualTo(Count.WRONG_SEGMENT);
+        assertThat(fault(grant(viewer, SegmentKey.onTrack(REEL, 1), mint(viewer))))
+                .isEqualTo(Count.WRONG_SEGMENT);
     }
 
     @Test
-    void boxHoldsOnlyTheCellsOfItsShelves() {
+    void boxHoldsOnlyTheCellsOfItsShelvesAndTheCopiesThatItWasOrdered() {
         Title title = library.catalog.title(3);
-        Truth truth = new Truth(Map.of(Shelf.of(SEGMENT), Shelf.titleCells(3) | Shelf.titleCells(7)), 1);
+        Truth truth =
+                new Truth(Map.of(Shelf.of(SEGMENT), Shelf.titleCells(3) | Shelf.cell(library.catalog.title(4), 3)), 1);
+        truth.carry(REEL + Shelf.RUN, REEL + Shelf.RUN, -1, false);
 
-        assertThat(truth.holds(title, SEGMENT)).isTrue();
-        assertThat(truth.holds(title, SEGMENT - Shelf.RUN)).isFalse();
-        assertThat(truth.holds(title, SEGMENT + Shelf.RUN)).isFalse();
-        assertThat(truth.holds(library.catalog.title(4), SegmentKey.of(4, 0, 20)))
+        assertThat(truth.shelves(title, SEGMENT, 4)).isTrue();
+        assertThat(truth.shelves(title, SEGMENT - Shelf.RUN, 1)).isFalse();
+        assertThat(truth.shelves(title, SEGMENT + Shelf.RUN, 1)).isFalse();
+        assertThat(truth.shelves(library.catalog.title(4), SegmentKey.of(4, 0, 20), 1))
+                .isTrue();
+        assertThat(truth.shelves(library.catalog.title(4), SegmentKey.of(4, 0, 20), 4))
                 .isFalse();
+        assertThat(truth.carries(REEL + Shelf.RUN)).isTrue();
+        assertThat(truth.carries(REEL)).isFalse();
     }
 
     @Test
-    void boxBookedBeyondItsUplinkIsWrongUntilABookingOrTheTermEnds() {
-        Truth truth = new Truth(Map.of(), 1_000);
+    void numberThatATermHasHadIsWrongInAnyOrder() {
+        Truth truth = new Truth(Map.of(), 1);
 
-        assertThat(truth.book(booking(1, 600, 10), 0)).isTrue();
-        assertThat(truth.book(booking(1, 400, 60), 0)).isTrue();
-        assertThat(truth.book(booking(1, 1, 10), 9_000_000)).isFalse();
-        assertThat(truth.book(booking(1, 600, 60), 10_000_000)).isTrue();
-        assertThat(truth.book(booking(2, 1_000, 60), 11_000_000)).isTrue();
-    }
-
-    private static Booking booking(long term, int bytesPerS, int untilS) {
-        Booking booking = new Booking();
-        booking.term = term;
-        booking.bytesPerS = bytesPerS;
-        booking.untilUs = untilS * 1_000_000L;
-        return booking;
+        assertThat(truth.take(1, 2)).isTrue();
+        assertThat(truth.take(1, 0)).isTrue();
+        assertThat(truth.take(1, 5)).isTrue();
+        assertThat(truth.take(1, 0)).isFalse();
+        assertThat(truth.take(1, 5)).isFalse();
+        assertThat(truth.take(2, 5)).isTrue();
     }
 
     private static long home(IntToLongFunction ids, Router router) {
@@ -99,8 +99,8 @@ class GrantCheckTest {
         return mac.mintRun(box, 7, 1, holder, 1, 1, false);
     }
 
-    private Grant grant(long holder, int segments, long mint) {
-        return new Grant(box, 7, 1, holder, keys.currentEpoch(), SEGMENT, segments, 0, 0, 0, mint);
+    private Grant grant(long holder, long reel, long mint) {
+        return new Grant(box, 7, 1, holder, keys.currentEpoch(), reel, 0, Sizes.GRANT_LIFE_US, mint);
     }
 
     private Key wrapped(Grant grant) {
