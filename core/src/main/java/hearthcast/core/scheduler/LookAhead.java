@@ -118,7 +118,7 @@ final class LookAhead {
         for (int at = 0; at < boxCount; at++) {
             indexes[at] = roster.indexOf(boxes[at]);
         }
-        return roster.peek(indexes, boxCount);
+        return roster.peek(indexes, 0, boxCount);
     }
 
     private long holders() {

@@ -89,16 +89,16 @@ final class Roster {
     }
 
     /** Brings these boxes into the processor's cache, a step at a time for all. An index may be -1. */
-    long peek(int[] indexes, int count) {
+    long peek(int[] indexes, int from, int end) {
         long read = 0;
-        for (int at = 0; at < count; at++) {
+        for (int at = from; at < end; at++) {
             int index = Math.max(0, indexes[at]);
             Member box = byIndex[index];
             read += marks[index]
                     + dueUs[index]
                     + (box == null ? 0 : box.id + box.heardUs + box.fillingUntilUs + box.slots + box.relays);
         }
-        for (int at = 0; at < count; at++) {
+        for (int at = from; at < end; at++) {
             Member box = byIndex[Math.max(0, indexes[at])];
             read += box == null ? 0 : box.candidates.address;
         }

@@ -68,6 +68,10 @@ final class Shortlist {
     private int from;
     private int until;
 
+    /** Keeps the loads that only fetch memory early from being optimised away; see {@link LookAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
+
     Shortlist(Roster roster, Supplier<Keyring> keys, RandomGenerator random) {
         this.roster = roster;
         this.keys = keys;
@@ -109,9 +113,11 @@ final class Shortlist {
         lowBytesPerS = 0;
         wishedBytesPerS = 0;
         held = false;
-        for (int at = shelf.drawn(random.nextInt());
-                looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0;
-                looked++) {
+        int at = shelf.drawn(random.nextInt());
+        for (int next = Math.min(shelf.size, at + samples + samples / 2) - 1; next >= at; next--) {
+            fetched += roster.mark(Holders.box(shelf.entries[next]));
+        }
+        for (; looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0; looked++) {
             long entry = shelf.entries[at];
             at = at + 1 == shelf.size ? 0 : at + 1;
             int mark = roster.mark(Holders.box(entry));
@@ -139,6 +145,7 @@ final class Shortlist {
     void sample(List<Carried> copies, int rung) {
         int samples = SAMPLE_TIMES * Math.max(2, until - from);
         int at = copies.isEmpty() ? 0 : random.nextInt(copies.size());
+        fetch(copies, at, Math.min(copies.size() - at, Math.min(MOST_LOOKED_AT, samples + samples / 2)));
         for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
             Carried copy = copies.get(at);
             at = at + 1 == copies.size() ? 0 : at + 1;
@@ -151,6 +158,7 @@ final class Shortlist {
 
     /** Ends the draw, and returns how many it has. A mark may be a tick old, or far older if the process was paused. */
     int endDraw() {
+        fetched += roster.peek(indexes, from, size);
         for (int at = size - 1; at >= from; at--) {
             Member box = roster.at(indexes[at]);
             if (box == null || !suits(box)) {
@@ -182,6 +190,18 @@ final class Shortlist {
 
     int stripe(int at) {
         return stripes[at];
+    }
+
+    /** Brings so many copies, their boxes and their marks into the processor's cache, a step at a time for all. */
+    private void fetch(List<Carried> copies, int first, int count) {
+        long read = 0;
+        for (int at = 0; at < count; at++) {
+            read += copies.get(first + at).rung;
+        }
+        for (int at = 0; at < count; at++) {
+            read += roster.mark(copies.get(first + at).box.index);
+        }
+        fetched += read;
     }
 
     /** Returns whether the box was usable. */

@@ -24,8 +24,8 @@ public final class Reel {
         this.title = title;
         int top = title.top(track);
         tracks = new int[title.rungsBelow(top) + 1];
-        for (int rung = 0; rung < tracks.length; rung++) {
-            tracks[rung] = title.descend(top, top() - rung);
+        for (int rung = top(), next = top; rung >= 0; rung--, next = title.descend(next, 1)) {
+            tracks[rung] = next;
         }
         first = title.live() ? 0 : sequence - sequence % Shelf.RUN;
     }

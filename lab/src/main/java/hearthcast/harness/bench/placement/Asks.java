@@ -13,7 +13,13 @@ final class Asks {
     private static final int AHEAD_US = 12_000_000;
 
     private static final int PER_STRIPE = 3;
-    private static final int FOR_COPY = 4;
+
+    /** So many boxes are asked for by a copy, and so many are what a pool that tops up gets in the simulator. */
+    private static final int FEW = 4;
+
+    /** A viewer reviews about so many grants of a run, when it next asks their shard. Here only its last run is remembered. */
+    private static final int REVIEWED = 3;
+
     private static final float LINE_BYTES_PER_S = 6e6f;
 
     private static final int REMEMBERED = 1 << 17;
@@ -56,7 +62,8 @@ final class Asks {
 
         boolean forCopy = fleet.isBox(viewer.id);
         boolean live = fleet.library().isLive(viewer.segment);
-        int count = forCopy ? FOR_COPY : live ? PER_STRIPE : fleet.mix().list;
+        int parts = live && !forCopy ? Reel.STRIPES : 1;
+        int count = forCopy || viewer.topsUp ? FEW / parts : live ? PER_STRIPE : fleet.mix().list;
         wire.outbound
                 .begin(ask)
                 .number(number)
@@ -80,15 +87,16 @@ final class Asks {
             avoid.next().source(viewer.box(grant));
         }
         boolean praises = shard == viewer.grantedBy && !viewer.topsUp && !viewer.reviewed;
-        int praised = praises ? Math.min(viewer.grants, Sizes.MAX_REVIEWS) : 0;
+        int praised = praises
+                ? Math.min(viewer.grants, Math.min(REVIEWED * fleet.shards().size(), Sizes.MAX_REVIEWS))
+                : 0;
         AskEncoder.ReviewsEncoder reviews = ask.reviewsCount(praised);
         for (int grant = 0; grant < praised; grant++) {
             viewer.review(grant, Outcome.DELIVERED, reviews.next().review());
         }
         viewer.reviewed |= praises;
         wire.counts.increment(forCopy ? Count.COPY_ASKS : Count.ASKS);
-        int grants = live && !forCopy ? count * Reel.STRIPES : count;
-        wire.from(viewer.socket).sendAs(viewer.id, fleet.shards().get(shard), ask, Sizes.answerBytes(grants));
+        wire.from(viewer.socket).sendAs(viewer.id, fleet.shards().get(shard), ask, Sizes.answerBytes(count * parts));
         return number;
     }
 

@@ -101,7 +101,7 @@ final class Errands {
         Viewer relay = relays.get(place);
         relay.ownShard = boxes.shardOf(relay.socket);
         relay.segment = fleet.library().liveEdge(wire.wallMs());
-        renewals.add(wire.nowUs() + (long) fleet.library().lasts(relay.segment) * Library.SEGMENT_US, place);
+        renewals.add(wire.nowUs() + (long) fleet.library().lasts(relay.id, relay.segment) * Library.SEGMENT_US, place);
         needs.open(relay, false, false, wire.nowUs());
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.Scatter;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
@@ -78,10 +79,12 @@ final class Library {
         return SegmentKey.of(SegmentKey.title(segment), 0, isLive(segment) ? 0 : sequence - sequence % Shelf.RUN);
     }
 
-    /** How many requests a pool answers, from this segment on. */
-    int lasts(long segment) {
+    /** How many requests a home's pool answers, from this segment on. Each home renews a channel's at its own phase. */
+    int lasts(long home, long segment) {
         int sequence = SegmentKey.sequence(segment);
-        return isLive(segment) ? LIVE_SEGMENTS : Math.min(Shelf.runEnd(sequence), SEGMENTS) - sequence;
+        return isLive(segment)
+                ? LIVE_SEGMENTS - Math.floorMod(Scatter.mix(home) / 2 + sequence, LIVE_SEGMENTS)
+                : Math.min(Shelf.runEnd(sequence), SEGMENTS) - sequence;
     }
 
     /** Its newest top-rung segment, on which all hosts agree by their calendars. */

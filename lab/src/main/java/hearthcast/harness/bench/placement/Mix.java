@@ -8,9 +8,9 @@ public enum Mix {
     /** Asks alone, each for one box. Boxes need no notice, and are silent during a trial. */
     BARE(0, 1, 0, 0, 0),
     /** An ordinary evening on which every home has a public address. */
-    FULL(0, 7, 0.01, 0.011, 0.05),
+    FULL(0, 7, 0.001, 0, 0.05),
     /** The same behind routers, with a live stream. */
-    HOMES(0.2, 7, 0.02, 0.008, 0.075);
+    HOMES(0.2, 7, 0.02, 0.008, 0.055);
 
     /** The share of the viewers who watch the live stream. */
     final double live;
@@ -24,7 +24,7 @@ public enum Mix {
     /** Boxes' asks to fill their shelves. */
     final double copies;
 
-    /** Beats beyond those of five boxes, since the scenarios have more boxes and lose datagrams. */
+    /** Beats beyond those of five boxes, since the scenarios have more boxes, and report on their shelves. */
     final double beats;
 
     Mix(double live, int list, double topUps, double copies, double beats) {

@@ -99,7 +99,7 @@ final class Needs {
         if (taken || (awaited && fleet.isBox(viewer.id))) {
             viewer.open = false;
             viewer.awaited = 0;
-            viewer.left = viewer.served ? viewer.left : fleet.library().lasts(ask.segment) - 1;
+            viewer.left = viewer.served ? viewer.left : fleet.library().lasts(viewer.id, ask.segment) - 1;
             viewer.served = taken;
         } else if (awaited && isOpen) {
             boolean sentOn = answer.flags().crowd();

@@ -56,7 +56,7 @@ final class Viewers {
                     : fleet.library().draw(wire.random());
             viewer.crowd = live;
             viewer.left =
-                    live ? wire.random().nextInt(Shelf.RUN) : fleet.library().lasts(viewer.segment) - 1;
+                    live ? wire.random().nextInt(Shelf.RUN) : fleet.library().lasts(viewer.id, viewer.segment) - 1;
             viewer.left = cold || fleet.mix() == Mix.BARE ? 0 : viewer.left;
             viewer.served = false;
             viewer.grants = 0;
