@@ -173,8 +173,7 @@ public final class Origin implements Node, Source {
         if (!ticket.covers(first, end) || !isSigned(ticket)) {
             return turnAway(OriginCounter.LEASES_FORGED);
         }
-        long passId = Scatter.mix(Scatter.mix(ticket.holder() + ticket.mint()) + ticket.expiresUs())
-                + SegmentKey.title(ticket.segment());
+        long passId = Scatter.mix(Scatter.mix(ticket.holder()) + ticket.mint()) + ticket.expiresUs();
         if (link.keyring().isRevoked(ticket.holder())
                 || env.wallMs() * 1_000 >= ticket.expiresUs()
                 || guard.admit(passId, ticket.plea().serial()) != ReplayGuard.Verdict.NEW) {

@@ -185,7 +185,7 @@ public final class Asker {
                 .bytesPerS(review.bytesPerS);
     }
 
-    static <K, V> void remember(SequencedMap<K, V> map, K key, V value) {
+    private static <K, V> void remember(SequencedMap<K, V> map, K key, V value) {
         map.putLast(key, value);
         if (map.size() > MAX_REMEMBERED) {
             map.pollFirstEntry();

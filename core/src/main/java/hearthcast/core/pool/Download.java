@@ -245,15 +245,12 @@ public abstract class Download {
         return count;
     }
 
-    /** Reads its transfers, and returns how many are sending. */
-    final int sample(long nowUs) {
-        int sending = 0;
+    /** Reads its transfers. */
+    final void sample(long nowUs) {
         for (Range range : ranges) {
-            range.sample(nowUs);
-            keep(range);
-            sending += range.rate() > 0 ? 1 : 0;
-        }
-        return sending;
+range.sample(nowUs);
+keep(range);
+}
     }
 
     /** Drops silent sources, and takes from each what a later one has begun to send. */
@@ -261,7 +258,8 @@ public abstract class Download {
         int later = verified;
         for (int at = ranges.size() - 1; at >= 0; at--) {
             Range range = ranges.get(at);
-            int next = range.reached();
+range.credit(nowUs);
+int next = range.reached();
             int end = range.end();
             // The chunk in hand is given up only once it is in.
             while (end > next && ((end - 1 > next ? later : verified) >>> (end - 1) & 1) != 0) {
@@ -410,7 +408,7 @@ public abstract class Download {
     }
 
     private boolean dialOrigin(int free, long nowUs) {
-        Origins.Access access = home.origins.access(pool.reel.title().id());
+        Origins.Access access = home.origins.access();
         if (access == null) {
             if (!pool.isNew()) {
                 pool.onShort();

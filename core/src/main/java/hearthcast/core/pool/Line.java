@@ -18,6 +18,8 @@ public final class Line {
     private long receivedBytes;
     private long sampledUs;
     private int transfers;
+private double rates;
+private int sending;
 
     /** The most that it has carried. */
     public double bytesPerS() {
@@ -62,15 +64,21 @@ public final class Line {
         transfers--;
     }
 
-    void onReceived(int bytes) {
+    /** @param rate that of the transfer, if it goes on */
+    void onReceived(int bytes, double rate) {
         receivedBytes += bytes;
+        rates += rate;
+        sending += rate > 0 ? 1 : 0;
     }
 
-    /** @param sending how many sources were */
-    void onSampled(int sending, boolean measure, long nowUs) {
-        flowingBytesPerS = measure ? (double) receivedBytes * 1e6 / (double) (nowUs - sampledUs) : 0;
-        known = flowingBytesPerS < 1.1 * bytesPerS && (known || (sending > 1 && flowingBytesPerS > 0.97 * bytesPerS));
-        bytesPerS = Math.max(bytesPerS, flowingBytesPerS);
+    /** A sample's mean misses what a transfer that began within it can do, and the sum of rates what one that ended did. */
+    void onSampled(boolean measure, long nowUs) {
+        double mean = measure ? (double) receivedBytes * 1e6 / (double) (nowUs - sampledUs) : 0;
+        flowingBytesPerS = measure ? Math.max(mean, rates) : 0;
+        known = mean < 1.1 * bytesPerS && (known || (sending > 1 && mean > 0.97 * bytesPerS));
+        rates = 0;
+        sending = 0;
+        bytesPerS = Math.max(bytesPerS, mean);
         receivedBytes = 0;
         sampledUs = nowUs;
     }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** A home's passes for origins, and how welcome it has lately been there. */
+/** A home's pass for an origin, and how welcome it has lately been there. */
 public final class Origins {
     /** After a refusal that mattered, the origin is not counted on for this long. */
     private static final long WARY_US = 15_000_000;
@@ -29,7 +29,7 @@ public final class Origins {
     record Access(Pass pass, Key key, int place, long address, long endUs) {}
 
     private final HomeLink link;
-    private final SequencedMap<Integer, Access> byTitle = new LinkedHashMap<>(2);
+    private @Nullable Access access;
     private int serial;
     private int refusals;
     private int failedPlace = -1;
@@ -52,16 +52,14 @@ public final class Origins {
     }
 
     @Nullable
-    Access access(int title) {
-        Access access = byTitle.get(title);
+    Access access() {
         return access != null && link.nowUs() < access.endUs ? access : null;
     }
 
-    Ticket ticket(Access access, long segment, int chunks, Rank rank, int dueUs) {
+    Ticket ticket(Access under, long segment, int chunks, Rank rank, int dueUs) {
         serial++;
-        return access.pass
-                .ticket(serial, segment, chunks)
-                .signed(new Plea(serial, rank, dueUs, false), link.mac(access.key), 0);
+        return under.pass.ticket(serial, segment, chunks)
+                .signed(new Plea(serial, rank, dueUs, false), link.mac(under.key), 0);
     }
 
     /** The place of an origin that the next pass should not be for, or -1. */
@@ -69,13 +67,13 @@ public final class Origins {
         return failedPlace;
     }
 
-    void onPass(int title, AnswerDecoder.PassDecoder field) {
+    void onPass( AnswerDecoder.PassDecoder field) {
         List<Long> origins = link.directory().topology().origins();
         if (field.origin() < origins.size()) {
-            Pass pass = new Pass(link.me().id(), link.me().epoch(), title, field.standing(), field.expiresUs());
-            Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), title, pass.standing());
+            Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
+            Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
             long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
-            Asker.remember(byTitle, title, new Access(pass, key, field.origin(), origins.get(field.origin()), endUs));
+            access = new Access(pass, key, field.origin(), origins.get(field.origin()), endUs);
             spareBytesPerS = field.spareBytesPerS();
         }
     }
@@ -97,8 +95,8 @@ public final class Origins {
     }
 
     /** It is silent, or lacks a segment. Returns whether there is another to ask for. */
-    boolean onFailed(Access access) {
-        failedPlace = access.place;
+    boolean onFailed(Access used) {
+failedPlace = used.place;
         return link.directory().topology().origins().size() > 1;
     }
 }

@@ -31,7 +31,8 @@ public final class Pool {
     /** Another region's box is drawn this much less often, and for what can wait only if it gives this share of the rung. */
     private static final double FAR_WEIGHT = 0.05;
 
-    private static final double FAR_LEAST_SHARE = 0.15;
+    private static final double FILLS = K.d("fills", 4);
+private static final double FAR_LEAST_SHARE = 0.15;
 
     public final Reel reel;
     public final Edge edge;
@@ -318,7 +319,8 @@ public final class Pool {
             if ((link.offers(rung, number) & chunks) != 0
                     && link.isReady(rank, leastBytesPerS, nowUs)
                     && (farWillDo || !link.far)) {
-                double weight = link.bytesPerS() * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
+                // A box that fills the line alone spares the others' slots.
+double weight = link.bytesPerS() * (link.bytesPerS() >= home.line.bytesPerS() ? FILLS : 1) * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
                 if (draw > bestDraw) {
                     best = link;

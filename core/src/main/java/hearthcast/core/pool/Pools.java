@@ -75,11 +75,8 @@ public final class Pools {
     public void review(List<? extends Download> downloads) {
         long now = nowUs();
         if (now - line.sampledUs() >= Line.SAMPLE_US) {
-            int sending = 0;
-            for (Download download : downloads) {
-                sending += download.sample(now);
-            }
-            line.onSampled(sending, !forCopy, now);
+            downloads.forEach(download -> download.sample(now));
+line.onSampled(!forCopy, now);
         }
         for (Download download : downloads) {
             download.review(now);

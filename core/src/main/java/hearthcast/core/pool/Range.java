@@ -35,6 +35,7 @@ final class Range implements Transfer.Listener {
     private int end;
     private int bytes;
     private boolean leased;
+private boolean measured;
     private long sampledUs;
     private long progressUs;
     private double rate;
@@ -164,23 +165,26 @@ final class Range implements Transfer.Listener {
         if (leased && elapsedUs >= Line.SAMPLE_US / 2 && (bytes > 0 || link != null)) {
             double recent = more * 1e6 / (double) elapsedUs;
             rate += (recent - rate) * (rate == 0 ? 1 : Math.min(1, (double) elapsedUs / SMOOTHING_US));
-            // While the line is the limit, a transfer shows only the least that its box can do.
-            Line line = home.line;
-            boolean byBox = !line.isFull() && (line.bytesPerS() == 0 || rate < 0.85 * line.bytesPerS());
-            if (link != null && more > 0 && (byBox || rate > link.bytesPerS())) {
-                link.onSpeed(rate, nowUs);
-            }
-        }
-        bytes += more;
-        home.line.onReceived(more);
+            measured = more > 0;
+}
+bytes += more;
+        home.line.onReceived(more, rate);
         sampledUs = nowUs;
         progressUs = more > 0 ? nowUs : progressUs;
+    }
+
+    /** Tells the box's link of a new reading. While the line is the limit, that shows only the least that the box can do. */
+    void credit(long nowUs) {
+        if (measured && link != null && (!home.line.isFull() || rate > link.bytesPerS())) {
+            link.onSpeed(rate, nowUs);
+        }
+        measured = false;
     }
 
     /** Proves the chunks that were verified, whatever became of the rest. Returns their size. */
     int close() {
         int verified = transfer.verifiedBytes();
-        home.line.onReceived(transfer.receivedBytes() - bytes);
+        home.line.onReceived(transfer.receivedBytes() - bytes, 0);
         home.line.onClosed();
         if (link == null) {
             transfer.close(0, 0);

@@ -144,7 +144,8 @@ final class Search {
         return overdueUs;
     }
 
-    private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
+    private static final boolean RETRY_HOME = K.on("retryHome");
+private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
 
     void abandon() {
         if (undecidedUs != Times.NEVER) {
@@ -165,7 +166,7 @@ final class Search {
     }
 
     private void ask(int lacking, boolean urgent, long nowUs) {
-        for (int left = shards.size(); left > 0 && home.asker.isSuspect(shards.get(place)); left--) {
+        for (int left = shards.size(); left > 0 && isPassedOver(shards.get(place)); left--) {
             place = (place + 1) % shards.size();
         }
         boolean live = pool.reel.isLive();
@@ -206,6 +207,11 @@ final class Search {
         unanswered++;
     }
 
+    /** The region's other shards have a reel's boxes only while its own are away. */
+    private boolean isPassedOver(long shard) {
+        return home.asker.isSuspect(shard) || (!crowd && place >= near && !home.asker.isAbroad(shard) && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
+    }
+
     private int count(boolean lacking) {
         if (pool.reel.isOfKeys()) {
             return 0;
@@ -222,11 +228,17 @@ final class Search {
         home.count(HomeCounter.ASKS_OVERDUE);
         overdueUs = Times.NEVER;
         if (unanswered > 1 || !pool.reel.isLive()) {
-            if (unanswered > 1 || asks > 1) {
-                home.asker.suspect(shards.get(place));
+            if (unanswered > near || (unanswered > 1 && pool.reel.isLive())) {
+home.asker.suspect(shards.get(place));
             }
             isShort |= isNew();
-            moveOn(nowUs);
+// Datagrams are lost more often than both shards are.
+if (place == near - 1 && unanswered == near && near > 1 && RETRY_HOME) {
+place = 0;
+againUs = nowUs + Backoff.spread(home.asker.overdueUs(shards.getFirst(), false), home.random());
+} else {
+moveOn(nowUs);
+}
         }
     }
 
@@ -256,7 +268,7 @@ final class Search {
             listShards();
         } else if (overdueUs != Times.NEVER && (shard == shards.get(place) || granted > 0)) {
             overdueUs = Times.NEVER;
-            isShort &= granted == 0 && place < shards.size() - 1;
+            isShort &= granted == 0;
             pause(granted > 0, home.asker.isAbroad(shard), now);
             if (!flags.more() || home.forCopy) {
                 moveOn(Math.max(now, againUs));
@@ -283,7 +295,7 @@ final class Search {
             pool.onGrant(shard, grant, field);
         }
         for (AnswerDecoder.PassDecoder field : answer.pass()) {
-            home.origins.onPass(pool.reel.title().id(), field);
+            home.origins.onPass(field);
         }
         return grants.count();
     }
@@ -301,9 +313,12 @@ final class Search {
     }
 
     private void moveOn(long fromUs) {
-        place = (place + 1) % shards.size();
-        if (place == 0) {
-            boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
+do {
+place = (place + 1) % shards.size();
+} while (place >= near && isPassedOver(shards.get(place)));
+if (place == 0) {
+            isShort &= isNew();
+boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));

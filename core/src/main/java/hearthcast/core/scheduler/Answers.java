@@ -120,11 +120,10 @@ final class Answers {
             Pass pass = new Pass(
                     ask.home,
                     ask.epoch,
-                    SegmentKey.title(ask.segment),
                     standing,
                     ask.nowUs + origin.calendarLeadUs + Sizes.GRANT_LIFE_US);
             mac.useHomeKey(link.keyring(), ask.epoch, HomeId.ORIGIN);
-            Key wrapped = holder.wrap(mac.passKey(pass), pass.expiresUs(), pass.title(), standing);
+            Key wrapped = holder.wrap(mac.passKey(pass), pass.expiresUs(), 0, standing);
             field.next().origin((short) origin.place).standing(standing).expiresUs(pass.expiresUs());
             field.spareBytesPerS((float) spareBytesPerS).key0(wrapped.k0()).key1(wrapped.k1());
         }

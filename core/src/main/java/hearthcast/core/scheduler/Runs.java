@@ -74,7 +74,7 @@ final class Runs {
                 unheldShare += ((list.held ? 0 : 1) - unheldShare) / Math.max(4, asks);
             }
         }
-        if (crowd != null && mayOrder && (isCold() || (!unsettled && census.load() < BUSIEST)) && COPIES) {
+        if (crowd != null && mayOrder && (isCold() || (!unsettled && !census.isOutage() && !census.isGrowing() && census.load() < BUSIEST)) && COPIES) {
             order(ask, crowd, rung, list);
         }
         return more;

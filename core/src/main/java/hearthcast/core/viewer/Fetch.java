@@ -76,9 +76,10 @@ boolean leisurely = true;
         return dueUs - nowUs <= turns.urgentUs();
     }
 
-    /** Whether it has so far come about as fast as the line can carry it. */
-    boolean keepsUpWithLine() {
-        return heldBytes() > 0 && paceUs() < 1.25e6 * home.line.seconds(missingBytes());
+    /** Whether the line could still carry the rest in this time, and has so far had most of what it can carry. */
+    boolean keepsUpWithLine(long leftUs) {
+double lineUs = 1e6 * home.line.seconds(missingBytes());
+return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     }
 
     /** How long the rest would take at the pace so far. */
@@ -123,13 +124,14 @@ boolean leisurely = true;
         return Math.max(ownS, Math.min((home.line.isKnown() ? 0.95 : 0.6) * leftS, lineS));
     }
 
-    private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
+    private static final double FULL = K.d("full", 0.95);
+private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
 
     @Override
     protected boolean mayAddSource(long nowUs) {
         double line = home.line.bytesPerS();
         boolean lineWillDo = missingBytes() < 0.75e-6 * line * (double) (dueUs - nowUs);
-        double enough = probing ? probeBytesPerS() : line * (!isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
+        double enough = probing ? probeBytesPerS() : line * (home.line.isKnown() && FULL > 0 ? FULL : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
         return line == 0 || turns.expectedBytesPerS() < enough;
     }
 

@@ -46,7 +46,7 @@ final class Turns {
         Fetch fetch = new Fetch(home, steering, this, pool, rung, sequence, dueUs);
         if (pool.reel.top() > 0) {
             boolean ample = home.line.bytesPerS() >= AMPLE * pool.reel.bytesPerS(pool.reel.top());
-            fetch.probing = !ample && (started < PROBE_EVERY || started % PROBE_EVERY == 0);
+            fetch.probing = !ample && (home.line.isKnown() ? started % (5 * PROBE_EVERY) == 0 : started < PROBE_EVERY || started % PROBE_EVERY == 0);
             started++;
         }
         fetches.add(fetch);

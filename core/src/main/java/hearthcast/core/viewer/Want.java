@@ -117,7 +117,7 @@ String why = "";
     }
 
     private static final long RESERVE_US = (long) K.d("reserve", 600_000);
-    private static final long STEADY_US = (long) K.d("steady", 200_000);
+    private static final long STEADY_US = (long) K.d("steady", 300_000);
 
     /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
     void insure(Fetch upper, boolean readsAhead, long nowUs) {
@@ -136,9 +136,8 @@ String why = "";
                 && etaUs > dueUs
                 && leftUs < steering.allowedUs() + pool.reel.periodUs();
         long slackUs = Math.min(reserveUs, leftUs * 6 / 10);
-        // Where the line is the limit, a second fetch would only slow the first. Another box can mend a failure as quickly.
-        if (low == null && !scarce && upper.keepsUpWithLine() && upper.paceUs() + STEADY_US + 3 * roundTripUs < leftUs) {
-            upper.must = leftUs < reserveUs;
+        if (low == null && !scarce && home.line.isKnown() && home.line.seconds(upper.bytes()) > BOUND * (double) steering.allowedUs() / 1e6 && upper.keepsUpWithLine(leftUs)) {
+            decideLate(upper, leftUs);
             return;
         }
         if (low == null && (hopeless || (leftUs < fromUs && !tooEarly && etaUs > dueUs - slackUs))) {
@@ -161,5 +160,21 @@ why = hopeless ? "hopeless" : troubled ? "insureTroubled" : "insure";
         }
     }
 
+    private static final double BOUND = K.d("bound", 0.5);
+
+    /** Where the line is the limit, a second fetch would only slow the first. At the last moment, the one with less to come is taken. */
+    private void decideLate(Fetch upper, long leftUs) {
+        double lowBytes = pool.reel.bytes(0);
+        double marginUs = STEADY_US + 4.0 * (double) home.roundTripUs();
+        if (leftUs < 1e6 * home.line.seconds(lowBytes) + marginUs && !upper.must) {
+            upper.must = upper.missingBytes() <= lowBytes * TAIL_TIMES;
+            if (!upper.must) {
+                why = "late";
+                take(0).requested = requester != null;
+            }
+        }
+    }
+
+    private static final double TAIL_TIMES = K.d("tailTimes", 1);
     private static final boolean TAIL = K.on("tail");
 }

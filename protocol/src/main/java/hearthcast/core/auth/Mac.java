@@ -200,7 +200,7 @@ public final class Mac {
     private long passHalf(long tag, Pass pass) {
         return begin().word(tag)
                 .word(pass.holder())
-                .word(pair(pass.title(), pass.standing()))
+                .word(pass.standing())
                 .word(pass.expiresUs())
                 .end(0);
     }

@@ -1,16 +1,16 @@
 package hearthcast.core.auth;
 
-import hearthcast.core.catalog.SegmentKey;
+
 
 /**
- * A shard's permission for one home to bid for one title's segments at an origin. It reserves nothing, and the origin
+ * A shard's permission for one home to bid for segments at an origin. It reserves nothing, and the origin
  * keeps no record of it: a ticket carries all that its key is derived from.
  *
  * @param epoch the holder's key epoch
  * @param standing {@link #VIEWER}, or what {@link #ofCopy} makes
  * @param expiresUs by the origin's calendar, so that a pass outlives a restart
  */
-public record Pass(long holder, int epoch, int title, int standing, long expiresUs) {
+public record Pass(long holder, int epoch, int standing, long expiresUs) {
     public static final int VIEWER = 0;
 
     private static final int COPY = 1;
@@ -32,7 +32,7 @@ public record Pass(long holder, int epoch, int title, int standing, long expires
         return new Pass(
                 ticket.holder(),
                 ticket.epoch(),
-                SegmentKey.title(ticket.segment()),
+                
                 (int) ticket.mint(),
                 ticket.expiresUs());
     }
