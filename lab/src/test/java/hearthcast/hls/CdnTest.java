@@ -168,6 +168,16 @@ class CdnTest {
     }
 
     @Test
+    void anMpdsFilesMayLieAtItsLocation() throws Exception {
+        cdn.script = ask -> ask.path().equals("/old/m.mpd")
+                ? ok(mpd("<Location>/new/m.mpd</Location><Period>" + VIDEO + "</Period>"))
+                : ask.path().startsWith("/new/") ? ok("video") : status(404);
+        publish("/old/m.mpd");
+
+        assertThat(cluster.text("show/2.m4s")).isEqualTo("video");
+    }
+
+    @Test
     void remoteElementsArePublishedInTheirPlaceAndOtherLinksLeadToTheSource() throws Exception {
         serve(Map.of("/m.mpd", mpd("""
                         <Period xlink:href="ads/break.xml" xlink:actuate="onRequest"/>

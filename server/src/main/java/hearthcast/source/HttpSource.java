@@ -111,7 +111,7 @@ public final class HttpSource {
 
     /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
     public Stat stat(URI file) throws IOException {
-        return request(file, url -> {
+        return request(file, true, url -> {
             try (Answer answer = client.get(url, "bytes=0-" + (Answer.HEAD_BYTES - 1), false)) {
                 if (answer.status() == UNSATISFIABLE) {
                     return answer.stat(0);
@@ -127,9 +127,9 @@ public final class HttpSource {
         });
     }
 
-    /** A {@code manifest} is asked for again when the cookies that it sets expire. */
+    /** A {@code manifest} has no mirrors, and is asked for again when the cookies that it sets expire. */
     public Body whole(URI file, int maxBytes, boolean manifest) throws IOException {
-        return request(file, url -> {
+        return request(file, !manifest, url -> {
             try (Answer answer = client.get(url, null, manifest)) {
                 byte[] bytes = answer.body(url).readNBytes(maxBytes + 1);
                 if (bytes.length > maxBytes) {
@@ -145,7 +145,7 @@ public final class HttpSource {
 
     /** Exactly these bytes, of a file that has this size or {@link #ANY_SIZE}. */
     public byte[] read(URI file, long offset, int length, long size) throws IOException {
-        return request(file, url -> {
+        return request(file, true, url -> {
             ByteBuffer bytes = ByteBuffer.allocate(length);
             boolean ranged = true;
             while (bytes.hasRemaining()) {
@@ -187,10 +187,10 @@ public final class HttpSource {
         into.put(part);
     }
 
-    private <T> T request(URI url, Mirrors.Request<T> request) throws IOException {
+    private <T> T request(URI url, boolean mirrored, Mirrors.Request<T> request) throws IOException {
         for (int tried = 1; ; tried++) {
             try {
-                return mirrors.first(url, request);
+                return mirrored ? mirrors.first(url, request) : request.to(url);
             } catch (Refused e) {
                 throw new Refused(Urls.shown(url) + ": " + e.getMessage(), e.status);
             } catch (IOException e) {

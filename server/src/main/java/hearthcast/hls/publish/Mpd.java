@@ -11,11 +11,14 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.GregorianCalendar;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.DatatypeFactory;
@@ -62,6 +65,10 @@ final class Mpd {
                 .forEach(waysOut::add);
         // They would send players to the source for the next manifest.
         Xml.remove(root, "Location", "PatchLocation", "ContentSteering");
+        if (location != null && locator.url() != null) {
+            // Some players look for its files from there at once, and others only after an update.
+            var _ = locator.chooseMirror(List.of("./", Locator.folderOf(Urls.shown(location))));
+        }
         if (links != null) {
             links.resolve(root, locator);
         }
@@ -134,6 +141,16 @@ final class Mpd {
     /** Period by period. */
     List<Representation> representations() {
         return representations;
+    }
+
+    /** Without those that are one whole file, which have no place in a live stream. */
+    List<Representation> timed() {
+        return representations.stream().filter(one -> !one.isOneFile()).toList();
+    }
+
+    Map<String, List<Representation>> byPeriod() {
+        return representations.stream()
+                .collect(Collectors.groupingBy(one -> one.period().key(), LinkedHashMap::new, Collectors.toList()));
     }
 
     boolean isDynamic() {

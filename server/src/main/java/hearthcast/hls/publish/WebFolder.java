@@ -93,7 +93,7 @@ final class WebFolder {
 
     /** A base may name a folder, or the one file that holds a representation. */
     void addMirrors(List<URI> bases) {
-        http.addMirrors(bases.stream().map(URI::toString).toList());
+        http.addMirrors(bases.stream().map(URI::toString).distinct().toList());
         http.addMirrors(bases.stream()
                 .map(base -> Locator.folderOf(Urls.shown(base)))
                 .distinct()
