@@ -5,7 +5,6 @@ import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.auth.Pass;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
@@ -39,11 +38,10 @@ final class Grants {
         return grant.segment() == fleet.library().reel(segment) ? null : Count.WRONG_SEGMENT;
     }
 
-    boolean isSigned(AnswerDecoder.PassDecoder field, Inbound inbound, long segment) {
-        Pass pass = new Pass(
-                inbound.home(), inbound.epoch(), SegmentKey.title(segment), field.standing(), field.expiresUs());
+    boolean isSigned(AnswerDecoder.PassDecoder field, Inbound inbound) {
+        Pass pass = new Pass(inbound.home(), inbound.epoch(), field.standing(), field.expiresUs());
         mac.useHomeKey(fleet.keys(), pass.epoch(), pass.holder());
-        Key key = mac.wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), pass.title(), pass.standing());
+        Key key = mac.wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
         return mac.useHomeKey(fleet.keys(), pass.epoch(), HomeId.ORIGIN)
                 && mac.passKey(pass).equals(key);
     }

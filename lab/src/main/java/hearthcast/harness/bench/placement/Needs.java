@@ -142,7 +142,7 @@ final class Needs {
             }
         }
         for (AnswerDecoder.PassDecoder pass : answer.pass()) {
-            wire.counts.add(Count.WRONG_SEAL, grants.isSigned(pass, inbound, ask.segment) ? 0 : 1);
+            wire.counts.add(Count.WRONG_SEAL, grants.isSigned(pass, inbound) ? 0 : 1);
         }
         return good;
     }
