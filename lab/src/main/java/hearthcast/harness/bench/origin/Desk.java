@@ -7,7 +7,6 @@ import hearthcast.core.auth.Pass;
 import hearthcast.core.auth.Plea;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.net.DatagramSocket;
@@ -62,8 +61,7 @@ final class Desk implements AutoCloseable {
         int epoch = keys.currentEpoch();
         long expiresUs = System.currentTimeMillis() * 1_000 + LEASE_US;
         // A pass of its own for each, since the threads that make tickets keep no order.
-        Pass pass = new Pass(
-                home, epoch, SegmentKey.title(segment), Pass.VIEWER, expiresUs + passes.getAndIncrement() % LEASE_US);
+        Pass pass = new Pass(home, epoch, Pass.VIEWER, expiresUs + passes.getAndIncrement() % LEASE_US);
         mac.useHomeKey(keys, epoch, HomeId.ORIGIN);
         return pass.ticket(1, segment, Chunks.COUNT)
                 .signed(new Plea(1, Rank.RESCUE, 0, false), mac.use(mac.passKey(pass)), 0);
