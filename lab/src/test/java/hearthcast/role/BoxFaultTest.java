@@ -254,9 +254,9 @@ class BoxFaultTest {
             }
 
             @Override
-            public void onTurnedAway() {
+            public void onTurnedAway(boolean missing) {
                 if (!silent) {
-                    receiver.onTurnedAway();
+                    receiver.onTurnedAway(missing);
                 }
             }
 

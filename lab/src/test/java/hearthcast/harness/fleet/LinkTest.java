@@ -86,7 +86,7 @@ class LinkTest {
         }
 
         @Override
-        public void onTurnedAway() {
+        public void onTurnedAway(boolean missing) {
             throw new AssertionError("nobody turned it away");
         }
 
