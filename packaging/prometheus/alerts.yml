@@ -13,14 +13,25 @@ groups:
           summary: "{{ $value | humanizePercentage }} as many last-resort asks as granted segments find no source in {{ $labels.region }}."
           runbook: docs/operations.md#viewers-are-refused-or-downgraded
 
+      - alert: HearthcastRescuesRefused
+        expr: |
+          sum(rate(hearthcast_origin_rescues_refused_total[2m]))
+            / sum(rate(hearthcast_scheduler_segments_granted_total[2m]) + rate(hearthcast_scheduler_leases_central_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Origins are full, and turn away viewers who are about to stall."
+          runbook: docs/operations.md#viewers-are-refused-or-downgraded
+
       - alert: HearthcastViewersDowngraded
         expr: |
-          sum by (region) (rate(hearthcast_scheduler_answers_lowered_total[5m]))
-            / sum by (region) (rate(hearthcast_scheduler_asks_first_total[5m])) > 0.05
+          sum(rate(hearthcast_home_downgraded_total[5m]) + rate(hearthcast_gateway_steered_down_total[5m]))
+            / sum(rate(hearthcast_home_requests_total[5m])) > 0.05
+          and sum(rate(hearthcast_home_requests_total[5m])) > 5
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Schedulers in {{ $labels.region }} lower the rung of {{ $value | humanizePercentage }} of runs."
+          summary: "The sampled homes lower the rung of {{ $value | humanizePercentage }} of their requests."
           runbook: docs/operations.md#viewers-are-refused-or-downgraded
 
       - alert: HearthcastSampledViewersRefused

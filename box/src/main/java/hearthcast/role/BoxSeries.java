@@ -22,22 +22,23 @@ final class BoxSeries {
             case ASKS -> counter("home_asks", "Asks sent to this region's shards.");
             case ASKS_OVERDUE -> counter("home_asks_overdue", "Asks that were not answered in time.");
             case ASKS_ABROAD -> counter("home_asks_abroad", "Asks sent to other regions.");
-            case HEDGES -> counter("home_hedges", "Transfers started beside a slow one.");
+            case HEDGES -> counter("home_hedges", "Transfers cut short because another source took over.");
             case SOURCES_CONNECTED -> counter("home_sources_connected", "Granted boxes that answered.");
             case SOURCES_UNREACHABLE -> counter("home_sources_unreachable", "Granted boxes that never answered.");
-            case SOURCES_SLOW -> counter("home_sources_slow", "Boxes given up as too slow.");
+            case SOURCES_SLOW -> counter("home_sources_slow", "Transfers that lost a race.");
             case SOURCES_SILENT -> counter("home_sources_silent", "Sources that stopped answering.");
             case SOURCES_BROKEN -> counter("home_sources_broken", "Transfers that broke off.");
             case SOURCES_CORRUPT -> counter("home_sources_corrupt", "Transfers with bytes that failed verification.");
             case SOURCES_TURNED_AWAY -> counter("home_sources_turned_away", "Requests that a source turned away.");
             case TERMS -> counter("home_terms", "Times that this box joined a shard.");
-            case RUNS -> counter("home_runs", "Runs that this box began to serve.");
+            case RUNS -> counter("home_runs", "Grants that this box took up.");
             case UPLOADS -> counter("home_uploads", "Leases honoured.");
-            case UPLOADS_CUT_OFF -> counter("home_uploads_cut_off", "Uploads that outlasted their leases.");
+            case UPLOADS_CUT_OFF ->
+                counter("home_uploads_cut_off", "Uploads that made way for a higher rank, or outlasted their leases.");
             case LEASES_FORGED -> counter("home_leases_forged", "Grants and leases with a wrong MAC.");
             case LEASES_STALE -> counter("home_leases_stale", "Grants and leases that had expired or been used.");
             case LEASES_OVER_SLOTS ->
-                counter("home_leases_over_slots", "Always 0, since a box queues a request until it has a slot.");
+                counter("home_leases_over_slots", "Requests that were told that this box is busy. That is no fault.");
             case LEASES_NOT_HELD -> counter("home_leases_not_held", "Requests for a segment that this box lacks.");
             case PROOFS_MISSING -> counter("home_proofs_missing", "Uploads that ended without the holder's proof.");
             case COPIES -> counter("home_copies", "Segments copied into the cache.");

@@ -27,7 +27,7 @@ public interface SegmentFetcher {
     /** Lets the viewer fetch and hold this much of what follows the last request in a title. It starts with none. */
     default void readAhead(Duration duration) {}
 
-    /** The newest sequence number of a live rendition that any answer has mentioned, or -1. A fetch refreshes it. */
+    /** The newest sequence number of a live rendition that was fetched or that any answer has mentioned, or -1. */
     CompletableFuture<Integer> liveEdge(int rendition);
 
     /** The title of this name. Blocks while it checks whether the catalogue has changed. */

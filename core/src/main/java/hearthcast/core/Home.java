@@ -1,12 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.core.Counters;
-import hearthcast.core.Env;
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Node;
-import hearthcast.core.Tuning;
-import hearthcast.core.Witness;
-
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.BoxAgent;
@@ -163,7 +156,7 @@ public final class Home implements Node, Viewer, Source {
         }
     }
 
-    /** The newest segment of a live rendition that any answer has mentioned, or -1. */
+    /** The newest segment of a live rendition that was played or that any answer has mentioned, or -1. */
     public int liveEdge(int rendition) {
         return asker.liveEdge(rendition);
     }

@@ -40,11 +40,13 @@ class DashboardPageTest {
     /** Of each process. A key may have any number of {@code :label=value}. */
     private final Map<String, Double> rates = new HashMap<>(Map.of(
             "scheduler_asks_first", 50.0,
-            "scheduler_segments_granted", 45.0,
-            "scheduler_leases_central", 5.0,
+            "scheduler_leases_central", 50.0,
+            "home_downgraded", 0.0,
+            "gateway_steered_down", 0.0,
             "origin_egress_bytes", 250_000.0,
             "home_requests", 2.0,
-            "viewer_bytes:source=peer", 1e6,
+            "viewer_bytes:source=peer", 9e5,
+            "viewer_bytes:source=central", 1e5,
             "viewer_refusals:reason=no_capacity", 0.0));
 
     private final Map<String, Double> levels = new HashMap<>(Map.of(
@@ -127,7 +129,8 @@ class DashboardPageTest {
 
     @Test
     void everyRequestRefused() throws Exception {
-        rates.putAll(Map.of("viewer_refusals:reason=no_capacity", 1.5, "viewer_bytes:source=peer", 0.0));
+        rates.put("viewer_refusals:reason=no_capacity", 1.5);
+        playNothing();
         show();
 
         assertThat(header()).isEqualTo("bad: Every sampled request is refused");
@@ -136,7 +139,7 @@ class DashboardPageTest {
 
     @Test
     void requestsThatHaveNotEnded() throws Exception {
-        rates.put("viewer_bytes:source=peer", 0.0);
+        playNothing();
         show();
 
         assertThat(header()).startsWith("warn: Sampled viewers are waiting");
@@ -200,11 +203,20 @@ class DashboardPageTest {
     @Test
     void aShortageWithSlowDecisions() throws Exception {
         levels.putAll(Map.of("scheduler_shortage", 1.0, "viewer_decision_seconds:percentile=p99", 0.051));
-        rates.put("origin_egress_bytes", 950_000.0);
+        rates.putAll(Map.of("origin_egress_bytes", 950_000.0, "gateway_steered_down", 0.5));
         show();
 
         assertThat(header()).isEqualTo("warn: Some viewers in north get a lower bit rate");
         assertThat(tiles()).contains("warn: 95%", "warn: 51 ms");
+        assertThat(tab.text("#alarms")).contains("Most viewers in north find no box");
+    }
+
+    @Test
+    void anOriginThatTurnsAwayRescues() throws Exception {
+        rates.put("origin_rescues_refused", 3.0);
+        show();
+
+        assertThat(header()).startsWith("bad: Central is full");
     }
 
     private void goQuiet() {
@@ -214,14 +226,18 @@ class DashboardPageTest {
 
     private void loseBoxes() {
         levels.put("scheduler_boxes", 0.0);
-        rates.put("scheduler_segments_granted", 0.0);
+        rates.put("viewer_bytes:source=peer", 0.0);
+    }
+
+    private void playNothing() {
+        rates.putAll(Map.of("viewer_bytes:source=peer", 0.0, "viewer_bytes:source=central", 0.0));
     }
 
     /** Also checks that every verdict and alarm is on the first screen. */
     private void show() throws Exception {
         History history = new History(SPEC, List.of(HOME));
         for (int second = 1; second <= 3; second += 2) {
-            Map<URI, ServerStatus> answers = new HashMap<>(Map.of(HOME, status("home|viewer", second, false)));
+            Map<URI, ServerStatus> answers = new HashMap<>(Map.of(HOME, status("home|viewer|gateway", second, false)));
             for (Server server : SPEC.servers()) {
                 if (!dead.contains(server.name())) {
                     boolean leads = server.role().isReplicated() && server.index() == 0;

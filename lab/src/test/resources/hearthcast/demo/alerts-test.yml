@@ -37,6 +37,27 @@ tests:
           - {labels: '{alertname="HearthcastBoxesLost", region="shore"}', value: 1}
           - {labels: '{alertname="HearthcastViewersGetNoSource", region="shore"}', value: 1}
 
+  - name: busy boxes and origins raise nothing until viewers feel it
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_scheduler_segments_granted_total', values: 0+5000x90}
+      - {series: 'hearthcast_scheduler_leases_central_total', values: 0+400x90}
+      - {series: 'hearthcast_home_requests_total', values: 0+1000x90}
+      - {series: 'hearthcast_home_leases_over_slots_total', values: 0+500x90}
+      - {series: 'hearthcast_origin_leases_over_backlog_total', values: 0+500x90}
+      - {series: 'hearthcast_home_downgraded_total', values: 0+5x90}
+      - {series: 'hearthcast_gateway_steered_down_total', values: 0x40 200+200x50}
+      - {series: 'hearthcast_origin_rescues_refused_total', values: 0x40 100+100x50}
+    promql_expr_test:
+      - expr: count(ALERTS)
+        eval_time: 19m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 44m
+        exp_samples:
+          - {labels: '{alertname="HearthcastRescuesRefused"}', value: 1}
+          - {labels: '{alertname="HearthcastViewersDowngraded"}', value: 1}
+
   - name: a region pages when its last scheduler goes
     interval: 30s
     input_series:

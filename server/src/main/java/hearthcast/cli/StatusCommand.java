@@ -176,7 +176,7 @@ final class StatusCommand extends OperatorCommand {
                                 Mbps.format((long) status.sum("origin_cap_bytes_per_second")),
                                 status.sum("origin_egress_bytes") / 1e6);
             case SCHEDULER ->
-                "%,.0f boxes, %,.0f of %,.0f slots booked, %,.0f asks since its start%s"
+                "%,.0f boxes, %,.0f of %,.0f slots in use, %,.0f asks since its start%s"
                         .formatted(
                                 status.sum("scheduler_boxes"),
                                 status.sum("scheduler_leased_slots"),

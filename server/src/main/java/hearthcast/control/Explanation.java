@@ -46,7 +46,7 @@ public final class Explanation {
                     "Some of it is on no box of at least one shard, and comes from another shard or central until copied.");
         }
         if (shortages > 0) {
-            lines.add("%d of %d shards find no box for most asks, so requests are being lowered or refused."
+            lines.add("%d of %d shards find no box for most asks, so viewers depend on central."
                     .formatted(shortages, shards.size()));
         }
         if (central == 0) {
@@ -59,7 +59,7 @@ public final class Explanation {
             lines.add(frozen ? "What has been published can be delivered." : "Nothing stands in its way.");
         }
         String held = title.live()
-                ? "it has %,d relays, counting a box once for each track".formatted(relays)
+                ? "it has %,d relays".formatted(relays)
                 : "each shard has at least %,d copies of its parts".formatted(copies == Integer.MAX_VALUE ? 0 : copies);
         lines.add("%,d boxes are lending and %s. Central allows %s Mbps.".formatted(boxes, held, roundMbps(central)));
         lines.addAll(fleet.summary());
@@ -87,7 +87,7 @@ public final class Explanation {
         return List.of(
                 verdict(box),
                 reach(box),
-                "%d of %d slots are booked, and it holds %,d shelves."
+                "%d of %d slots are in use, and it holds %,d shelves."
                         .formatted(box.leased(), box.slots(), box.shelves()),
                 "Its speed is put at %s Mbps, its trust at %.2f, and its chance of staying another minute at %.3f."
                         .formatted(roundMbps(box.measuredBytesPerS()), box.trust(), box.stays()));

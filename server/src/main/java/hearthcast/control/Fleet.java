@@ -63,8 +63,7 @@ public record Fleet(List<ServerStatus> schedulers) {
             return Optional.of("Boxes carry nothing: viewers are asking, and none is lending.");
         }
         if (asks >= ENOUGH_ASKS && granted < LEAST_SEGMENTS_PER_ASK * asks) {
-            return Optional.of(
-                    "Boxes carry next to nothing: few that viewers can reach have time for, or hold, what they ask for.");
+            return Optional.of("Boxes carry next to nothing: few that viewers can reach hold what they ask for.");
         }
         return Optional.empty();
     }

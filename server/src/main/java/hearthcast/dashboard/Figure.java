@@ -19,8 +19,6 @@ record Figure(String metric, Kind kind, List<String> labels) {
 
     static final List<Figure> OF_SERVERS = List.of(
             rate("scheduler_asks_first"),
-            rate("scheduler_segments_granted"),
-            rate("scheduler_leases_central"),
             rate("scheduler_answers_lowered"),
             rate("scheduler_asks_unmet_last_resort"),
             rate("scheduler_asks_over_limit"),
@@ -36,6 +34,7 @@ record Figure(String metric, Kind kind, List<String> labels) {
             sum("scheduler_leased_slots"),
             max("scheduler_shortage"),
             rate("origin_egress_bytes"),
+            rate("origin_rescues_refused"),
             sum("origin_cap_bytes_per_second"),
             rate("ledger_receipts_credited"),
             rate("ledger_settled"),
@@ -45,6 +44,8 @@ record Figure(String metric, Kind kind, List<String> labels) {
     static final List<Figure> OF_HOMES = List.of(
             sum("home_info"),
             rate("home_requests"),
+            rate("home_downgraded"),
+            rate("gateway_steered_down"),
             new Figure("viewer_bytes", Kind.RATE, "source"),
             new Figure("viewer_refusals", Kind.RATE, "reason"),
             new Figure("viewer_segments", Kind.RATE, "kbps"),

@@ -14,13 +14,16 @@ final class OriginSeries {
             case DATAGRAMS_REFUSED ->
                 counter("origin_datagrams_refused", "Datagrams that were not authentic, or made no sense.");
             case UPLOADS -> counter("origin_uploads", "Leases honoured.");
-            case UPLOADS_CUT_OFF -> counter("origin_uploads_cut_off", "Uploads that outlasted their leases.");
+            case UPLOADS_CUT_OFF ->
+                counter("origin_uploads_cut_off", "Uploads that made way for a higher rank, or took too long.");
             case LEASES_FORGED -> counter("origin_leases_forged", "Leases with a wrong MAC.");
             case LEASES_STALE -> counter("origin_leases_stale", "Leases that had expired or been used.");
             case LEASES_OVER_BACKLOG ->
                 counter(
                         "origin_leases_over_backlog",
                         "Leases turned away because the cap could not carry them in time.");
+            case RESCUES_REFUSED ->
+                counter("origin_rescues_refused", "Those of them that a viewer needed at once, on the lowest rung.");
         };
     }
 }

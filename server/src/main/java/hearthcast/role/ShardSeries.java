@@ -24,19 +24,25 @@ final class ShardSeries {
             case DATAGRAMS_REPLAYED -> counter("scheduler_datagrams_replayed", "Datagrams that had been seen before.");
             case ASKS -> counter("scheduler_asks", "Asks, for playing or copying.");
             case ASKS_FIRST -> counter("scheduler_asks_first", "First asks for a run, by this region's viewers.");
-            case ASKS_UNMET -> counter("scheduler_asks_unmet", "Asks that got neither a box nor central.");
+            case ASKS_UNMET -> counter("scheduler_asks_unmet", "Asks that found no box, and no origin with room.");
             case ASKS_UNMET_LAST_RESORT ->
                 counter(
                         "scheduler_asks_unmet_last_resort",
-                        "Asks that could not wait or step down, and found no source with time to spare.");
+                        "Those of them by viewers who could not wait, and had tried their nearest shards.");
             case ASKS_OVER_LIMIT -> counter("scheduler_asks_over_limit", "Asks over one home's limit.");
             case ASKS_SHED -> counter("scheduler_asks_shed", "Asks dropped unread, since the shard was behind.");
-            case ANSWERS_LOWERED -> counter("scheduler_answers_lowered", "Answers at a lower rung than was asked for.");
+            case ANSWERS_LOWERED ->
+                counter(
+                        "scheduler_answers_lowered",
+                        "Answers that held a viewer of another region to the lowest rung.");
             case SEGMENTS_GRANTED ->
                 counter("scheduler_segments_granted", "Segments in the runs that viewers were granted on boxes.");
             case LEASES -> counter("scheduler_leases", "Grants: one for each box of each run.");
             case LEASES_ABROAD -> counter("scheduler_leases_abroad", "Runs granted to homes of other regions.");
-            case LEASES_CENTRAL -> counter("scheduler_leases_central", "Leases on an origin, each for one segment.");
+            case LEASES_CENTRAL ->
+                counter(
+                        "scheduler_leases_central",
+                        "Passes for an origin. Nearly every answer has one, in case it is needed.");
             case LEASES_RELAY -> counter("scheduler_leases_relay", "Grants on relays.");
             case TERMS -> counter("scheduler_terms", "Boxes admitted.");
             case TERMS_REFUSED -> counter("scheduler_terms_refused", "Boxes turned away.");
@@ -61,9 +67,8 @@ final class ShardSeries {
                         "scheduler_homes_other_version",
                         "Homes that spoke another version of the protocol in the last minute or two.");
             case NOW_SLOTS -> gauge("scheduler_slots", "Upload slots of the lending boxes.");
-            case NOW_LEASED_SLOTS ->
-                gauge("scheduler_leased_slots", "Slots, each counted by the share of its box's time that is booked.");
-            case NOW_RELAYS -> gauge("scheduler_relays", "Relays, counting a box once for each track.");
+            case NOW_LEASED_SLOTS -> gauge("scheduler_leased_slots", "Slots in use, as boxes last reported.");
+            case NOW_RELAYS -> gauge("scheduler_relays", "Relays, counting a box once for each channel.");
             case NOW_CENTRAL_BYTES_PER_S ->
                 gauge("scheduler_central_bytes_per_second", "This shard's share of the cap.");
             case NOW_SHORTAGE -> gauge("scheduler_shortage", "1 while most asks find no box.");

@@ -1,5 +1,5 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
-import { connections, follow, refusedShare, supply } from "./verdict.js";
+import { MOST_LOWERED, connections, follow, loweredShare, peerShare, refusedShare, supply } from "./verdict.js";
 
 const LEAST_SPAN_S = 120;
 const MOST_SPAN_S = 600;
@@ -16,7 +16,7 @@ let frames = [];
 
 const chart = (parent, title, unit, options) => new Chart($(parent), title, unit, { time: true, ...options });
 const charts = {
-  leases: chart("#server-charts", "Peers against central", "segments/s", { stacked: true }),
+  slots: chart("#server-charts", "Upload slots", "slots"),
   shortage: chart("#server-charts", "Asks not met in full", "asks/s"),
   cap: chart("#server-charts", "Central egress", "Mbps"),
   ledger: chart("#server-charts", "Ledger lag", "ms", { least: 10 }),
@@ -34,7 +34,6 @@ function chosenRegion() {
 }
 
 const figuresOf = (frame, region) => (region === null ? frame.all : frame.regions[region] ?? {});
-const peerShare = (f) => f.scheduler_segments_granted / (f.scheduler_segments_granted + f.scheduler_leases_central);
 const lagMs = (f) => (f.ledger_groups_stopped > 0 ? NaN : f.ledger_lag_seconds * 1e3);
 const commitMs = (f) => (1e3 * f.ledger_settle_seconds) / f.ledger_settled;
 
@@ -51,7 +50,7 @@ function drawTiles(all, f) {
   const tile = (label, value, note, tone) => stat(label, value, { note, tone: tone || "", className: "card" });
   $("#tiles").replaceChildren(
     tile("Asks a second", number(f.scheduler_asks_first), lending),
-    tile("Granted on peers", percent(peerShare(f)), "the rest are on central"),
+    tile("From peers", percent(peerShare(f)), "in the sampled homes"),
     tile("Cap in use", percent(capUsed), cap, capUsed > 0.9 && "warn"),
     tile("Refused per 100,000", number(refusedShare(f) * 1e5), "in the sampled homes", refusedShare(f) > 0 && "bad"),
     tile("Decision time, p99", number(p99, " ms"), `last 10 s; budget ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
@@ -73,7 +72,7 @@ function regionRow(region, f) {
     el("td", {}, el("span", { className: `pill ${tone}` }, words)),
     el("td", {}, number(f.scheduler_asks_first)),
     el("td", {}, percent(peerShare(f))),
-    alarm(f.scheduler_answers_lowered, "warn"),
+    el("td", { className: loweredShare(f) > MOST_LOWERED ? "warn" : "" }, percent(loweredShare(f))),
     alarm(f.scheduler_asks_unmet_last_resort, "bad"),
     el("td", {}, number(f.scheduler_boxes)),
     el("td", {}, percent(f.scheduler_boxes_reachable / f.scheduler_boxes)),
@@ -96,11 +95,11 @@ function drawCharts(region) {
   const line = (label, colour, rows, value, dashed) => ({ label, colour, dashed, values: rows.map(value) });
   const draw = (name, lines) => charts[name].draw(times, lines, range);
 
-  draw("leases", [
-    line("peers", "peer", local, (f) => f.scheduler_segments_granted),
-    line("central", "central", local, (f) => f.scheduler_leases_central)]);
+  draw("slots", [
+    line("in use", "peer", local, (f) => f.scheduler_leased_slots),
+    line("lent", "cache", local, (f) => f.scheduler_slots, true)]);
   draw("shortage", [
-    line("lowered", "lowered", local, (f) => f.scheduler_answers_lowered),
+    line("lowered, for other regions", "lowered", local, (f) => f.scheduler_answers_lowered),
     line("no source", "bad", local, (f) => f.scheduler_asks_unmet_last_resort),
     line("over a home's limit", "cache", local, (f) => f.scheduler_asks_over_limit)]);
   draw("cap", [

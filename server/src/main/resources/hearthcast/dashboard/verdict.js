@@ -14,6 +14,15 @@ export function refusedShare(f) {
   return Math.min(1, refused / f.home_requests);
 }
 
+/** Of the bytes that the sampled homes fetched. A scheduler cannot know it, since viewers choose their own sources. */
+export const peerShare = (f) => f["viewer_bytes.peer"] / (f["viewer_bytes.peer"] + f["viewer_bytes.central"]);
+
+/** Of the sampled homes' requests, those that got a lower rung or steered a player to one. */
+export const loweredShare = (f) => Math.min(1, (f.home_downgraded + f.gateway_steered_down) / f.home_requests);
+
+/** As in the alert. */
+export const MOST_LOWERED = 0.05;
+
 /** To boxes behind one kind of router, or to all. */
 export function connections(f, router) {
   const count = (outcome) => {
@@ -49,7 +58,8 @@ function alarms(view, { all, regions }) {
   const [unscheduled, boxless, idle] = ["no scheduler", "no boxes", "carries nothing"].map(supplied);
   const strangers = all.scheduler_homes_other_version;
   const unmet = where((f) => f.scheduler_asks_unmet_last_resort > 0);
-  const lowered = where((f) => f.scheduler_answers_lowered > 0 || f.scheduler_shortage > 0);
+  const lowered = where((f) => f.scheduler_answers_lowered > 0 || loweredShare(f) > MOST_LOWERED);
+  const short = supplied("short");
   const refused = refusedShare(all);
   const noOrigin = all.origin_cap_bytes_per_second === undefined;
   const unwell = view.servers.filter(({ state }) => state === "down" || state === "unhealthy").length;
@@ -61,12 +71,14 @@ function alarms(view, { all, regions }) {
       [unscheduled, "bad", `Viewers in ${unscheduled} cannot start: no scheduler answers`],
       [noOrigin && all.scheduler_boxes === 0, "bad", "Viewers have no source: no box and no origin"],
       [unmet, "bad", `Some viewers in ${unmet} find no source`],
+      [all.origin_rescues_refused > 0, "bad", "Central is full, and turns away viewers who are about to stall"],
       [boxless, "bad", `Viewers in ${boxless} have no boxes, and depend on central or other regions`],
       [idle, "bad", `Boxes in ${idle} carry next to nothing: viewers cannot reach them, or what they hold`],
       [strangers > 0, "warn", `Up to ${number(strangers)} homes speak another version of the protocol, and get no service`],
       [all.scheduler_uploads_off > 0, "warn", "Uploads are off: viewers get only what central can send"],
       [all.home_requests > 0 && Number.isNaN(refused), "warn", "Sampled viewers are waiting, and have got nothing yet"],
-      [lowered, "warn", `Some viewers in ${lowered} get a lower bit rate`]),
+      [lowered, "warn", `Some viewers in ${lowered} get a lower bit rate`],
+      [short, "warn", `Most viewers in ${short} find no box, and depend on central`]),
     unfelt: raised(
       [all.ledger_groups_stopped > 0, "bad", "The ledger has stopped: boxes are not being credited"],
       [noOrigin, "bad", "No origin answers: only what boxes hold can play"],

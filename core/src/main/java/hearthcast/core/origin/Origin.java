@@ -189,6 +189,9 @@ public final class Origin implements Node, Source {
         }
         Precedence.Level level = precedence.of(ticket, reel, first, now);
         if (!sendings.admit(level, bytesPerS(), now)) {
+            boolean rescue =
+                    level == Precedence.Level.RESCUE && !Pass.behind(ticket).isForCopy();
+            counters.add(OriginCounter.RESCUES_REFUSED, rescue ? 1 : 0);
             return turnAway(OriginCounter.LEASES_OVER_BACKLOG);
         }
         double bytes = reel.bytes(reel.rung(ticket.segment())) * (end - first) / Chunks.COUNT;

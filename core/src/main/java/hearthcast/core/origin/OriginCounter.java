@@ -7,5 +7,6 @@ public enum OriginCounter {
     UPLOADS_CUT_OFF,
     LEASES_FORGED,
     LEASES_STALE,
-    LEASES_OVER_BACKLOG
+    LEASES_OVER_BACKLOG,
+    RESCUES_REFUSED
 }

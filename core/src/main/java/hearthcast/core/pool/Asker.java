@@ -108,9 +108,16 @@ public final class Asker {
         return !suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs();
     }
 
-    /** The newest segment of a live rendition that any answer has mentioned, or -1. */
+    /** The newest segment of a live rendition that was played or that any answer has mentioned, or -1. */
     public int liveEdge(int rendition) {
         return edges.getOrDefault(rendition, -1);
+    }
+
+    /** This segment of a live rendition exists. */
+    public void onPublished(int rendition, int sequence) {
+        if (sequence > liveEdge(rendition)) {
+            remember(edges, rendition, sequence);
+        }
     }
 
     public boolean onMessage(Inbound inbound) {
@@ -171,9 +178,7 @@ public final class Asker {
                     suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 4 * SUSPECT_US);
         }
         suspectUntilUs.remove(ask.shard);
-        if (answer.liveEdge() > liveEdge(ask.rendition)) {
-            remember(edges, ask.rendition, answer.liveEdge());
-        }
+        onPublished(ask.rendition, answer.liveEdge());
         ask.listener.onAnswer(ask.shard, answer);
     }
 

@@ -35,6 +35,11 @@ final class Central {
         Origin(long address) {
             this.address = address;
         }
+
+        /** Whether what cannot wait takes nearly all that it can send. */
+        boolean isFull() {
+            return spareBytesPerS <= bytesPerS / 10;
+        }
     }
 
     private final ServerLink link;

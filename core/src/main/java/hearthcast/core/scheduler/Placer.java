@@ -102,7 +102,13 @@ final class Placer {
         boolean more = false;
         list.begin(ask);
         ask.room = granted < FULL_GRANTS ? ask.room : Math.min(1, ask.room);
-        if (reel != null && reel.spans(ask.sequence()) && !reel.isOfKeys() && ask.count > 0 && !overLimit && !crowded) {
+        boolean names = reel != null
+                && reel.spans(ask.sequence())
+                && !reel.isOfKeys()
+                && ask.count > 0
+                && !overLimit
+                && !crowded;
+        if (reel != null && names) {
             more = name(ask, reel, link);
             grantsByHome.count(account, list.size(), ask.nowUs);
         }
@@ -121,6 +127,10 @@ final class Placer {
         boolean passes =
                 reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || roster.indexOf(ask.home) >= 0);
         Central.Origin origin = passes ? central.pick(ask) : null;
+        if (names && isUnmet(ask) && (origin == null || origin.isFull())) {
+            counters.increment(ShardCounter.ASKS_UNMET);
+            counters.add(ShardCounter.ASKS_UNMET_LAST_RESORT, ask.urgent && ask.thin && !ask.forCopy ? 1 : 0);
+        }
         answers.reply(
                 ask,
                 list,
@@ -153,13 +163,14 @@ final class Placer {
         return more;
     }
 
+    private boolean isUnmet(Question ask) {
+        return list.size() == 0 && ask.connected == 0;
+    }
+
     private void count(Question ask, Reel reel, boolean isOwnViewer) {
-        boolean unmet = list.size() == 0 && ask.connected == 0;
-        counters.add(ShardCounter.ASKS_UNMET, unmet ? 1 : 0);
-        counters.add(ShardCounter.ASKS_UNMET_LAST_RESORT, unmet && ask.urgent && ask.thin && !ask.forCopy ? 1 : 0);
         counters.add(ShardCounter.LEASES_RELAY, reel.isLive() ? list.size() : 0);
         if (isOwnViewer && ask.fresh && ask.first) {
-            missShare += ((unmet ? 1 : 0) - missShare) * 0.03;
+            missShare += ((isUnmet(ask) ? 1 : 0) - missShare) * 0.03;
             counters.increment(ShardCounter.ASKS_FIRST);
             long segments = reel.isLive() ? Sizes.GRANT_LIFE_US / reel.periodUs() : reel.end() - ask.sequence();
             counters.add(ShardCounter.SEGMENTS_GRANTED, list.size() == 0 ? 0 : segments);

@@ -4,6 +4,7 @@ import hearthcast.core.HomeCounter;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import hearthcast.core.pool.Asker;
 import hearthcast.core.pool.Pools;
 import hearthcast.core.transfer.Segment;
@@ -156,6 +157,10 @@ public final class Fetcher implements Viewer {
         @Override
         public void onPlayed(long segment, Segment content, int centralBytes) {
             link.counters().increment(segment == asked ? HomeCounter.PLAYED : HomeCounter.DOWNGRADED);
+            // A pool lasts for many segments without an answer.
+            if (link.directory().catalog().title(SegmentKey.title(segment)) instanceof Title title && title.live()) {
+                asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment));
+            }
             requester.onPlayed(segment, content, centralBytes);
         }
 
