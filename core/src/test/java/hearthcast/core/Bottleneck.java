@@ -44,7 +44,7 @@ final class Bottleneck implements Transport {
         return new Assembly() {
             @Override
             public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
-                return new Connection(stage.source(ticket), ticket, first, end, listener);
+                return new Connection(ticket, first, end, listener);
             }
 
             @Override
@@ -84,14 +84,14 @@ final class Bottleneck implements Transport {
         private boolean closed;
         private boolean stopped;
 
-        Connection(Source source, Ticket ticket, int first, int end, Listener listener) {
+        Connection(Ticket ticket, int first, int end, Listener listener) {
             this.ticket = ticket;
             this.first = first;
             this.end = end;
             this.listener = listener;
             chunkBytes = stage.catalog.track(ticket.segment()).segmentBytes() / Chunks.COUNT;
             pieces = Math.ceilDiv((end - first) * chunkBytes, PIECE_BYTES);
-            reliably(1, RETRY_US, () -> open(source));
+            reliably(1, RETRY_US, this::open);
         }
 
         @Override
@@ -132,8 +132,8 @@ final class Bottleneck implements Transport {
             }
         }
 
-        private void open(Source source) {
-            upload = stopped ? null : source.open(ticket, first, first + ticket.chunks(), () -> stopped = true);
+        private void open() {
+            upload = stopped ? null : stage.open(ticket, first, first + ticket.chunks(), this::onCutOff);
             if (upload == null) {
                 reliably(1, RETRY_US, () -> finish(End.TURNED_AWAY));
             } else {
@@ -141,10 +141,18 @@ final class Bottleneck implements Transport {
             }
         }
 
+        private void onCutOff() {
+            stopped = true;
+            send(1, () -> finish(End.BROKEN));
+        }
+
         private void sendPiece() {
             if (sentPieces - receivedBytes() / PIECE_BYTES < WINDOW_PIECES) {
                 int piece = sentPieces++;
                 reliably(PIECE_COST, RETRY_US, () -> {
+                    if (arrivedPieces == 0 && !closed) {
+                        listener.onStart();
+                    }
                     arrivedPieces |= 1L << piece;
                     if (verifiedChunks() == end - first) {
                         finish(End.COMPLETE);

@@ -34,18 +34,16 @@ class CachesTest {
     }
 
     @Test
-    void aCacheInTheStripedLayoutIsServedAndThenReshelvedWithoutTheOrigin() {
+    void aCacheInTheStripedLayoutIsReshelvedWithNothingFetched() {
+        stage.origin(5_000_000);
         for (int serial = 1; serial <= 4; serial++) {
             MemoryCache cache = new MemoryCache();
             segments(0).forEach(segment -> cache.saveShelf(StripedShelf.of(segment), StripedShelf.titleBit(0)));
             lend(serial, cache, 4 * TITLE_BYTES);
         }
-        stage.lost = datagram -> datagram.type() == FillDecoder.TEMPLATE_ID;
-        stage.runMs(13_000);
-        playsFromBoxes(0);
-
-        stage.lost = _ -> false;
         stage.runMs(300_000);
+        assertThat(stage.transport.transfers).isEmpty();
+        playsFromBoxes(0);
         for (MemoryCache cache : caches) {
             cache.saved.keySet().removeIf(Shelf::isStriped);
         }
@@ -54,6 +52,7 @@ class CachesTest {
 
     @Test
     void fullCachesInTheStripedLayoutMakeRoomWithoutLosingASegment() {
+        stage.origin(5_000_000);
         for (int serial = 1; serial <= 12; serial++) {
             MemoryCache cache = new MemoryCache();
             segments(0).forEach(segment -> cache.saveShelf(StripedShelf.of(segment), StripedShelf.titleBit(0)));
@@ -103,7 +102,7 @@ class CachesTest {
             stage.runMs(4_000);
             assertThat(ending.played).isEqualTo(segment);
         }
-        assertThat(stage.leases).noneMatch(lease -> lease.holder() == Stage.id(50) && lease.isCentral());
+        assertThat(stage.transport.transfers).noneMatch(each -> each.ticket.holder() == Stage.id(50) && each.ticket.isCentral());
     }
 
     private long copies(long segment) {

@@ -1,5 +1,7 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.SEGMENT;
+import hearthcast.core.catalog.Shelf;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,8 +32,8 @@ class CongestionTest {
 
     @BeforeEach
     void lend() {
-        Track top = new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 1, LOWEST);
-        Track lowest = new Track(400, Stage.SEGMENT_BYTES / 10, 4_000, 1, Track.NONE);
+        Track top = new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 2 * Shelf.RUN, LOWEST);
+        Track lowest = new Track(400, Stage.SEGMENT_BYTES / 10, 4_000, 2 * Shelf.RUN, Track.NONE);
         stage.catalog = Catalog.of(List.of(new Title(0, "film", List.of(top, lowest), false, 1, 0)));
         shard = stage.shard(SHARD_A);
         for (int serial = 1; serial <= 30; serial++) {
@@ -48,10 +50,30 @@ class CongestionTest {
     }
 
     @Test
-    void oneSlowAnswerLowersNothing() {
+    void slowAnswersLowerNothing() {
         play();
         roundTripMs(350);
-        assertThat(play()).isEqualTo(TOP);
+        assertThat(List.of(play(), play())).containsOnly(TOP);
+    }
+
+    @Test
+    void oneSlowSourceLowersNothingButANarrowLineDoes() {
+        play();
+        stage.transport.script = transfer -> {
+            transfer.flow(Stage.SEGMENT_BYTES / 20);
+            stage.transport.script = Scripted::flow;
+        };
+        assertThat(List.of(request(), playNarrowly(), playNarrowly())).containsExactly(TOP, LOWEST, LOWEST);
+    }
+
+    @Test
+    void afterTwoSegmentsThatTheLineDidNotCarryTheTopRungIsNotTried() {
+        play();
+        playNarrowly();
+        playNarrowly();
+        transfers.clear();
+        playNarrowly();
+        assertThat(transfers).allMatch(transfer -> track(transfer) == LOWEST);
     }
 
     @Test
@@ -75,27 +97,23 @@ class CongestionTest {
     void oneStallThatDelaysSeveralAnswersLowersNothing() {
         play();
         roundTripMs(200);
-        Ending.request(viewer);
+        Ending.request(viewer, SEGMENT + Shelf.RUN);
         stage.runMs(600);
         assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(2);
-        assertThat(transfers).allMatch(transfer -> track(transfer) == TOP);
+        assertThat(transfers).hasSizeGreaterThan(1).allMatch(transfer -> track(transfer) == TOP);
     }
 
     @Test
     void aRepeatedAskThatAPausedShardAnswersMuchLaterLowersNothing() {
         play();
-        roundTripMs(20);
-        Ending.request(viewer);
-        List<Runnable> held = new ArrayList<>();
-        stage.runMs(11);
-        stage.path = held::add;
-        stage.runMs(5);
-        roundTripMs(8);
-        stage.runMs(10);
-        transfers.getLast().complete();
-        stage.runMs(3_000);
-        assertThat(held).isNotEmpty();
-        held.forEach(Runnable::run);
+        stage.sent.clear();
+        stage.lost = datagram -> stage.sent(AskDecoder.TEMPLATE_ID).size() == 1 && datagram.type() == AskDecoder.TEMPLATE_ID;
+        stage.transport.script = Scripted::flow;
+        Ending ending = Ending.request(viewer, SEGMENT + Shelf.RUN);
+        stage.runMs(2_900);
+        assertThat(ending.played).isEqualTo(SEGMENT + Shelf.RUN);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeGreaterThan(1);
+        stage.deliver(stage.sent(AskDecoder.TEMPLATE_ID).getFirst());
         stage.runMs(100);
         assertThat(play()).isEqualTo(TOP);
     }
@@ -103,10 +121,8 @@ class CongestionTest {
     @Test
     void aHomeThatWasIdleStartsAfresh() {
         play();
-        roundTripMs(500);
-        play();
-        play();
-        roundTripMs(8);
+        playNarrowly();
+        assertThat(playNarrowly()).isEqualTo(LOWEST);
         stage.runMs(60_000);
         assertThat(play()).isEqualTo(TOP);
     }
@@ -162,15 +178,31 @@ class CongestionTest {
         stage.path = arrival -> stage.after(ms * 500, arrival);
     }
 
-    /** Makes a request whose sources deliver at once, and returns the track that it got. */
+    /** Makes a request whose sources deliver at their full speed, and returns the track that it got. */
     private int play() {
-        Ending ending = Ending.request(viewer);
+        stage.transport.script = Scripted::flow;
+        return request();
+    }
+
+    /** The same, where all sources together get a fifth of the top rung through. */
+    private int playNarrowly() {
+        stage.transport.script = _ -> {};
+        int bytesPerStep = Stage.SEGMENT_BYTES / 5 / 400;
         for (int step = 0; step < 400; step++) {
-            stage.runMs(10);
-            List.copyOf(transfers).stream().filter(open -> open.provenBytes < 0).forEach(Scripted::complete);
+            stage.after(step * 10_000L, () -> {
+                List<Scripted> open = transfers.stream().filter(Scripted::isOpen).toList();
+                open.forEach(transfer -> transfer.receive(bytesPerStep / open.size()));
+            });
         }
+        return request();
+    }
+
+    private int request() {
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        stage.transport.script = _ -> {};
         assertThat(ending.ends).containsExactly("PLAYED");
-        return track(transfers.getLast());
+        return SegmentKey.track(ending.played);
     }
 
     private static int track(Scripted transfer) {

@@ -1,5 +1,12 @@
 package hearthcast.core;
 
+import hearthcast.core.Puppet.Bid;
+import hearthcast.core.Puppet.Granted;
+import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.HaveDecoder;
+import static hearthcast.core.Stage.LIVE;
+import static hearthcast.core.Stage.LOW;
+import hearthcast.wire.NoticeDecoder;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,8 +24,6 @@ import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.wire.PermitDecoder;
 import hearthcast.wire.PermitEncoder;
-import hearthcast.wire.RequestDecoder;
-import hearthcast.wire.StatusDecoder;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,9 +39,7 @@ class GrantsTest {
 
     @BeforeEach
     void lend() {
-        stage.catalog = Stage.catalog(
-                new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 40, 1, Stage.SEGMENT_BYTES),
-                new Track(400, Stage.SEGMENT_BYTES / 10, 4_000, 40, Track.NONE, Stage.SEGMENT_BYTES / 10));
+        stage.catalog = Stage.ladder(40);
         stage.shard(SHARD_A);
         box = stage.box(1, 1);
         holder = new Puppet(stage, 50);
@@ -65,122 +68,135 @@ class GrantsTest {
 
     @Test
     void aGrantIsVoidIfItIsFirstPresentedLate() {
-        Puppet.Run late = holder.run(SEGMENT);
-        Puppet.Run prompt = holder.run(SEGMENT);
-        holder.request(prompt, SEGMENT, 0, 0);
+        stage.lost = datagram -> datagram.type() == NoticeDecoder.TEMPLATE_ID;
+        Granted late = holder.grant(SEGMENT);
+        Granted prompt = holder.meet(SEGMENT);
         stage.runMs(3_100);
-        assertThat(holder.lease(late, SEGMENT)).isNull();
-        assertThat(holder.lease(prompt, SEGMENT)).isNotNull();
+        assertThat(leases(late, SEGMENT)).isFalse();
+        assertThat(leases(prompt, SEGMENT)).isTrue();
     }
 
     @Test
-    void aGrantIsVoidIfItIsPresentedAgainAfterItsRunHasEnded() {
-        Puppet.Run run = holder.run(SEGMENT);
-        assertThat(holder.lease(run, SEGMENT)).isNotNull();
-        stage.runMs(60_000);
-        stage.sent(RequestDecoder.TEMPLATE_ID).forEach(stage::deliver);
-        assertThat(holder.lease(run, SEGMENT)).isNull();
-        assertThat(holder.leases).hasSize(1);
+    void aGrantIsVoidIfItIsPresentedAgainAfterItsHolderHasLeft() {
+        Granted granted = holder.meet(SEGMENT);
+        assertThat(leases(granted, SEGMENT)).isTrue();
+        holder.greet(granted, greet -> greet.stage(hearthcast.wire.Stage.LEFT));
+        stage.runMs(3_100);
+        stage.sent(GreetDecoder.TEMPLATE_ID).forEach(stage::deliver);
+        stage.sent(NoticeDecoder.TEMPLATE_ID).forEach(stage::deliver);
+        granted.leases = 0;
+        assertThat(leases(granted, SEGMENT)).isFalse();
         assertThat(box.counters().get(HomeCounter.RUNS)).isOne();
     }
 
     @Test
     void aGrantIsVoidOnceItsBoxHasRestarted() {
-        Puppet.Run run = holder.run(SEGMENT);
+        Granted granted = holder.meet(SEGMENT);
         stage.box(1, 1);
         for (int second = 0; second < 10; second++) {
-            assertThat(holder.lease(run, SEGMENT)).isNull();
+            assertThat(leases(granted, SEGMENT)).isFalse();
             stage.runMs(1_000);
         }
     }
 
     @Test
     void aGrantIsVoidIfAnyBitOfItIsAltered() {
-        Puppet.Run run = holder.run(SEGMENT);
+        stage.lost = datagram -> datagram.type() == NoticeDecoder.TEMPLATE_ID;
+        Granted granted = holder.grant(SEGMENT);
+        long refused = box.counters().get(HomeCounter.DATAGRAMS_REFUSED);
         UnsafeBuffer permit = new UnsafeBuffer(new byte[PermitEncoder.ENCODED_LENGTH]);
         for (int bit = 0; bit < permit.capacity() * Byte.SIZE; bit++) {
-            Fields.write(run.grant(), new PermitEncoder().wrap(permit, 0));
+            Fields.write(granted.grant, new PermitEncoder().wrap(permit, 0));
             permit.byteArray()[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
             Grant altered = Fields.grant(Stage.id(1), Stage.id(50), new PermitDecoder().wrap(permit, 0));
-            holder.request(run.with(altered), SEGMENT, 0, Chunks.COUNT);
+            holder.greet(granted, greet -> Fields.write(altered, greet.permit()));
         }
-        Fields.write(run.grant(), new PermitEncoder().wrap(permit, 0));
-        Grant stolen = Fields.grant(Stage.id(1), Stage.id(51), new PermitDecoder().wrap(permit, 0));
-        assertThat(holder.lease(run.with(stolen), SEGMENT)).isNull();
-        assertThat(stage.sent(StatusDecoder.TEMPLATE_ID)).isEmpty();
-        assertThat(box.counters().get(HomeCounter.LEASES_FORGED)).isEqualTo(permit.capacity() * Byte.SIZE + 1);
-        assertThat(holder.lease(run, SEGMENT)).isNotNull();
+        holder.greet(granted, greet -> greet.holder(Stage.id(51)));
+        stage.runMs(10);
+        assertThat(stage.sent(HaveDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(box.counters().get(HomeCounter.DATAGRAMS_REFUSED) - refused).isEqualTo(permit.capacity() * Byte.SIZE + 1);
+        assertThat(leases(granted, SEGMENT)).isTrue();
     }
 
     @Test
-    void aGrantCoversOnlyItsOwnSegmentsOnItsRungAndBelow() {
-        Puppet.Run top = holder.run(SEGMENT + 4);
-        for (long other :
-                new long[] {SEGMENT + 3, SEGMENT + Shelf.RUN, Stage.LIVE + 4, SegmentKey.of(0, Track.KEYS, 4)}) {
-            assertThat(holder.lease(top, other)).as(SegmentKey.format(other)).isNull();
+    void aGrantCoversOnlyItsOwnRunOnItsRungAndBelow() {
+        Granted top = holder.meet(SEGMENT + Shelf.RUN + 4);
+        for (long other : new long[] {
+            SEGMENT + Shelf.RUN - 1, SEGMENT + 2 * Shelf.RUN, LIVE + Shelf.RUN, SegmentKey.of(0, Track.KEYS, Shelf.RUN)
+        }) {
+            assertThat(leases(top, other)).as(SegmentKey.format(other)).isFalse();
         }
-        assertThat(holder.lease(top, SegmentKey.of(0, 1, Shelf.RUN - 1))).isNotNull();
-        holder.request(top, SEGMENT, 0, 0);
+        assertThat(leases(top, LOW + 2 * Shelf.RUN - 1)).isTrue();
 
-        Puppet.Run low = holder.run(SegmentKey.of(0, 1, 0));
-        assertThat(holder.lease(low, SEGMENT)).isNull();
-        assertThat(holder.lease(low, SegmentKey.of(0, 1, 0))).isNotNull();
+        Granted low = vouched(holder.grant(SEGMENT).grant, 1, LOW);
+        assertThat(leases(low, SEGMENT)).isFalse();
+        assertThat(leases(low, LOW)).isTrue();
     }
 
     @Test
-    void aRunEarnsNoMoreThanWasGranted() {
-        Puppet.Run run = holder.run(SEGMENT);
-        long mint = run.grant().mint();
+    void aGrantEarnsNoMoreThanWasGranted() {
+        Granted granted = holder.meet(SEGMENT);
+        long mint = granted.grant.mint();
         for (int turn = 0; turn < 2 * Run.MAX_LEASES; turn++) {
-            Ticket ticket = holder.lease(run, SEGMENT);
-            if (ticket != null) {
-                long proof = holder.link.mac().proof(mint, ticket.number(), Stage.SEGMENT_BYTES);
-                box.open(ticket, 0, Chunks.COUNT, () -> {}).end(Stage.SEGMENT_BYTES, proof);
+            granted.leases = turn % Run.MAX_LEASES;
+            Bid bid = holder.bid(granted, SEGMENT);
+            if (bid.isLeased()) {
+                bid.prove(Stage.SEGMENT_BYTES);
             }
         }
         assertThat(stage.receipts)
                 .map(Receipt::number)
                 .isEqualTo(IntStream.range(0, Run.leases(mint))
-                        .mapToObj(index -> Run.number(run.grant().number(), index))
+                        .mapToObj(index -> Run.number(granted.grant.number(), index))
                         .toList());
+    }
+
+    @Test
+    void aGrantIsWorthLessThanThreeTimesItsRun() {
+        long mint = holder.grant(SEGMENT).grant.mint();
         assertThat(Run.leases(mint) * Run.leaseBytes(mint)).isLessThan(3L * Shelf.RUN * Stage.SEGMENT_BYTES);
     }
 
     @Test
-    void aRunEndsAtItsLastInstantHoweverBusyItIsKept() {
-        Puppet.Run run = holder.run(SEGMENT);
-        for (int second = 0; second < run.grant().lifeUs() / 1_000_000 + 4; second++) {
-            holder.request(run, SEGMENT, 0, 0);
+    void aGrantEndsAtItsLastInstantHoweverBusyItIsKept() {
+        Granted granted = holder.meet(SEGMENT);
+        for (int second = 0; second < granted.grant.lifeUs() / 1_000_000 + 4; second++) {
+            assertThat(second % 10 != 0 || leases(granted, SEGMENT)).isTrue();
+            holder.greet(granted, _ -> {});
             stage.runMs(1_000);
         }
-        assertThat(holder.lease(run, SEGMENT)).isNull();
+        assertThat(leases(granted, SEGMENT)).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, -1})
-    void aBoxNeitherLeasesNorRelaysASegmentPastTheEndOfItsTitle(int stripe) {
-        Grant real = holder.run(SEGMENT + 32).grant();
-        int number = real.number();
+    @Test
+    void aBoxNeitherLeasesNorFetchesASegmentPastTheEndOfItsTitle() {
+        Granted real = holder.meet(SEGMENT + 32);
+        int later = 0;
         for (int sequence : new int[] {40, 32 + Shelf.RUN * Shelf.STRIPES, Integer.MAX_VALUE - 20}) {
             long missing = SEGMENT + sequence;
-            Grant wrong = new Grant(
-                    real.box(),
-                    real.term(),
-                    ++number,
-                    real.holder(),
-                    0,
-                    missing,
-                    4,
-                    stripe,
-                    real.startByUs(),
-                    real.lifeUs(),
-                    real.mint());
-            Puppet.Run run = new Puppet.Run(wrong, stage.link(1).mac().grantKey(wrong), Stage.address(1));
-            assertThat(holder.lease(run, missing)).isNull();
+            assertThat(leases(vouched(real.grant, ++later, missing), missing)).isFalse();
             box.onLost(missing);
         }
-        assertThat(box.counters().get(HomeCounter.RUNS)).isEqualTo(3);
+        assertThat(box.counters().get(HomeCounter.RUNS)).isEqualTo(4);
         assertThat(box.counters().get(HomeCounter.ASKS)).isZero();
-        assertThat(holder.lease(holder.runs.getFirst(), SEGMENT + 32)).isNotNull();
+        assertThat(leases(real, SEGMENT + 32)).isTrue();
+    }
+
+    /** A grant such as a shard could have made, so many after this one. */
+    private Granted vouched(Grant real, int later, long segment) {
+        Grant grant = new Grant(real.box(), real.term(), real.number() + later, real.holder(), 0, segment, real.startByUs(), real.lifeUs(), real.mint());
+        holder.grants.add(new Granted(grant, stage.link(1).mac().grantKey(grant), Stage.address(1)));
+        return holder.grants.getLast();
+    }
+
+    /** Greets the box, bids, and gives the slot back. */
+    private boolean leases(Granted granted, long segment) {
+        holder.greet(granted, _ -> {});
+        stage.runMs(10);
+        Bid bid = holder.bid(granted, segment);
+        if (bid.isLeased()) {
+            bid.upload.end(0, 0);
+        }
+        return bid.isLeased();
     }
 }

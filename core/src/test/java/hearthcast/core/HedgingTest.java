@@ -43,25 +43,23 @@ class HedgingTest {
         assertThat(transfers.getLast().ticket.box())
                 .isNotEqualTo(transfers.getFirst().ticket.box());
         transfers.getLast().complete();
+        stage.runMs(1);
         assertThat(ending.ends).containsExactly("PLAYED");
     }
 
     @Test
     void aCrawlingSourceKeepsTheHeadAndAnotherTakesTheTail() {
+        stage.transport.script = transfer -> transfer.flow(transfers.size() == 1 ? Stage.SEGMENT_BYTES / 5 : 1_000_000);
         Ending ending = Ending.request(stage.viewer(50));
-        for (int step = 0; step < 3; step++) {
-            stage.runMs(step == 0 ? 100 : 150);
-            transfers.getFirst().chunks++;
-        }
-        assertThat(transfers).hasSize(2);
-        assertThat(transfers.getFirst().provenBytes).as("still open").isNegative();
-        assertThat(transfers.getFirst().end)
-                .isEqualTo(transfers.getLast().first)
-                .isBetween(12, 26);
+        stage.runMs(400);
+        assertThat(transfers).hasSize(2).allMatch(Scripted::isOpen);
+        assertThat(transfers.getFirst().end).isEqualTo(transfers.getLast().first).isBetween(12, 26);
         assertThat(transfers.getLast().end).isEqualTo(Chunks.COUNT);
         transfers.getLast().complete();
+        stage.runMs(1);
         assertThat(ending.ends).isEmpty();
         transfers.getFirst().complete();
+        stage.runMs(1);
         assertThat(ending.ends).containsExactly("PLAYED");
     }
 
@@ -77,12 +75,11 @@ class HedgingTest {
     }
 
     @Test
-    void aSourceOnScheduleIsLeftAlone() {
-        Ending.request(stage.viewer(50));
-        for (int step = 0; step < 30; step++) {
-            stage.runMs(75);
-            transfers.getFirst().chunks++;
-        }
+    void aSourceThatNeedsHalfTheTimeIsLeftAlone() {
+        stage.transport.script = transfer -> transfer.flow(Stage.SEGMENT_BYTES / 2);
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(2_200);
+        assertThat(ending.ends).containsExactly("PLAYED");
         assertThat(transfers).hasSize(1);
     }
 }

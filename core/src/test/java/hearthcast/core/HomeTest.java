@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,12 +136,14 @@ class HomeTest {
         stage.lateUs.put(Stage.address(50), 300_000L);
         Home viewer = stage.viewer(50);
         Ending ending = Ending.request(viewer);
+        stage.runUntil(() -> !stage.leases.isEmpty(), 1_000);
         for (int turn = 0; turn < 3; turn++) {
-            stage.runMs(500);
             stage.transport.transfers.getFirst().chunks += 10;
+            stage.runMs(500);
         }
         assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isZero();
         stage.transport.transfers.getFirst().complete();
+        stage.runMs(301);
         assertThat(ending.ends).containsExactly("PLAYED");
     }
 
@@ -196,22 +199,36 @@ class HomeTest {
         stage.shard(SHARD_A);
         stage.origin(50_000_000);
         stage.runMs(2_000);
-        stage.transport.script = transfer -> stage.after(8_000, () -> transfer.finish(Transfer.End.TURNED_AWAY));
+        stage.transport.originLacks = _ -> true;
         Ending ending = Ending.request(stage.viewer(50));
         stage.runMs(500);
         assertThat(ending.ends).containsExactly("UNAVAILABLE");
         assertThat(stage.transport.transfers).hasSizeLessThanOrEqualTo(4);
     }
 
-    @Test
-    void copiesLeaveRoomForTheHouseholdsOwnRequests() {
-        HomeLink link = stage.link(1);
-        Fetcher fetcher = new Fetcher(link, new Reach(link, 0), stage.transport);
-        for (int copy = 0; copy < Fetcher.MAX_OPEN; copy++) {
-            fetcher.stock(Stage.SEGMENT, false, 15_000_000, new Ending());
-        }
+    @ParameterizedTest
+    @ValueSource(ints = {4, 60})
+    void aSegmentThatNoOriginHasCostsAHandfulOfTriesHoweverLongItsCallerWaits(int seconds) {
+        stage.catalog = Stage.ladder(1);
+        stage.shard(SHARD_A);
+        stage.origin(50_000_000);
+        stage.runMs(2_000);
+        stage.transport.originLacks = _ -> true;
         Ending ending = new Ending();
-        fetcher.request(Stage.SEGMENT, 4_000_000, false, true, ending);
-        assertThat(ending.ends).isEmpty();
+        stage.viewer(50).request(SEGMENT, seconds * 1_000_000, false, true, ending);
+        stage.runMs(3_000);
+        assertThat(ending.ends).containsExactly("UNAVAILABLE");
+        stage.runMs(60_000);
+        assertThat(stage.transport.transfers.size() + stage.asks).isLessThanOrEqualTo(16);
+        assertThat(stage.transport.transfers).hasSizeLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void requestsBeyondTheLimitAreRefusedAtOnce() {
+        Home viewer = stage.viewer(50);
+        for (int open = 0; open < Fetcher.MAX_OPEN; open++) {
+            assertThat(Ending.request(viewer).ends).isEmpty();
+        }
+        assertThat(Ending.request(viewer).ends).containsExactly("OVER_LIMIT");
     }
 }

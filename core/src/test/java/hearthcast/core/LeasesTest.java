@@ -1,5 +1,11 @@
 package hearthcast.core;
 
+import hearthcast.core.Puppet.Bid;
+import hearthcast.core.Puppet.Granted;
+import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.Outcome;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Run;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -15,8 +21,8 @@ import hearthcast.core.transfer.Transfer;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.HelloDecoder;
-import hearthcast.wire.RequestDecoder;
-import hearthcast.wire.StatusDecoder;
+import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.HaveDecoder;
 import hearthcast.wire.WelcomeDecoder;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -27,6 +33,7 @@ class LeasesTest {
     private final Shard shard = stage.shard(SHARD_A);
     private final Home box = stage.box(1, 1);
     private final Home viewer = stage.viewer(50);
+    private final Puppet holder = new Puppet(stage, 55);
 
     private Ticket lease() {
         stage.runMs(stage.leases.isEmpty() ? 13_000 : 0);
@@ -35,60 +42,72 @@ class LeasesTest {
         return stage.leases.getLast();
     }
 
+    /** One that the box would honour, and has not been shown. */
+    private Ticket ticket() {
+        stage.runMs(13_000);
+        return holder.ticket(holder.meet(SEGMENT), SEGMENT, Rank.NEEDED, 1_000_000);
+    }
+
     private Source.Upload open(Ticket ticket) {
         return box.open(ticket, 0, Chunks.COUNT, () -> {});
     }
 
     @Test
-    void aLeasedSlotIsNotGrantedAgainUntilItIsSpent() {
-        Source.Upload upload = open(lease());
-        Ending.request(stage.viewer(51));
-        stage.runMs(100);
-        assertThat(stage.leases).hasSize(1);
-        upload.end(0, 0);
-        stage.runMs(100);
-        assertThat(stage.leases).extracting(Ticket::holder).containsExactly(Stage.id(50), Stage.id(51));
+    void aLeasedSlotIsNotLeasedAgainUntilItIsSpent() {
+        Bid first = holder.show(ticket());
+        Puppet other = new Puppet(stage, 51);
+        Granted waiting = other.meet(SEGMENT);
+        assertThat(other.bid(waiting, SEGMENT).isLeased()).isFalse();
+        assertThat(first.cutOff).isFalse();
+        first.upload.end(0, 0);
+        assertThat(other.bid(waiting, SEGMENT).isLeased()).isTrue();
     }
 
     @Test
-    void aRepeatedWithdrawalFreesNothingElse() {
+    void aRepeatedReleaseFreesNothingElse() {
         stage.runMs(13_000);
-        Puppet holder = new Puppet(stage, 60);
-        Puppet.Run run = holder.run(SEGMENT);
-        holder.lease(run, SEGMENT);
-        holder.request(run, SEGMENT, 0, 0);
-        Datagram withdrawal = stage.sent.getLast();
-        Ticket next = holder.lease(run, SEGMENT);
-        stage.deliver(withdrawal);
-        Ending.request(viewer);
-        stage.runMs(100);
-        assertThat(stage.leases).isEmpty();
-        assertThat(open(next)).isNotNull();
+        Granted granted = holder.meet(SEGMENT);
+        Bid spent = holder.bid(granted, SEGMENT);
+        spent.prove(1_000);
+        Bid next = holder.bid(granted, SEGMENT);
+        assertThat(Run.index(next.ticket.number())).isOne();
+        spent.prove(1_000);
+        assertThat(holder.bid(holder.meet(SEGMENT), SEGMENT).isLeased()).isFalse();
+        assertThat(next.cutOff).isFalse();
+        assertThat(stage.receipts).hasSize(1);
     }
 
     @Test
-    void noReplayYieldsASecondLease() {
-        open(lease()).end(0, 0);
+    void noReplayYieldsASecondGrantOrLease() {
+        Ticket spent = lease();
+        stage.transport.transfers.getLast().complete();
         stage.runMs(10);
-        Stream.of(
-                        AskDecoder.TEMPLATE_ID,
-                        AnswerDecoder.TEMPLATE_ID,
-                        RequestDecoder.TEMPLATE_ID,
-                        StatusDecoder.TEMPLATE_ID)
+        int haves = stage.sent(HaveDecoder.TEMPLATE_ID).size();
+        int asks = stage.sent(AskDecoder.TEMPLATE_ID).size();
+        Stream.of(AskDecoder.TEMPLATE_ID, AnswerDecoder.TEMPLATE_ID, NoticeDecoder.TEMPLATE_ID, GreetDecoder.TEMPLATE_ID, HaveDecoder.TEMPLATE_ID)
                 .flatMap(type -> stage.sent(type).stream())
                 .toList()
                 .forEach(stage::deliver);
-        stage.runMs(LEASE_MS);
+        assertThat(open(spent)).isNull();
+        stage.runMs(10);
         assertThat(stage.leases).hasSize(1);
-        assertThat(stage.sent(StatusDecoder.TEMPLATE_ID))
-                .map(status -> status.read(new StatusDecoder()).seal())
-                .isSubsetOf(0L, stage.leases.getFirst().seal());
-        assertThat(shard.counters().get(ShardCounter.DATAGRAMS_REPLAYED)).isOne();
+        assertThat(stage.sent(HaveDecoder.TEMPLATE_ID)).hasSize(haves);
+        assertThat(shard.counters().get(ShardCounter.LEASES)).isOne();
+        assertThat(shard.counters().get(ShardCounter.DATAGRAMS_REPLAYED)).isEqualTo(asks);
+    }
+
+    @Test
+    void aTicketThatWasTurnedAwayCannotBeShownAgain() {
+        Bid first = holder.show(ticket());
+        Bid refused = holder.bid(holder.meet(SEGMENT), SEGMENT);
+        first.upload.end(0, 0);
+        assertThat(refused.isLeased()).isFalse();
+        assertThat(open(refused.ticket)).isNull();
     }
 
     @Test
     void aBoxHonoursALeaseOnceAndOnlyAsItWasWritten() {
-        Ticket ticket = lease();
+        Ticket ticket = ticket();
         for (int at = 0; at < Ticket.BYTES; at++) {
             byte[] altered = ticket.toBytes();
             altered[at] ^= 1;
@@ -97,22 +116,20 @@ class LeasesTest {
                     .as("byte %d changed", at)
                     .isNull();
         }
-        assertThat(box.counters().get(HomeCounter.LEASES_FORGED)
-                        + box.counters().get(HomeCounter.LEASES_STALE))
+        assertThat(box.counters().get(HomeCounter.LEASES_FORGED))
                 .isEqualTo(Ticket.BYTES);
-        assertThat(box.secret(ticket)).isEqualTo(new Source.Secret(ticket.secret(), Stage.address(50)));
+        assertThat(box.secret(ticket)).isEqualTo(new Source.Secret(ticket.secret(), Stage.address(55)));
         open(ticket).end(0, 0);
         assertThat(open(ticket)).isNull();
     }
 
     @Test
     void anUploadIsCutOffWhenItsLeaseExpires() {
-        AtomicBoolean cut = new AtomicBoolean();
-        assertThat(box.open(lease(), 0, Chunks.COUNT, () -> cut.set(true))).isNotNull();
-        stage.runMs(3_000);
-        assertThat(cut).isFalse();
-        stage.runMs(1_200);
-        assertThat(cut).isTrue();
+        Bid bid = holder.show(ticket());
+        stage.runMs(Tuning.DEFAULT.maxLeaseUs() / 1_000 - 1);
+        assertThat(bid.isLeased() && !bid.cutOff).isTrue();
+        stage.runMs(1);
+        assertThat(bid.cutOff).isTrue();
     }
 
     @Test
@@ -124,6 +141,7 @@ class LeasesTest {
         for (int i = 0; i < 30; i++) {
             Ending.request(viewer);
         }
+        stage.transport.script = transfer -> transfer.flow(Stage.SEGMENT_BYTES / 3);
         stage.runMs(200);
         assertThat(stage.leases).hasSizeBetween(1, 12);
         Ending.request(stage.viewer(51));
@@ -133,15 +151,15 @@ class LeasesTest {
 
     @Test
     void oneViewersLiesDoNotBarABox() {
+        stage.runMs(13_000);
         for (int lie = 0; lie < 20; lie++) {
-            lease();
-            stage.transport.transfers.getLast().finish(Transfer.End.CORRUPT);
+            holder.review(holder.meet(SEGMENT), Outcome.CORRUPT, 0);
             stage.runMs(4_000);
         }
-        assertThat(stage.leases).hasSize(20);
-        Ending.request(stage.viewer(51));
+        assertThat(shard.counters().get(ShardCounter.REVIEWS)).isEqualTo(20);
+        Ending.request(viewer);
         stage.runMs(LEASE_MS);
-        assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(51));
+        assertThat(stage.leases).extracting(Ticket::holder).containsExactly(Stage.id(50));
     }
 
     @Test
@@ -154,14 +172,14 @@ class LeasesTest {
             if (stage.transport.transfers.size() > before) {
                 stage.transport.transfers.getLast().finish(Transfer.End.CORRUPT);
             }
-            stage.runMs(LEASE_MS);
+            stage.runMs(10);
         }
         assertThat(stage.leases).hasSize(2);
     }
 
     @Test
     void noReplyIsLargerThanItsRequest() {
-        for (int serial = 2; serial <= 8; serial++) {
+        for (int serial = 2; serial <= 20; serial++) {
             stage.box(serial, 1);
         }
         stage.runMs(13_000);
@@ -172,13 +190,13 @@ class LeasesTest {
                         .read(new AnswerDecoder())
                         .grants()
                         .count())
-                .isGreaterThan(1);
+                .isGreaterThanOrEqualTo(4);
         assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID).getFirst().bytes())
                 .hasSizeLessThanOrEqualTo(
                         stage.sent(AskDecoder.TEMPLATE_ID).getFirst().bytes().length);
-        assertThat(stage.sent(StatusDecoder.TEMPLATE_ID).getFirst().bytes())
+        assertThat(stage.sent(HaveDecoder.TEMPLATE_ID).getFirst().bytes())
                 .hasSizeLessThanOrEqualTo(
-                        stage.sent(RequestDecoder.TEMPLATE_ID).getFirst().bytes().length);
+                        stage.sent(GreetDecoder.TEMPLATE_ID).getFirst().bytes().length);
         assertThat(2 * stage.sent(WelcomeDecoder.TEMPLATE_ID).getFirst().bytes().length)
                 .isLessThanOrEqualTo(
                         stage.sent(HelloDecoder.TEMPLATE_ID).getFirst().bytes().length);

@@ -1,5 +1,15 @@
 package hearthcast.core;
 
+import java.util.ArrayList;
+import hearthcast.wire.AskEncoder;
+import hearthcast.core.Puppet.Bid;
+import hearthcast.wire.FillDecoder;
+import hearthcast.core.Puppet.Granted;
+import static hearthcast.core.Stage.LIVE;
+import java.util.List;
+import hearthcast.core.box.Offer;
+import hearthcast.wire.OrderDecoder;
+import hearthcast.core.auth.Rank;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -17,7 +27,6 @@ import hearthcast.core.wire.Sizes;
 import hearthcast.wire.JoinDecoder;
 import hearthcast.wire.JoinEncoder;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
 import hearthcast.wire.Router;
 import hearthcast.wire.StockEncoder;
 import org.junit.jupiter.api.Test;
@@ -28,6 +37,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A shard among enrolled homes that send well-formed lies. */
 class LiarsTest {
     private static final int LIAR = 500;
+
+    /** What an ask may say that it is for. */
+    enum Claim {
+        PLAY,
+        URGENT,
+        COPY;
+
+        void write(AskEncoder ask) {
+            ask.flags().urgent(this == URGENT).thin(this == URGENT).forCopy(this == COPY);
+        }
+    }
 
     private final Stage stage = new Stage(SHARD_A);
     private final Shard shard = stage.shard(SHARD_A);
@@ -45,22 +65,35 @@ class LiarsTest {
         return ending;
     }
 
-    @Test
-    void asksForLiveSegmentsFarAheadDoNotHoldUpOthers() {
-        Origin origin = stage.origin(50_000_000);
-        lend(8);
-        origin.onPublished(Stage.LIVE + 100);
-        stage.runMs(1_000);
-        for (int number = 1; number <= 100; number++) {
-            liar.ask(
-                    Stage.LIVE + 1_000 + number,
-                    Purpose.RELAY,
-                    ask -> ask.flags().central(true));
+    /** Asks again and again, bids under every grant, says that it is done with it, and returns the leases that it holds. */
+    private List<Bid> hoard(int rounds, Claim claim) {
+        List<Bid> bids = new ArrayList<>();
+        for (int round = 0; round < rounds; round++) {
+            List<Granted> list = liar.list(SEGMENT, claim::write);
+            list.forEach(granted -> liar.greet(granted, _ -> {}));
+            stage.runMs(9);
+            for (Granted granted : list) {
+                bids.add(liar.bid(granted, SEGMENT));
+                liar.review(granted, Outcome.DELIVERED, Stage.UPLINK_BYTES_PER_S);
+            }
         }
-        stage.runMs(10);
-        assertThat(liar.runs).isEmpty();
-        assertThat(shard.counters().get(ShardCounter.LEASES_CENTRAL)).isZero();
-        assertThat(honestRequest(Stage.LIVE + 100).ends).containsExactly("PLAYED");
+        return bids.stream().filter(bid -> bid.isLeased() && !bid.cutOff).toList();
+    }
+
+    @Test
+    void oneRelayCannotFillTheQueueThatOthersWaitIn() {
+        Origin origin = stage.origin(50_000_000);
+        lend(3);
+        origin.onPublished(LIVE + 100);
+        stage.runMs(1_000);
+        Puppet relay = new Puppet(stage, 1);
+        Puppet other = new Puppet(stage, 2);
+        relay.list(LIVE + 100, Claim.COPY::write);
+        other.list(LIVE + 100, Claim.COPY::write);
+        for (int number = 1; number <= 100; number++) {
+            assertThat(relay.bidAtOrigin(LIVE + 1_000 + number, Rank.RESCUE).isLeased()).isFalse();
+        }
+        assertThat(other.bidAtOrigin(LIVE + 100, Rank.RESCUE).isLeased()).isTrue();
     }
 
     @Test
@@ -68,49 +101,50 @@ class LiarsTest {
         lend(8);
         for (int number = 1; number <= 24; number++) {
             liar.ask(
-                    SEGMENT + (number > 20 ? Shelf.RUN * Shelf.STRIPES : Integer.MAX_VALUE - 1), Purpose.PLAY, _ -> {});
+                    SEGMENT + (number > 20 ? Shelf.RUN * Shelf.STRIPES : Integer.MAX_VALUE - 1), _ -> {});
             stage.runMs(260);
         }
-        assertThat(shard.counters().get(ShardCounter.NOW_RELAYS)).isZero();
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID)).isEmpty();
         assertThat(shard.counters().get(ShardCounter.LEASES)).isZero();
     }
 
     @Test
     void faintPraiseRepeatedDoesNotBarABox() {
         lend(1);
-        Puppet.Run run = liar.run(SEGMENT);
+        Granted granted = liar.meet(SEGMENT);
         for (int lie = 0; lie < 100; lie++) {
-            liar.review(run, Outcome.DELIVERED, 1);
+            liar.review(granted, Outcome.DELIVERED, 1);
         }
         stage.runMs(60_000);
-        assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
+        Ending.request(stage.viewer(501));
+        stage.runMs(LEASE_MS);
+        assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(501));
         assertThat(stage.leases.getLast().chunks()).isEqualTo(32);
     }
 
     @ParameterizedTest
-    @EnumSource(names = "NULL_VAL", mode = EnumSource.Mode.EXCLUDE)
-    void givingGrantsUpWhileUsingThemDoesNotLiftTheLimit(Purpose purpose) {
+    @EnumSource
+    void oneHomeCannotLeaseMoreThanThirtySlotsAtOnce(Claim claim) {
         lend(200);
-        for (int round = 0; round < 300; round++) {
-            int known = liar.runs.size();
-            liar.ask(SEGMENT, purpose, _ -> {});
-            stage.runMs(9);
-            for (Puppet.Run run : liar.runs.subList(known, liar.runs.size())) {
-                liar.request(run, SEGMENT, 0, Chunks.COUNT);
-                liar.review(run, Outcome.UNUSED, 0);
-            }
-        }
-        assertThat(liar.runs.size()).as("128 runs, of which 16 have spares").isLessThanOrEqualTo(128 + 16 * 3);
+        assertThat(hoard(60, claim).size()).isLessThanOrEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void givingGrantsUpWhileUsingThemDoesNotLiftTheLimit(Claim claim) {
+        lend(200);
+        hoard(150, claim);
+        assertThat(liar.grants.size()).isLessThanOrEqualTo(176);
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }
 
     @ParameterizedTest
-    @EnumSource(names = "NULL_VAL", mode = EnumSource.Mode.EXCLUDE)
-    void oneHomeCannotBookEveryBoxWhateverItSaysItWantsThemFor(Purpose purpose) {
+    @EnumSource
+    void oneHomeCannotUseUpEveryBoxsGrantsWhateverItSaysItWantsThemFor(Claim claim) {
         stage.catalog = Stage.film(Shelf.RUN);
-        lend(40);
+        lend(4);
         for (int round = 0; round < 900; round++) {
-            liar.ask(SEGMENT, purpose, _ -> {});
+            liar.ask(SEGMENT, claim::write);
             stage.runMs(3);
         }
         Ending.request(stage.viewer(501));
@@ -119,15 +153,18 @@ class LiarsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "NULL_VAL", mode = EnumSource.Mode.EXCLUDE)
-    void oneHomeCannotTakeAllOfTheCapWhateverItSaysItWantsItFor(Purpose purpose) {
+    @EnumSource
+    void oneHomeCannotTakeAllOfTheCapWhateverItSaysItWantsItFor(Claim claim) {
+        stage.catalog = Stage.film(3_000);
         stage.origin(10_000_000);
-        stage.runMs(2_000);
+        stage.lost = datagram -> datagram.type() == FillDecoder.TEMPLATE_ID || datagram.type() == OrderDecoder.TEMPLATE_ID;
+        stage.box(1, new Offer(1, Stage.UPLINK_BYTES_PER_S, 1), new MemoryCache());
+        stage.runMs(13_000);
+        Puppet box = new Puppet(stage, 1);
+        box.list(SEGMENT, claim::write);
         for (int round = 0; round < 3_000; round++) {
-            stage.after(
-                    round * 3_000L,
-                    () -> liar.ask(
-                            SEGMENT, purpose, ask -> ask.flags().central(true).urgent(true)));
+            long segment = SEGMENT + round;
+            stage.after(round * 3_000L, () -> box.bidAtOrigin(segment, Rank.RESCUE));
         }
         stage.runMs(4_000);
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
@@ -142,10 +179,9 @@ class LiarsTest {
         lend(20);
         origin.onPublished(Stage.LIVE + 100);
         stage.runMs(100);
-        new Puppet(stage, 502).run(Stage.LIVE + 100);
-        liar.ask(Stage.LIVE + 100, Purpose.PLAY, ask -> ask.lineBytesPerS(lineBytesPerS));
+        new Puppet(stage, 502).grant(Stage.LIVE + 100);
+        liar.ask(Stage.LIVE + 100, ask -> ask.lineBytesPerS(lineBytesPerS));
         stage.runMs(10);
-        liar.runs.forEach(run -> liar.review(run, Outcome.UNUSED, 0));
         stage.runMs(5_000);
         assertThat(honestRequest(SEGMENT).played).isEqualTo(SEGMENT);
     }
@@ -175,7 +211,7 @@ class LiarsTest {
     @Test
     void aBoxThatListsOneShelfManyTimesCountsOnce() {
         lend(1);
-        long term = liar.run(SEGMENT).grant().term();
+        long term = liar.grant(SEGMENT).grant.term();
         HomeLink box = stage.link(1);
         for (int page = 1; page <= 7; page++) {
             StockEncoder stock = box.begin(new StockEncoder())

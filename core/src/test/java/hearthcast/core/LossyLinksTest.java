@@ -1,5 +1,12 @@
 package hearthcast.core;
 
+import hearthcast.wire.Outcome;
+import static hearthcast.core.Stage.SEGMENT;
+import hearthcast.wire.BeatDecoder;
+import static hearthcast.core.Stage.LIVE;
+import hearthcast.wire.OrderDecoder;
+import hearthcast.core.origin.Origin;
+import hearthcast.wire.PublishedDecoder;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,68 +21,78 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A shard whose boxes are all there, but whose datagrams or transfers do not get through. */
+/** Boxes that are all there, but whose datagrams or transfers do not get through. */
 class LossyLinksTest {
     private final Stage stage = new Stage(SHARD_A);
     private final Shard shard = stage.shard(SHARD_A);
     private final List<Home> boxes = new ArrayList<>();
-    private final Map<Long, Set<List<Long>>> relayed = new HashMap<>();
+    private final Map<Long, MemoryCache> caches = new HashMap<>();
     private int viewers = 1_000;
 
     @Test
-    void noLeaseNamesAPartThatItsRelayLacksEvenWhenTheOnlyHolderIsCutOff() {
-        boxes.add(stage.box(1, 2));
-        for (int serial = 2; serial <= 30; serial++) {
-            boxes.add(emptyBox(serial));
+    void noTicketNamesAPartThatARelayLacksOrHasDroppedWhenItsOrdersAreLost() {
+        Origin origin = stage.origin(50_000_000);
+        for (int serial = 1; serial <= 30; serial++) {
+            MemoryCache cache = new MemoryCache();
+            caches.put(Stage.id(serial), cache);
+            boxes.add(stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, Stage.SEGMENT_BYTES / 2), cache));
         }
         stage.runMs(14_000);
         stage.transport.script = transfer -> {
-            Set<List<Long>> parts = relayed.get(transfer.ticket.box());
-            assertThat(parts == null || parts.stream().anyMatch(part -> covers(part, transfer)))
+            assertThat(transfer.ticket.isCentral()
+                            || caches.get(transfer.ticket.box()).relayed.stream().anyMatch(part -> covers(part, transfer)))
                     .isTrue();
             stage.after(50_000, transfer::complete);
         };
-        crowd(8);
-        assertThat(total(HomeCounter.COPIES_RELAYED))
-                .as("relays have the segment")
-                .isPositive();
+        crowd(origin, 100, 8);
+        assertThat(total(HomeCounter.COPIES_RELAYED)).as("relays have segments").isPositive();
 
-        stage.lost = datagram -> datagram.from() == Stage.address(1);
-        crowd(20);
+        stage.lost = datagram -> datagram.type() == OrderDecoder.TEMPLATE_ID
+                || datagram.type() == BeatDecoder.TEMPLATE_ID
+                || (datagram.type() == PublishedDecoder.TEMPLATE_ID && datagram.to() != SHARD_A);
+        long uploads = total(HomeCounter.UPLOADS);
+        crowd(origin, 102, 20);
+        assertThat(total(HomeCounter.UPLOADS)).isGreaterThan(uploads);
         assertThat(total(HomeCounter.LEASES_NOT_HELD)).isZero();
     }
 
     @Test
-    void rollCallsThatFindEveryBoxPresentSoonStop() {
-        for (int serial = 1; serial <= 400; serial++) {
-            stage.box(serial, 1);
-        }
-        stage.runMs(14_000);
-        for (int step = 0; step < 1_000; step++) {
-            Ending.request(stage.viewer(viewers++));
-            stage.runMs(20);
-        }
-        assertThat(shard.counters().get(ShardCounter.BOXES_CALLED)).isPositive();
-        assertThat(shard.counters().get(ShardCounter.ROLL_CALLS)).isLessThanOrEqualTo(12);
+    void complaintsOfBoxesThatAllAnswerRaiseNoRollCall() {
+        stage.lend(400, 1);
+        complain();
+        assertThat(shard.counters().get(ShardCounter.BOXES_CALLED)).isGreaterThan(400);
+        assertThat(shard.counters().get(ShardCounter.ROLL_CALLS)).isZero();
     }
 
-    /** Ten new viewers a second. */
-    private void crowd(int seconds) {
+    @Test
+    void rollCallsThatFindEveryOtherBoxPresentSoonStop() {
+        stage.lend(400, 1);
+        stage.lost = datagram -> datagram.from() <= Stage.address(200);
+        complain();
+        assertThat(shard.counters().get(ShardCounter.ROLL_CALLS)).isBetween(1L, 12L);
+        assertThat(shard.counters().get(ShardCounter.NOW_BOXES)).isBetween(180L, 200L);
+    }
+
+    /** Fifty viewers a second say that their box fell silent. */
+    private void complain() {
+        for (int step = 0; step < 1_000; step++) {
+            Puppet viewer = new Puppet(stage, viewers++);
+            viewer.review(viewer.grant(SEGMENT), Outcome.SILENT, 0);
+            stage.runMs(10);
+        }
+    }
+
+    /** Ten new viewers a second, each of the newest segment or one of those before it. */
+    private void crowd(Origin origin, int edge, int seconds) {
         for (int step = 0; step < 10 * seconds; step++) {
-            Ending.request(stage.viewer(viewers++));
+            origin.onPublished(LIVE + edge + step / 40);
             stage.runMs(100);
+            Ending.request(stage.viewer(viewers++), LIVE + edge + step / 40 - step % 3);
         }
     }
 
     private static boolean covers(List<Long> part, Scripted transfer) {
         return part.get(0) == transfer.ticket.segment() && part.get(1) <= transfer.first && transfer.end <= part.get(2);
-    }
-
-    /** Too small for a shelf, so it can hold the segment only as a relay. */
-    private Home emptyBox(int serial) {
-        MemoryCache cache = new MemoryCache();
-        relayed.put(Stage.id(serial), cache.relayed);
-        return stage.box(serial, new Offer(2, 2_500_000, Stage.SEGMENT_BYTES / 2), cache);
     }
 
     private long total(HomeCounter counter) {

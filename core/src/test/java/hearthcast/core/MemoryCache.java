@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import java.util.TreeSet;
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
     final Set<Long> put = new HashSet<>();
+    final Set<Long> runs = new TreeSet<>();
 
     /** Segment, first chunk and end of each part. */
     final Set<List<Long>> relayed = new HashSet<>();
@@ -47,6 +49,20 @@ final class MemoryCache implements Cache {
     @Override
     public void saveShelf(int shelf, int cells) {
         saved.compute(shelf, (_, _) -> cells == 0 ? null : cells);
+    }
+
+    @Override
+    public List<Long> runs() {
+        return List.copyOf(runs);
+    }
+
+    @Override
+    public void saveRun(long firstSegment, boolean kept) {
+        if (kept) {
+            runs.add(firstSegment);
+        } else {
+            runs.remove(firstSegment);
+        }
     }
 
     @Override

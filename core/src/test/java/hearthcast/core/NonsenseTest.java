@@ -1,5 +1,12 @@
 package hearthcast.core;
 
+import hearthcast.core.Puppet.Granted;
+import hearthcast.wire.HaveDecoder;
+import static hearthcast.core.Stage.LIVE;
+import hearthcast.wire.PunchDecoder;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.auth.Ticket;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,7 +37,6 @@ import hearthcast.wire.NoticeDecoder;
 import hearthcast.wire.Outcome;
 import hearthcast.wire.ReportDecoder;
 import hearthcast.wire.Router;
-import hearthcast.wire.StatusDecoder;
 import hearthcast.wire.StockDecoder;
 import hearthcast.wire.StockEncoder;
 import hearthcast.wire.WelcomeDecoder;
@@ -69,8 +75,9 @@ class NonsenseTest {
             Ending.request(stage.viewer(50), segment);
             stage.runMs(600);
         }
+        stage.runMs(5_000);
         Puppet puppet = new Puppet(stage, 52);
-        puppet.review(puppet.run(SEGMENT), Outcome.SLOW, 1e6f);
+        puppet.review(puppet.grant(SEGMENT), Outcome.SILENT, 1e6f);
         Map<Integer, List<Datagram>> honest = stage.sent.stream()
                 .filter(datagram -> datagram.to() == SHARD_A && datagram.from() != Stage.ORIGIN)
                 .collect(Collectors.groupingBy(Datagram::type, TreeMap::new, Collectors.toList()));
@@ -82,13 +89,14 @@ class NonsenseTest {
                         StockDecoder.TEMPLATE_ID,
                         AskDecoder.TEMPLATE_ID,
                         ReportDecoder.TEMPLATE_ID);
+        assertThat(honest.get(BeatDecoder.TEMPLATE_ID)).anyMatch(beat -> beat.read(new BeatDecoder()).copies().count() > 0);
         stage.box(2, 2);
         babble(honest.values(), (model, _) -> model.bytes());
         assertThat(shard.counters().get(ShardCounter.DATAGRAMS_MALFORMED)).isPositive();
         assertThat(origin.counters().get(OriginCounter.DATAGRAMS_REFUSED)).isPositive();
         playedBy(51);
 
-        // Now they come from many homes, whose bookings are as good as anyone's until they end.
+        // Now they come from many homes, whose grants are as good as anyone's until they end.
         babble(honest.values(), this::freshened);
         stage.runMs(70_000);
         assertThat(playedBy(53)).isEqualTo(SEGMENT);
@@ -97,35 +105,50 @@ class NonsenseTest {
     @Property(seed = "6", tries = 40)
     void aBoxSurvivesAHoldersNonsense(@ForAll long seed) {
         begin(seed);
+        stage.transport.script = Scripted::flow;
         Puppet holder = new Puppet(stage, 50);
-        List<Puppet.Run> runs = List.of(holder.run(SEGMENT), holder.run(Stage.LIVE + 5));
+        List<Granted> grants = List.of(holder.meet(SEGMENT), holder.meet(LIVE + 5));
         stage.lost = datagram -> datagram.from() == Stage.address(50);
         for (int round = 0; round < ROUNDS; round++) {
-            Puppet.Run run = any(runs);
-            holder.request(
-                    run,
-                    run.grant().segment() + random.nextInt(8),
-                    Chunks.first(run.grant().chunks()),
-                    Chunks.rangeEnd(run.grant().chunks()));
+            Granted granted = any(grants);
+            holder.greet(granted, _ -> {});
             Datagram model = stage.sent.getLast();
-            stage.deliver(new Datagram(model.from(), model.to(), mutateAndSeal(model.bytes(), run.key())));
+            stage.deliver(new Datagram(model.from(), model.to(), mutateAndSeal(model.bytes(), granted.key)));
+            bidNonsense(holder, granted.key, granted.token, holder.ticket(granted, granted.grant.segment() + random.nextInt(8), Rank.of(round % 6), 0));
             stage.runMs(round % 10 == 0 ? 70 : 0);
         }
+        stage.runMs(5_000);
+        assertThat(playedBy(51)).isEqualTo(SEGMENT);
+    }
+
+    @Property(seed = "9", tries = 20)
+    void anOriginSurvivesAHoldersNonsense(@ForAll long seed) {
+        begin(seed);
+        stage.stop(Stage.address(1));
+        List<Puppet> holders = List.of(new Puppet(stage, 50), new Puppet(stage, 1));
+        for (int round = 0; round < ROUNDS; round++) {
+            Puppet holder = any(holders);
+            long segment = (round / 100 % 2 == 0 ? SEGMENT : LIVE) + random.nextInt(8);
+            if (round % 100 == 0) {
+                holders.forEach(each -> each.list(segment, ask -> ask.flags().forCopy(each.link.me().id() == Stage.id(1))));
+            }
+            bidNonsense(holder, holder.passKey, 0, holder.centralTicket(segment, Rank.of(round % 6), 0));
+            stage.runMs(round % 10 == 0 ? 20 : 0);
+        }
+        assertThat(origin.counters().get(OriginCounter.UPLOADS)).isPositive();
         stage.runMs(5_000);
         stage.transport.script = Scripted::flow;
         Ending ending = Ending.request(stage.viewer(51));
         stage.runMs(4_000);
-        assertThat(ending.played).isEqualTo(SEGMENT);
-        assertThat(stage.leases).anyMatch(ticket -> ticket.holder() == Stage.id(51) && !ticket.isCentral());
+        assertThat(ending.ends).containsExactly("PLAYED");
     }
 
     @Property(seed = "7", tries = 40)
     void aViewerSurvivesABoxsNonsenseAndEndsEveryRequestInTime(@ForAll long seed) {
         begin(seed);
         Home viewer = stage.viewer(50);
-        stage.checksSlots = false;
         stage.lost = datagram -> {
-            boolean isLie = datagram.type() == StatusDecoder.TEMPLATE_ID && datagram.from() == Stage.address(1);
+            boolean isLie = (datagram.type() == HaveDecoder.TEMPLATE_ID || datagram.type() == PunchDecoder.TEMPLATE_ID) && datagram.from() == Stage.address(1);
             for (int copy = 0; isLie && copy < 2 && stage.sent.size() < 20_000; copy++) {
                 Datagram lie =
                         new Datagram(datagram.from(), datagram.to(), mutateAndSeal(datagram.bytes(), keyOf(datagram)));
@@ -134,7 +157,8 @@ class NonsenseTest {
             return isLie;
         };
         for (int sequence = 0; sequence < 30; sequence++) {
-            Ending ending = Ending.request(viewer, SEGMENT + sequence);
+            origin.onPublished(LIVE + 5 + sequence / 4);
+            Ending ending = Ending.request(viewer, sequence % 2 == 0 ? SEGMENT + sequence : LIVE + 5 + sequence / 4);
             stage.after(4_000_000, () -> assertThat(ending.ends).hasSize(1));
             stage.runMs(1_000);
         }
@@ -160,6 +184,7 @@ class NonsenseTest {
         Ending.request(viewer);
         stage.runMs(2_000);
         List<Datagram> honest = List.copyOf(stage.sent);
+        List<Ticket> leases = List.copyOf(stage.leases);
         for (int round = 0; round < ROUNDS; round++) {
             Datagram model = any(honest);
             byte[] spoilt = mutateAndSeal(model.bytes(), Key.ZERO);
@@ -169,7 +194,7 @@ class NonsenseTest {
             stage.runMs(round % 10 == 0 ? 20 : 0);
         }
         assertThat(viewer.counters().get(HomeCounter.DATAGRAMS_REFUSED)).isGreaterThan(ROUNDS / 3);
-        assertThat(stage.leases).hasSize(1);
+        assertThat(stage.leases).isEqualTo(leases);
         Ending ending = Ending.request(viewer, SEGMENT + 1);
         stage.runMs(4_000);
         assertThat(ending.played).isEqualTo(SEGMENT + 1);
@@ -184,6 +209,19 @@ class NonsenseTest {
             byte[] nonsense = mutateAndSeal(bytes, Stage.KEYS.credentials(home).key());
             stage.deliver(new Datagram(model.from(), round % 8 == 0 ? Stage.ORIGIN : SHARD_A, nonsense));
             stage.runMs(round % 10 == 0 ? 70 : 0);
+        }
+    }
+
+    /** Alters the ticket, and then signs it properly. */
+    private void bidNonsense(Puppet holder, Key key, long token, Ticket honest) {
+        byte[] bytes = honest.toBytes();
+        mutate(bytes, Long.BYTES, bytes.length - Long.BYTES);
+        Ticket altered = Ticket.fromBytes(bytes);
+        Ticket ticket = altered.signed(altered.plea(), holder.link.mac(key), token);
+        int first = random.nextBoolean() ? 0 : random.nextInt(-1, 34);
+        Source.Upload upload = stage.open(ticket, first, random.nextBoolean() ? Chunks.COUNT : random.nextInt(-1, 34), () -> {});
+        if (upload != null && random.nextBoolean()) {
+            upload.end(random.nextBoolean() ? 1_000 : (int) EXTREMES[random.nextInt(EXTREMES.length)], random.nextLong());
         }
     }
 
@@ -247,9 +285,9 @@ class NonsenseTest {
         return buffer.byteArray();
     }
 
-    /** The key of the grant that a status is about. */
-    private Key keyOf(Datagram status) {
-        int number = status.read(new StatusDecoder()).grant();
+    /** The key of the grant that a punch or a have is about. */
+    private Key keyOf(Datagram datagram) {
+        int number = datagram.read(new PunchDecoder()).grant();
         return stage.sent.reversed().stream()
                 .filter(sent -> sent.type() == NoticeDecoder.TEMPLATE_ID)
                 .map(sent -> sent.read(new NoticeDecoder()))
@@ -268,8 +306,15 @@ class NonsenseTest {
         byte[] bytes = honest.clone();
         UnsafeBuffer buffer = new UnsafeBuffer(bytes);
         int sealed = buffer.getShort(EnvelopeDecoder.sealedBytesEncodingOffset());
+        mutate(bytes, EnvelopeDecoder.BLOCK_LENGTH, sealed);
+        buffer.putLong(sealed, new Mac().use(key).of(buffer, sealed));
+        return bytes;
+    }
+
+    private void mutate(byte[] bytes, int from, int until) {
+        UnsafeBuffer buffer = new UnsafeBuffer(bytes);
         for (int changes = 1 + random.nextInt(4); changes > 0; changes--) {
-            int at = random.nextInt(EnvelopeDecoder.BLOCK_LENGTH, sealed);
+            int at = random.nextInt(from, until);
             long extreme = EXTREMES[random.nextInt(EXTREMES.length)];
             switch (random.nextInt(6)) {
                 case 0 -> buffer.putInt(at, (int) extreme);
@@ -277,7 +322,5 @@ class NonsenseTest {
                 default -> bytes[at] = (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(3) - 1);
             }
         }
-        buffer.putLong(sealed, new Mac().use(key).of(buffer, sealed));
-        return bytes;
     }
 }

@@ -1,44 +1,81 @@
 package hearthcast.core;
 
-import hearthcast.core.auth.Grant;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.wire.Fields;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.AskEncoder;
-import hearthcast.wire.Outcome;
-import hearthcast.wire.Progress;
-import hearthcast.wire.Purpose;
-import hearthcast.wire.ReportEncoder;
-import hearthcast.wire.RequestEncoder;
-import hearthcast.wire.Router;
-import hearthcast.wire.StatusDecoder;
 import java.util.ArrayList;
-import java.util.List;
+import hearthcast.wire.AskEncoder;
+import hearthcast.core.transfer.Chunks;
 import java.util.function.Consumer;
+import hearthcast.core.Stage.Datagram;
 import org.agrona.DirectBuffer;
-
-/** An enrolled home that asks, requests and reviews only what a test tells it to. */
+import hearthcast.core.wire.Fields;
+import hearthcast.core.auth.Grant;
+import hearthcast.wire.GreetEncoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.auth.Key;
+import java.util.List;
+import hearthcast.wire.Outcome;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.auth.Plea;
+import hearthcast.core.auth.Rank;
+import hearthcast.wire.ReportEncoder;
+import hearthcast.wire.Router;
+import static hearthcast.core.Stage.SHARD_A;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.wire.Sizes;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.auth.Ticket;
+/** An enrolled home that asks, greets, bids and reviews only what a test tells it to. */
 final class Puppet implements Node {
-    record Run(Grant grant, Key key, long address) {
-        Run with(Grant altered) {
-            return new Run(altered, key, address);
+    /** A grant, and what its box has said under it. */
+    static final class Granted {
+        final Grant grant;
+        final Key key;
+        final long address;
+        final List<Datagram> haves = new ArrayList<>();
+        long token;
+        int leases;
+
+        Granted(Grant grant, Key key, long address) {
+            this.grant = grant;
+            this.key = key;
+            this.address = address;
         }
     }
 
-    record Leased(long box, int request, int number, long expiresUs, long seal) {}
+    /** A ticket that has been shown to its source. */
+    final class Bid {
+        final Ticket ticket;
+        final Source.Upload upload;
+        boolean cutOff;
 
-    final List<Run> runs = new ArrayList<>();
-    final List<Leased> leases = new ArrayList<>();
+        Bid(Ticket ticket, int first) {
+            this.ticket = ticket;
+            upload = stage.open(ticket, first, first + ticket.chunks(), () -> cutOff = true);
+        }
+
+        boolean isLeased() {
+            return upload != null && !upload.equals(Source.Upload.MISSING);
+        }
+
+        void prove(int bytes) {
+            upload.end(bytes, link.mac().proof(ticket.mint(), ticket.number(), bytes));
+        }
+    }
+
+    final List<Granted> grants = new ArrayList<>();
     final HomeLink link;
 
+    /** For the title that was last asked for. */
+    Pass pass;
+
+    Key passKey;
+
     private final Stage stage;
-    private long asks;
-    private int requests;
+    private int asks;
+    private int title;
+    private long greetedUs;
+    private int serial;
 
     Puppet(Stage stage, int serial) {
         this.stage = stage;
@@ -46,90 +83,137 @@ final class Puppet implements Node {
         this.link = stage.link(serial);
     }
 
-    void ask(long segment, Purpose purpose, Consumer<AskEncoder> change) {
+    /** Asks for as many boxes as an answer can name. */
+    void ask(long segment, Consumer<AskEncoder> change) {
+        title = SegmentKey.title(segment);
         AskEncoder ask = link.begin(new AskEncoder())
                 .number(++asks)
                 .segment(segment)
-                .whole(-1)
-                .unbooked(-1)
-                .missing(-1)
-                .slackUs(3_000_000)
-                .purpose(purpose)
-                .spares((short) 0)
+                .chunks(-1)
+                .count((short) Sizes.MAX_GRANTS)
+                .connected((short) 0)
+                .neededUs(3_000_000)
                 .lineBytesPerS(0);
-        ask.flags().clear().first(true);
-        Fields.write(0, ask.candidates().router(Router.OPEN).lan());
+        ask.flags().clear().first(true).fresh(true);
+        Fields.write(0, ask.candidates().peerPort(0).routerTag(0).router(Router.OPEN).lan());
         Fields.write(0, ask.candidates().ipv6());
         change.accept(ask);
         ask.avoidCount(0);
         ask.reviewsCount(0);
-        link.sendPadded(Stage.SHARD_A, ask, Sizes.ASK_BYTES);
+        link.sendPadded(SHARD_A, ask, Sizes.answerBytes(Sizes.MAX_GRANTS));
     }
 
-    /** Asks for a run from this segment on, and waits for it. */
-    Run run(long segment) {
-        int before = runs.size();
-        ask(segment, Purpose.PLAY, _ -> {});
+    /** Asks, and waits for the answer's grants. */
+    List<Granted> list(long segment, Consumer<AskEncoder> change) {
+        int before = grants.size();
+        ask(segment, change);
         stage.runMs(10);
-        return runs.get(before);
+        return List.copyOf(grants.subList(before, grants.size()));
     }
 
-    void request(Run run, long segment, int first, int end) {
-        RequestEncoder request = link.begin(new RequestEncoder())
-                .holder(run.grant.holder())
-                .number(++requests)
-                .stampUs(link.nowUs())
-                .segment(segment)
-                .first((short) first)
-                .end((short) end)
-                .dueUs(0);
-        Fields.write(run.grant, request.permit());
-        link.sendToPeer(run.address, run.grant.box(), run.key, request, false);
+    /** A grant on this segment's reel, which its box has not been shown. */
+    Granted grant(long segment) {
+        return list(segment, ask -> ask.count((short) 1)).getFirst();
     }
 
-    /** Requests a whole segment and waits for the answer. Null unless that is a lease. */
-    Ticket lease(Run run, long segment) {
-        request(run, segment, 0, Chunks.COUNT);
+    /** The same, once the box has answered a greeting. */
+    Granted meet(long segment) {
+        Granted granted = grant(segment);
+        greet(granted, _ -> {});
         stage.runMs(10);
-        Leased last = leases.isEmpty() ? null : leases.getLast();
-        return last == null || last.request != requests
-                ? null
-                : run.grant.ticket(last.number, segment, last.expiresUs, Chunks.COUNT, last.seal);
+        return granted;
     }
 
-    void review(Run run, Outcome outcome, float bytesPerS) {
+    /** Echoes the box's token, if one has come. */
+    void greet(Granted granted, Consumer<GreetEncoder> change) {
+        greetedUs = Math.max(greetedUs + 1, link.nowUs());
+        GreetEncoder greet = link.begin(new GreetEncoder())
+                .holder(granted.grant.holder())
+                .stampUs(greetedUs)
+                .token(granted.token)
+                .stage(hearthcast.wire.Stage.PLAYING)
+                .rungs(1)
+                .sequence(SegmentKey.sequence(granted.grant.segment()))
+                .shardIsYoung((short) 0);
+        Fields.write(granted.grant, greet.permit());
+        change.accept(greet);
+        link.sendToPeer(granted.address, granted.grant.box(), granted.key, greet, Sizes.haveBytes(Stage.MOST_RUNGS));
+    }
+
+    Ticket ticket(Granted granted, long segment, Rank rank, int dueUs) {
+        return sign(granted, granted.grant.ticket(granted.leases, segment, Chunks.COUNT), rank, dueUs, false);
+    }
+
+    Ticket sign(Granted granted, Ticket ticket, Rank rank, int dueUs, boolean late) {
+        return ticket.signed(new Plea(++serial, rank, dueUs, late), link.mac(granted.key), granted.token);
+    }
+
+    /** For a whole segment that can wait. */
+    Bid bid(Granted granted, long segment) {
+        return bid(granted, segment, Rank.SOON, 4_000_000);
+    }
+
+    Bid bid(Granted granted, long segment, Rank rank, int dueUs) {
+        Bid bid = show(ticket(granted, segment, rank, dueUs));
+        granted.leases += bid.isLeased() ? 1 : 0;
+        return bid;
+    }
+
+    /** For a whole segment, under the latest pass. */
+    Ticket centralTicket(long segment, Rank rank, int dueUs) {
+        serial++;
+        return pass.ticket(serial, segment, Chunks.COUNT)
+                .signed(new Plea(serial, rank, dueUs, false), link.mac(passKey), 0);
+    }
+
+    Bid bidAtOrigin(long segment, Rank rank) {
+        return show(centralTicket(segment, rank, 2_000_000));
+    }
+
+    Bid show(Ticket ticket) {
+        return new Bid(ticket, 0);
+    }
+
+    void review(Granted granted, Outcome outcome, float bytesPerS) {
         ReportEncoder report = link.begin(new ReportEncoder());
         report.review()
-                .box(run.grant.box())
-                .grant(run.grant.number())
-                .mint(run.grant.mint())
+                .box(granted.grant.box())
+                .grant(granted.grant.number())
+                .mint(granted.grant.mint())
                 .outcome(outcome)
                 .bytesPerS(bytesPerS);
-        link.send(Stage.SHARD_A, report);
+        link.send(SHARD_A, report);
     }
 
     @Override
-    public void onDatagram(DirectBuffer datagram, int length, long from) {
-        Inbound inbound = new Inbound();
-        inbound.frame(datagram, length);
-        if (inbound.type() == AnswerDecoder.TEMPLATE_ID) {
-            for (AnswerDecoder.GrantsDecoder field :
-                    inbound.read(new AnswerDecoder()).grants()) {
-                Grant grant = Fields.grant(field.box(), link.me().id(), field.permit());
-                Key wrapped = new Key(field.key0(), field.key1());
-                Key key = link.mac().wrap(wrapped, grant.term(), grant.number(), grant.mint());
-                runs.add(new Run(grant, key, Fields.address(field.address())));
-            }
-        } else if (inbound.type() == StatusDecoder.TEMPLATE_ID) {
-            StatusDecoder status = inbound.read(new StatusDecoder());
-            Leased leased =
-                    new Leased(status.box(), status.number(), status.lease(), status.expiresUs(), status.seal());
-            if (status.progress() == Progress.LEASED && !leases.contains(leased)) {
-                leases.add(leased);
+    public void onDatagram(DirectBuffer buffer, int length, long from) {
+        Datagram datagram = new Datagram(from, 0, buffer.byteArray());
+        if (datagram.type() == AnswerDecoder.TEMPLATE_ID) {
+            onAnswer(datagram.read(new AnswerDecoder()));
+        } else if (datagram.type() == HaveDecoder.TEMPLATE_ID) {
+            HaveDecoder have = datagram.read(new HaveDecoder());
+            for (Granted granted : grants) {
+                if (granted.grant.box() == have.box() && granted.grant.is(have.term(), have.grant())) {
+                    granted.token = have.token();
+                    granted.haves.add(datagram);
+                }
             }
         }
     }
 
     @Override
     public void onWake() {}
+
+    private void onAnswer(AnswerDecoder answer) {
+        long me = link.me().id();
+        for (AnswerDecoder.GrantsDecoder field : answer.grants()) {
+            Grant grant = new Grant(field.box(), field.term(), field.number(), me, 0, answer.segment(), field.startByUs(), answer.lifeUs(), field.mint());
+            Key key = link.mac().wrap(new Key(field.key0(), field.key1()), grant.term(), grant.number(), grant.mint());
+            grants.add(new Granted(grant, key, Fields.address(field.address())));
+        }
+        for (AnswerDecoder.PassDecoder field : answer.pass()) {
+            pass = new Pass(me, 0, title, field.standing(), field.expiresUs());
+            passKey = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), title, pass.standing());
+        }
+    }
 }

@@ -15,7 +15,7 @@ final class Routers {
     private static final int FIRST_PORT = 20_000;
 
     /** Homes are named by their {@link Stage#address}. */
-    private record Place(Router kind, int router, long lan) {}
+    private record Place(Router kind, int router, int publicHost, long lan) {}
 
     private record Mapping(long home, long onlyTo, long outside, Set<Long> sentTo) {}
 
@@ -28,10 +28,24 @@ final class Routers {
 
     /** Puts these homes behind one new router. */
     void add(Router kind, int... serials) {
+        addBehind(routers + 1, kind, serials);
+    }
+
+    /** The same, behind the carrier's NAT of the last router, whose public address it shares. */
+    void addNextDoor(Router kind, int... serials) {
+        addBehind(routers, kind, serials);
+    }
+
+    int tag(long home) {
+        return places.containsKey(home) ? places.get(home).router : 0;
+    }
+
+    private void addBehind(int publicHost, Router kind, int... serials) {
         routers++;
         for (int serial : serials) {
             if (kind != Router.OPEN) {
-                places.put(Stage.address(serial), new Place(kind, routers, Address.of(LANS + serial, 4_000)));
+                places.put(
+                        Stage.address(serial), new Place(kind, routers, publicHost, Address.of(LANS + serial, 4_000)));
             }
         }
     }
@@ -52,7 +66,7 @@ final class Routers {
                 .findAny()
                 .orElse(null);
         if (mapping == null) {
-            long outside = Address.of(PUBLIC_HOSTS + place.router, FIRST_PORT + mappings.size());
+            long outside = Address.of(PUBLIC_HOSTS + place.publicHost, FIRST_PORT + mappings.size());
             mapping = new Mapping(home, onlyTo, outside, new HashSet<>());
             mappings.add(mapping);
         }

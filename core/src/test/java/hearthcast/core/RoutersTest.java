@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import hearthcast.wire.PunchDecoder;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +16,7 @@ import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.NoticeDecoder;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.Purpose;
+import hearthcast.wire.GreetDecoder;
 import hearthcast.wire.Router;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,11 +75,11 @@ class RoutersTest {
         stage.box(1, 1);
         stage.runMs(LEARNING_MS);
         Puppet holder = new Puppet(stage, 50);
-        for (Outcome outcome : List.of(Outcome.DELIVERED, Outcome.DELIVERED, Outcome.UNUSED, Outcome.UNREACHABLE)) {
-            holder.ask(SEGMENT, Purpose.PLAY, _ -> {});
+        for (Outcome outcome : List.of(Outcome.DELIVERED, Outcome.DELIVERED, Outcome.UNREACHABLE)) {
+            holder.ask(SEGMENT, _ -> {});
             stage.runMs(100);
-            holder.review(holder.runs.getLast(), outcome, 1e6f);
-            holder.review(holder.runs.getLast(), outcome, 1e6f);
+            holder.review(holder.grants.getLast(), outcome, 1e6f);
+            holder.review(holder.grants.getLast(), outcome, 1e6f);
             stage.runMs(100);
         }
 
@@ -87,9 +88,7 @@ class RoutersTest {
         assertThat(shard.counters().get(ShardCounter.unreachable(Router.RESTRICTED)))
                 .isEqualTo(1);
         assertThat(shard.counters().get(ShardCounter.SEGMENTS_GRANTED))
-                .isEqualTo(holder.runs.stream()
-                        .mapToInt(run -> run.grant().segments())
-                        .sum());
+                .isEqualTo(3);
     }
 
     @Test
@@ -146,6 +145,38 @@ class RoutersTest {
         assertThat(namedAddresses()).anyMatch(Routers::isLan);
     }
 
+    @Test
+    void neighboursBehindOneCarriersNatAreNotIntroduced() {
+        stage.routers.add(Router.PORT_RESTRICTED, 1);
+        stage.routers.addNextDoor(Router.PORT_RESTRICTED, 50);
+        Home viewer = stage.viewer(50);
+        stage.lend(1, 1);
+        stage.runMs(LEARNING_MS);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("NO_CAPACITY");
+        assertThat(namedAddresses()).isEmpty();
+    }
+
+    @Test
+    void aCopyOfAPunchFromAnotherAddressDoesNotTakeTheViewerFromItsBox() {
+        stage.routers.add(Router.PORT_RESTRICTED, 1);
+        Home viewer = stage.viewer(50);
+        stage.lend(1, 1);
+        stage.runMs(LEARNING_MS);
+        stage.lost = datagram -> {
+            if (datagram.type() == PunchDecoder.TEMPLATE_ID) {
+                stage.after(0, () -> stage.deliver(new Datagram(Stage.address(99), datagram.to(), datagram.bytes())));
+            }
+            return datagram.type() == GreetDecoder.TEMPLATE_ID
+                    && stage.sent(GreetDecoder.TEMPLATE_ID).size() == 1;
+        };
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isZero();
+    }
+
     /** Or one home could have another send datagrams to its own loopback or its own network. */
     @ParameterizedTest
     @CsvSource({"0, 1", "0, ffff7f000001", "0, ffff0a000009", "fe80000000000000, 1", "ff02000000000000, 1"})
@@ -157,7 +188,6 @@ class RoutersTest {
         new Puppet(stage, 50)
                 .ask(
                         SEGMENT,
-                        Purpose.PLAY,
                         ask -> Fields.write(claimed, ask.candidates().ipv6()));
         stage.runMs(10);
         assertThat(namedAddresses()).contains(Stage.address(50)).doesNotContain(claimed);
@@ -165,21 +195,15 @@ class RoutersTest {
 
     @Test
     void anAddressThatHasNotAnsweredGetsAtMostThreeTimesWhatWasSentInItsName() {
-        for (int serial = 1; serial <= 8; serial++) {
+        for (int serial = 1; serial <= 20; serial++) {
             stage.routers.add(Router.PORT_RESTRICTED, serial);
         }
-        stage.lend(8, 1);
+        stage.lend(20, 1);
         Puppet silent = new Puppet(stage, 50);
         stage.sent.clear();
-        silent.ask(SEGMENT, Purpose.STARTUP, ask -> ask.spares((short) 3));
-        stage.runMs(2_000);
-        assertThat(silent.runs).hasSize(Sizes.MAX_GRANTS);
-        assertThat(bytes(datagram -> datagram.to() == Stage.address(50))).isLessThanOrEqualTo(3 * Sizes.ASK_BYTES);
-
-        stage.sent.clear();
-        silent.request(silent.runs.getFirst(), SEGMENT, 0, Chunks.COUNT);
-        stage.runMs(10_000);
-        assertThat(silent.leases).hasSize(1);
+        silent.ask(SEGMENT, _ -> {});
+        stage.runMs(60_000);
+        assertThat(silent.grants).hasSize(Sizes.MAX_GRANTS);
         assertThat(bytes(datagram -> datagram.to() == Stage.address(50)))
                 .isLessThanOrEqualTo(3 * bytes(datagram -> datagram.from() == Stage.address(50)));
     }

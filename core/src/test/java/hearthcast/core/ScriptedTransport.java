@@ -1,29 +1,32 @@
 package hearthcast.core;
 
-import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import java.util.ArrayList;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.LongPredicate;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.core.transfer.Transport;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-
-/** Transfers that move only when a test says so. */
+/** Transfers that bid for their lease over the stage's paths, and then move only when a test says so. */
 final class ScriptedTransport implements Transport, Assembly {
-    private static final long ONE_WAY_US = 4_000;
-
     final class Scripted implements Transfer {
         final Ticket ticket;
         final int first;
-        final Listener listener;
         int end;
         int chunks;
         int unverifiedBytes;
         int provenBytes = -1;
+
+        private final Listener listener;
         private Source.Upload upload;
+        private boolean arrived;
+        private boolean started;
+        private boolean cutOff;
         private boolean ended;
 
         Scripted(Ticket ticket, int first, int end, Listener listener) {
@@ -33,33 +36,40 @@ final class ScriptedTransport implements Transport, Assembly {
             this.listener = listener;
         }
 
-        /** Shows the lease to its source, which will hear when the holder closes. */
-        boolean open() {
-            if (upload == null) {
-                upload = stage.source(ticket).open(ticket, first, first + ticket.chunks(), () -> later(End.BROKEN));
-            }
-            return upload != null;
+        /** Whether the holder has heard of its lease, and has not let go. */
+        boolean isOpen() {
+            return started && provenBytes < 0 && !ended;
         }
 
         void complete() {
-            open();
-            chunks = end - first;
-            finish(End.COMPLETE);
+            if (isOpen() && !cutOff) {
+                chunks = end - first;
+                finish(End.COMPLETE);
+            }
         }
 
         void flow() {
             flow(Stage.UPLINK_BYTES_PER_S);
         }
 
-        /** Goes to the source, and if that honours the lease, on to the end at this speed. */
+        /** Goes on to the end at this speed, for as long as the source honours the lease. */
         void flow(long bytesPerS) {
-            stage.after(ONE_WAY_US, () -> {
-                if (provenBytes < 0 && open()) {
-                    nextChunk(1_000_000L * segmentBytes() / Chunks.COUNT / bytesPerS);
-                } else {
-                    later(End.TURNED_AWAY);
+            int bytes = (int) Math.min(segmentBytes() / Chunks.COUNT, bytesPerS / 40);
+            stage.after(1_000_000L * bytes / bytesPerS, () -> {
+                if (isOpen() && !cutOff && stage.isServing(ticket)) {
+                    receive(bytes);
+                    flow(bytesPerS);
                 }
             });
+        }
+
+        void receive(int bytes) {
+            int chunkBytes = segmentBytes() / Chunks.COUNT;
+            chunks = Math.min(end - first, chunks + (unverifiedBytes + bytes) / chunkBytes);
+            unverifiedBytes = chunks == end - first ? 0 : (unverifiedBytes + bytes) % chunkBytes;
+            if (chunks == end - first) {
+                finish(End.COMPLETE);
+            }
         }
 
         void finish(End how) {
@@ -92,23 +102,44 @@ final class ScriptedTransport implements Transport, Assembly {
         @Override
         public void close(int bytes, long proof) {
             provenBytes = bytes;
-            if (upload != null) {
-                stage.after(ONE_WAY_US, () -> upload.end(bytes, proof));
-            }
-        }
-
-        private void nextChunk(long takesUs) {
-            stage.after(takesUs, () -> {
-                if (provenBytes < 0 && !ended && ++chunks >= end - first) {
-                    complete();
-                } else if (provenBytes < 0 && !ended) {
-                    nextChunk(takesUs);
+            stage.path.accept(() -> {
+                arrived = true;
+                if (upload != null) {
+                    upload.end(bytes, proof);
                 }
             });
         }
 
-        private void later(End how) {
-            stage.after(ONE_WAY_US, () -> finish(how));
+        @Override
+        public String toString() {
+            return "%s %d-%d of box %d, %s".formatted(SegmentKey.format(ticket.segment()), first, end, ticket.box(), ticket.plea());
+        }
+
+        private void onArrival() {
+            if (arrived || !stage.isServing(ticket)) {
+                return;
+            }
+            arrived = true;
+            upload = stage.open(ticket, first, first + ticket.chunks(), () -> {
+                cutOff = true;
+                stage.path.accept(() -> finish(End.BROKEN));
+            });
+            if (upload == null) {
+                stage.path.accept(() -> finish(End.TURNED_AWAY));
+            } else if (upload.equals(Source.Upload.MISSING) || (ticket.isCentral() && originLacks.test(ticket.segment()))) {
+                upload.end(0, 0);
+                stage.path.accept(() -> finish(End.MISSING));
+            } else {
+                stage.path.accept(this::onStart);
+            }
+        }
+
+        private void onStart() {
+            if (!started && provenBytes < 0 && !ended) {
+                started = true;
+                listener.onStart();
+                script.accept(this);
+            }
         }
 
         private int segmentBytes() {
@@ -116,10 +147,13 @@ final class ScriptedTransport implements Transport, Assembly {
         }
     }
 
+    /** Every bid, whatever became of it. */
     final List<Scripted> transfers = new ArrayList<>();
 
-    /** What is done with each new transfer. */
+    /** What is done with each transfer once it has a lease. */
     Consumer<Scripted> script = _ -> {};
+
+    LongPredicate originLacks = _ -> false;
 
     private final Stage stage;
 
@@ -136,7 +170,9 @@ final class ScriptedTransport implements Transport, Assembly {
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
         Scripted transfer = new Scripted(ticket, first, end, listener);
         transfers.add(transfer);
-        script.accept(transfer);
+        if (stage.leadsToSource(address, ticket)) {
+            stage.path.accept(transfer::onArrival);
+        }
         return transfer;
     }
 

@@ -1,20 +1,21 @@
 package hearthcast.core;
 
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.origin.Origin;
-import hearthcast.wire.ShareDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SharesTest {
     private final Stage stage = new Stage(Stage.SHARD_A, Stage.SHARD_B);
+    private List<Shard> shards;
 
     @Test
-    void shardsAreLentOnlyWhatTheOriginCanSend() {
+    void shardsCountOnlyOnWhatTheOriginCanSend() {
         Origin origin = stage.origin(100_000_000);
-        stage.shard(Stage.SHARD_A);
-        stage.shard(Stage.SHARD_B);
+        shards = List.of(stage.shard(Stage.SHARD_A), stage.shard(Stage.SHARD_B));
         assertThat(lentBytesPerS()).isEqualTo(97_500_000);
 
         origin.canSend(10_000_000);
@@ -25,10 +26,7 @@ class SharesTest {
     }
 
     private long lentBytesPerS() {
-        stage.runMs(500);
-        List<Stage.Datagram> shares = stage.sent(ShareDecoder.TEMPLATE_ID);
-        return shares.subList(shares.size() - 2, shares.size()).stream()
-                .mapToLong(share -> share.read(new ShareDecoder()).bytesPerS())
-                .sum();
+        stage.runMs(1_000);
+        return shards.stream().mapToLong(shard -> shard.counters().get(ShardCounter.NOW_CENTRAL_BYTES_PER_S)).sum();
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import hearthcast.core.transfer.Source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.auth.Ticket;
@@ -8,11 +9,12 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Promise 3 as holders see it: the leases that they may still use on a box are never more than its slots. */
+/** Promise 3: neither the leases that holders may still use on a box, nor its uploads, are ever more than its slots. */
 final class SlotCheck {
     private final Map<Long, Integer> advertised = new HashMap<>();
     private final Map<Long, Map<Long, Long>> expiresUsBySeal = new HashMap<>();
     private final Set<Long> ended = new HashSet<>();
+    private final Map<Source, Set<Long>> moving = new HashMap<>();
 
     void onAdvertised(long box, int slots, long nowUs) {
         advertised.put(box, slots);
@@ -28,6 +30,16 @@ final class SlotCheck {
 
     void onEnd(Ticket ticket) {
         ended.add(ticket.seal());
+    }
+
+    void onMoving(Source box, Ticket ticket) {
+        Set<Long> uploads = moving.computeIfAbsent(box, _ -> new HashSet<>());
+        assertThat(uploads.add(ticket.seal())).as("a ticket is honoured once").isTrue();
+        assertThat(uploads.size()).as("uploads of box %d", ticket.box()).isLessThanOrEqualTo(advertised.get(ticket.box()));
+    }
+
+    void onStopped(Source box, Ticket ticket) {
+        moving.getOrDefault(box, new HashSet<>()).remove(ticket.seal());
     }
 
     private void check(long box, long nowUs) {

@@ -1,5 +1,7 @@
 package hearthcast.core;
 
+import hearthcast.core.Puppet.Bid;
+import hearthcast.core.Puppet.Granted;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static hearthcast.core.Stage.SHARD_B;
@@ -22,7 +24,7 @@ class SlotsTest {
         stage.shard(SHARD_A);
         stage.lend(1, 1);
         Puppet first = new Puppet(stage, 50);
-        assertThat(first.lease(first.run(SEGMENT), SEGMENT)).isNotNull();
+        assertThat(first.bid(first.meet(SEGMENT), SEGMENT).isLeased()).isTrue();
         long expiresUs = stage.nowUs + Tuning.DEFAULT.maxLeaseUs();
         stage.box(1, 1);
         for (int serial = 100; stage.leases.isEmpty(); serial++) {
@@ -33,35 +35,21 @@ class SlotsTest {
         assertThat(stage.nowUs - 100_000).isGreaterThan(expiresUs);
     }
 
-    @Test
-    void aWithdrawnLeaseFreesItsSlotAndIsHonouredNoMore() {
-        Stage stage = new Stage(SHARD_A);
-        stage.shard(SHARD_A);
-        stage.lend(1, 1);
-        Puppet first = new Puppet(stage, 50);
-        Puppet.Run run = first.run(SEGMENT);
-        Ticket withdrawn = first.lease(run, SEGMENT);
-        Ending.request(stage.viewer(51));
-        stage.runMs(100);
-        assertThat(stage.leases).isEmpty();
-        first.request(run, SEGMENT, 0, 0);
-        stage.runMs(10);
-        assertThat(stage.leases).hasSize(1);
-        assertThat(stage.source(withdrawn).open(withdrawn, 0, 1, () -> {})).isNull();
-    }
+
 
     @Test
-    void withdrawingDoesNotFreeASlotWhoseUploadGoesOn() {
+    void leavingDoesNotFreeASlotWhoseUploadGoesOn() {
         Stage stage = new Stage(SHARD_A);
         stage.shard(SHARD_A);
         stage.lend(1, 1);
         Puppet holder = new Puppet(stage, 50);
-        Puppet.Run run = holder.run(SEGMENT);
-        Ticket ticket = holder.lease(run, SEGMENT);
-        assertThat(stage.source(ticket).open(ticket, 0, 1, () -> {})).isNotNull();
-        holder.request(run, SEGMENT, 0, 0);
-        assertThat(holder.lease(run, SEGMENT)).isNull();
-        assertThat(holder.lease(holder.run(SEGMENT), SEGMENT)).isNull();
+        Granted granted = holder.meet(SEGMENT);
+        stage.runMs(2_000);
+        Bid bid = holder.bid(granted, SEGMENT);
+        holder.greet(granted, greet -> greet.stage(hearthcast.wire.Stage.LEFT));
+        stage.runMs(2_000);
+        assertThat(bid.isLeased() && !bid.cutOff).isTrue();
+        assertThat(holder.bid(holder.meet(SEGMENT), SEGMENT).isLeased()).isFalse();
     }
 
     /** Datagrams are lost, repeated and delayed by up to 3 s; boxes restart, change their slots and flee their shards. */
@@ -70,7 +58,7 @@ class SlotsTest {
         Random random = new Random(seed);
         Stage stage = new Stage(SHARD_A, SHARD_B);
         List<Long> shards = List.of(SHARD_A, SHARD_B);
-        stage.catalog = Stage.film(64);
+        stage.catalog = Stage.ladder(64);
         shards.forEach(stage::shard);
         stage.ledger();
         Home[] boxes = {stage.box(1, 1), stage.box(2, 2), stage.box(3, 3)};

@@ -1,5 +1,8 @@
 package hearthcast.core;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
@@ -46,7 +49,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 
 /**
  * A few cores on a network that a test can watch, cut and replay, with a clock that it moves. No two starts of a core read
- * the same time from it, and promise 3 is checked whenever a lease arrives.
+ * the same time from it, and promise 3 is checked whenever a lease arrives or an upload begins.
  */
 final class Stage implements Directory {
     static final long SHARD_A = Address.of(0x0c000001, 7_000);
@@ -59,9 +62,16 @@ final class Stage implements Directory {
     static final int UPLINK_BYTES_PER_S = 2_500_000;
     static final Keyring KEYS = new Keyring(Map.of(0, new Key(11, 13)), 0, Set.of());
 
-    /** From a request to its lease: a round trip to the shard and one to the box. */
-    static final int LEASE_MS = 18;
+    /** The first segment of a {@link #ladder}'s lowest rung. */
+    static final long LOW = SegmentKey.of(0, 1, 0);
 
+    static final int LOW_BYTES = SEGMENT_BYTES / 10;
+    static final int MOST_RUNGS = 4;
+
+    /** From a request to its lease: three round trips, for the ask, the greeting and the ticket. */
+    static final int LEASE_MS = 30;
+
+    private static final int IPV6_AND_UDP_BYTES = 48;
     private static final int MOST_WAKES_AT_ONE_INSTANT = 1_000;
 
     record Datagram(long from, long to, byte[] bytes) {
@@ -87,9 +97,6 @@ final class Stage implements Directory {
     long nowUs = 1_000_000;
     long asks;
     long wakes;
-
-    /** Off only where a box lies about its leases. */
-    boolean checksSlots = true;
 
     /** What homes that start from now on fetch with. */
     Transport fetchingWith = transport;
@@ -131,6 +138,16 @@ final class Stage implements Directory {
 
     static Catalog film(int segments) {
         return catalog(new Track(4_000, SEGMENT_BYTES, 4_000, segments, Track.NONE, SEGMENT_BYTES));
+    }
+
+    /** A film and a live match, each with a top rung and one of a tenth its size. */
+    static Catalog ladder(int segments) {
+        IntFunction<List<Track>> rungs = count -> List.of(
+                new Track(4_000, SEGMENT_BYTES, 4_000, count, 1, SEGMENT_BYTES),
+                new Track(400, LOW_BYTES, 4_000, count, Track.NONE, LOW_BYTES));
+        return Catalog.of(List.of(
+                new Title(0, "film", rungs.apply(segments), false, 1, 0),
+                new Title(1, "match", rungs.apply(0), true, 0, 0)));
     }
 
     static long id(int serial) {
@@ -210,9 +227,35 @@ final class Stage implements Directory {
         return home(serial, null);
     }
 
-    /** The latest start of the box or origin that a ticket names. */
-    Source source(Ticket ticket) {
-        return sources.get(ticket.box());
+    /** Whether a ticket that its holder sends to this address gets to the source that it names. */
+    boolean leadsToSource(long address, Ticket ticket) {
+        long from = routers.outbound(addressOf(ticket.holder()), address);
+        return routers.inbound(from, address) == addressOf(ticket.box());
+    }
+
+    boolean isServing(Ticket ticket) {
+        return hosts.containsKey(addressOf(ticket.box()));
+    }
+
+    /** Shows a ticket to the latest start of its source. An upload counts until it is ended or its connection is dropped. */
+    Source.Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
+        Source source = sources.get(ticket.box());
+        Source.Upload upload = source.open(ticket, first, end, () -> {
+            slots.onStopped(source, ticket);
+            cutOff.run();
+        });
+        if (upload == null || ticket.isCentral()) {
+            return upload;
+        }
+        slots.onMoving(source, ticket);
+        return (bytes, proof) -> {
+            slots.onStopped(source, ticket);
+            upload.end(bytes, proof);
+        };
+    }
+
+    private static long addressOf(long id) {
+        return id == HomeId.ORIGIN ? ORIGIN : address((int) HomeId.serial(id));
     }
 
     /** Takes a core away for a while, in which its clock stands still. */
@@ -242,6 +285,14 @@ final class Stage implements Directory {
             event.action.run();
         }
         nowUs = untilUs;
+    }
+
+    /** Fails unless it is so within this time. */
+    void runUntil(BooleanSupplier done, long mostMs) {
+        for (long left = mostMs; left > 0 && !done.getAsBoolean(); left--) {
+            runMs(1);
+        }
+        assertThat(done.getAsBoolean()).as("within %d ms", mostMs).isTrue();
     }
 
     void deliver(Datagram datagram) {
@@ -280,7 +331,7 @@ final class Stage implements Directory {
         return node;
     }
 
-    private Home home(int serial, Home.Box box) {
+    Home home(int serial, Home.Box box) {
         Home home = start(
                 address(serial),
                 env -> new Home(
@@ -307,9 +358,7 @@ final class Stage implements Directory {
         @Override
         public void leaseArrived(Ticket ticket, long expiresUs) {
             leases.add(ticket);
-            if (checksSlots) {
-                slots.onLease(ticket, nowUs + expiresUs - env.nowUs(), nowUs);
-            }
+            slots.onLease(ticket, nowUs + expiresUs - env.nowUs(), nowUs);
         }
 
         @Override
@@ -382,6 +431,11 @@ final class Stage implements Directory {
         }
 
         @Override
+        public int routerTag() {
+            return routers.tag(address);
+        }
+
+        @Override
         public void wakeAt(long atUs) {
             if (atUs < wakeUs) {
                 wakeUs = atUs;
@@ -397,6 +451,7 @@ final class Stage implements Directory {
         private void send(long from, long to, DirectBuffer buffer, int length) {
             Datagram datagram = new Datagram(from, to, new byte[length]);
             buffer.getBytes(0, datagram.bytes);
+            assertThat(length).isLessThanOrEqualTo(1_280 - IPV6_AND_UDP_BYTES);
             sent.add(datagram);
             if (!lost.test(datagram)) {
                 path.accept(() -> deliver(datagram));

@@ -31,7 +31,7 @@ public final class TestSegments {
     }
 
     public static Ticket ticket(long segment, long holder) {
-        return new Ticket(7, 11, 0, holder, segment, 1_000_000, 32, 0, 21, SEAL, new Key(segment, holder));
+        return new Ticket(7, 11, 0, holder, segment, 1_000_000, 32, 0, 21, SEAL).withSecret(new Key(segment, holder));
     }
 
     /** What the source of those tickets knows. */

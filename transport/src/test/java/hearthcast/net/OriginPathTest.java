@@ -68,6 +68,17 @@ class OriginPathTest {
     }
 
     @Test
+    void aSegmentThatTheCoreOrTheStoreLacksIsMissingAndCostsNoConnection() throws Exception {
+        try (Rig rig = serving(true, FAST)) {
+            rig.segments.put(Rig.UNPUBLISHED, segment(Rig.UNPUBLISHED, 1_000));
+            assertThat(rig.fetch(Rig.UNPUBLISHED, 0, 32).end()).isEqualTo(End.MISSING);
+            rig.endpoint.close();
+            assertThat(rig.fetch(KEY + 1, 0, 32).end()).isEqualTo(End.MISSING);
+            assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.COMPLETE);
+        }
+    }
+
+    @Test
     void aKeptConnectionThatTheOriginHasDroppedIsReplacedUnnoticed() throws Exception {
         try (Rig rig = serving(true, FAST)) {
             assertThat(rig.fetch(KEY, 0, 1).end()).isEqualTo(End.COMPLETE);
@@ -113,7 +124,7 @@ class OriginPathTest {
             rig.loop.run(Rig.next(rig.cutOffs));
             assertThat(cut.end()).isEqualTo(End.BROKEN);
 
-            assertThat(rig.fetch(KEY + 1, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
+            assertThat(rig.fetch(KEY + 1, 0, 32).end()).isEqualTo(End.MISSING);
             Rig.next(rig.ended);
 
             rig.admits = false;

@@ -14,7 +14,6 @@ import hearthcast.media.SegmentStore;
 import hearthcast.media.TestSegments;
 import hearthcast.media.VerifyingTransport;
 import hearthcast.net.seal.HolderEnd;
-import hearthcast.net.seal.Salts;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.Socket;
@@ -36,6 +35,9 @@ import java.util.stream.Stream;
 final class Rig implements Source, SegmentStore, AutoCloseable {
     static final int MAX_CONNECTIONS = 16;
     static final int PATIENCE_S = 20;
+
+    /** The core itself knows that there is no such segment. */
+    static final long UNPUBLISHED = 404;
 
     record Fetch(Assembly assembly, Transfer transfer, CompletableFuture<Transfer.End> ended) {
         Transfer.End end() {
@@ -85,6 +87,8 @@ final class Rig implements Source, SegmentStore, AutoCloseable {
     public Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         if (!admits) {
             return null;
+        } else if (ticket.segment() == UNPUBLISHED) {
+            return Upload.MISSING;
         }
         cutOffs.add(cutOff);
         return (_, _) -> ended.add(ticket);
@@ -119,7 +123,7 @@ final class Rig implements Source, SegmentStore, AutoCloseable {
     }
 
     static byte[] request(long key) {
-        return PacketConnection.frame(new HolderEnd(ticket(key), 0, 32, new Salts()).open());
+        return PacketConnection.frame(new HolderEnd(ticket(key), 0, 32).open());
     }
 
     @Override

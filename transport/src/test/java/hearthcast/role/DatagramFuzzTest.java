@@ -198,7 +198,7 @@ class DatagramFuzzTest {
         int from = Chunks.offset(SEGMENT_BYTES, first);
         after(20_000, () -> {
             if (upload == null) {
-                receiver.onTurnedAway();
+                receiver.onTurnedAway(false);
             } else {
                 receiver.onBytes(ByteBuffer.wrap(segment.manifest()));
                 receiver.onBytes(ByteBuffer.wrap(segment.content(), from, Chunks.offset(SEGMENT_BYTES, end) - from));

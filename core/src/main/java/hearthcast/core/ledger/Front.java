@@ -82,7 +82,7 @@ public final class Front implements Node {
         } else {
             onSubmit(from, keyring);
         }
-        if (gathering.size() > Entry.MAX_CLAIMS - Submitter.MAX_RECEIPTS) {
+        if (gathering.size() > Entry.MAX_CLAIMS - SubmitDecoder.ReceiptsDecoder.countMaxValue()) {
             append();
         }
     }

@@ -248,9 +248,12 @@ final class Link {
     /** A punch may be a copy, so it only saves the wait for a first answer. */
     void onPunch(PunchDecoder punch, long from) {
         if (!everConnected) {
+            boolean isNew = way.onHeard(from, false);
             token = punch.token();
-            onHeard();
-            if (way.onHeard(from, false) || greetUs == Times.NEVER) {
+            if (way.isKnown()) {
+                onHeard();
+            }
+            if (isNew || greetUs == Times.NEVER) {
                 greetings = 0;
                 greet();
             }

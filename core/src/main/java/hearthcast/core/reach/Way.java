@@ -34,6 +34,11 @@ public final class Way {
         return best;
     }
 
+    /** Whether the box has answered, or been heard from a host that the shard named. */
+    public boolean isKnown() {
+        return rank > 0;
+    }
+
     /** Every address that the next request goes to: just one, once the way is settled. */
     public void forEach(LongConsumer send) {
         if (rank >= ANSWERED) {

@@ -45,6 +45,9 @@ final class Member {
     /** Bit n is set while the grant n before the latest has had no verdict. */
     long unreviewed;
 
+    /** The same for wrong bytes, which may follow any other verdict. */
+    long unaccused;
+
     // RollCall
     boolean doubted;
     long calledUs;

@@ -42,6 +42,7 @@ final class Reputation {
 
     static void onGrant(Member box) {
         box.unreviewed = box.unreviewed << 1 | 1;
+        box.unaccused = box.unaccused << 1 | 1;
     }
 
     /** So that a box that gets no work can still earn it back. */
@@ -63,15 +64,17 @@ final class Reputation {
         }
         counters.increment(ShardCounter.REVIEWS);
         long age = box.nextGrant - 1L - review.grant();
-        long bit = age >= 0 && age < Long.SIZE ? box.unreviewed & 1L << age : 0;
-        // Wrong bytes may follow any other verdict.
-        box.unreviewed &= outcome == Outcome.CORRUPT || outcome == Outcome.DELIVERED ? ~bit : -1;
-        if (bit != 0 && outcome == Outcome.UNREACHABLE) {
+        long bit = age >= 0 && age < Long.SIZE ? 1L << age : 0;
+        boolean isFirst = (box.unreviewed & bit) != 0;
+        boolean isNews = isFirst || (outcome == Outcome.CORRUPT && (box.unaccused & bit) != 0);
+        box.unreviewed &= ~bit;
+        box.unaccused &= outcome == Outcome.CORRUPT ? ~bit : -1;
+        if (isFirst && outcome == Outcome.UNREACHABLE) {
             counters.increment(ShardCounter.unreachable(box.candidates.router));
-        } else if (bit != 0) {
+        } else if (isFirst) {
             counters.increment(ShardCounter.connected(box.candidates.router));
         }
-        if (bit != 0 && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
+        if (isNews && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
             box.lastReviewer = viewer;
             judge(box, outcome, review.bytesPerS(), weigh(viewer, outcome, nowUs), nowUs);
         }

@@ -16,6 +16,9 @@ import org.agrona.sbe.MessageDecoderFlyweight;
  * enum value, {@link IllegalArgumentException}. Callers count both as malformed.
  */
 public final class Inbound {
+    /** Released boxes send batches of receipts that are longer than {@link Outbound#MAX_BYTES}. */
+    private static final int MAX_BYTES = 1_400;
+
     private final UnsafeBuffer sealed = new UnsafeBuffer(new byte[0]);
     private final EnvelopeDecoder envelope = new EnvelopeDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -64,7 +67,7 @@ public final class Inbound {
 
     /** Exposes the message <em>without</em> checking its seal. False if the datagram is not one of this protocol. */
     public boolean frame(DirectBuffer datagram, int length) {
-        if (length < Outbound.OVERHEAD_BYTES || length > Outbound.MAX_BYTES) {
+        if (length < Outbound.OVERHEAD_BYTES || length > MAX_BYTES) {
             return false;
         }
         int sealedBytes =

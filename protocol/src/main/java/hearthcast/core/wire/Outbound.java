@@ -10,8 +10,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Builds and seals one datagram at a time in a reused buffer. One thread owns an instance. */
 public final class Outbound {
-    /** Fits a 1,500-byte MTU with room for a tunnel. */
-    public static final int MAX_BYTES = 1_400;
+    /** With IPv6's and UDP's headers, 1,280 bytes, which every path carries. Many drop a larger packet without a word. */
+    public static final int MAX_BYTES = 1_232;
 
     static final int HEADER_AT = EnvelopeEncoder.BLOCK_LENGTH;
     static final int BODY_AT = HEADER_AT + MessageHeaderEncoder.ENCODED_LENGTH;

@@ -1,5 +1,6 @@
 package hearthcast.net.peer;
 
+import hearthcast.core.wire.Outbound;
 import hearthcast.core.Env;
 import hearthcast.net.Budget;
 import hearthcast.net.seal.Packet;
@@ -15,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * follows that, and outlives the uploads. Each route has another, so that a viewer on a slow line holds back only itself.
  */
 final class Uplink {
-    /** With IPv6's and UDP's headers, 1,280 bytes, which every path carries. Many drop a larger packet without a word. */
-    private static final int DATAGRAM_BYTES = 1_232;
-
     /** Parity as wide has one number more. */
-    static final int PACKET_DATA_BYTES = DATAGRAM_BYTES - Packet.DATA_OVERHEAD_BYTES - Integer.BYTES;
+    static final int PACKET_DATA_BYTES = Outbound.MAX_BYTES - Packet.DATA_OVERHEAD_BYTES - Integer.BYTES;
 
     /** Before anything is known: 10 Mbps, if the limit allows. */
     private static final double FIRST_BYTES_PER_S = 1_250_000;

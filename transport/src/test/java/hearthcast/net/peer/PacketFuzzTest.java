@@ -77,7 +77,7 @@ class PacketFuzzTest {
         assertThat(sent[0]).isPositive().isLessThan(11L * 20 * MBPS);
 
         street.run(Upload.IDLE_US);
-        assertThat(street.proofs).hasSameSizeAs(street.cutOffs);
+        assertThat(street.held).isEmpty();
         Fetch fetch = viewer.fetch(BYTES);
         street.run(3 * SECOND);
         assertThat(fetch.end).isEqualTo(End.COMPLETE);

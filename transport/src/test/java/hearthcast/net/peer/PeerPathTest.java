@@ -66,9 +66,7 @@ class PeerPathTest {
 
         assertThat(fetch.transfer.verifiedBytes()).isEqualTo(BYTES);
         assertThat(tapped)
-                .anyMatch(each -> Packet.read(new UnsafeBuffer(each.bytes()), each.bytes().length)
-                                .kind()
-                        == Kind.PARITY)
+                .anyMatch(each -> kind(each) == Kind.PARITY)
                 .allMatch(each -> each.bytes().length + IPV6_AND_UDP_BYTES <= 1_280);
     }
 
@@ -114,8 +112,9 @@ class PeerPathTest {
         street.run(SECOND);
 
         assertThat(List.of(cut.end, missing.end, refused.end))
-                .containsExactly(End.BROKEN, End.TURNED_AWAY, End.TURNED_AWAY);
-        assertThat(street.proofs).containsExactly(Proof.NONE);
+                .containsExactly(End.BROKEN, End.MISSING, End.TURNED_AWAY);
+        assertThat(street.proofs).containsOnly(Proof.NONE).hasSameSizeAs(street.cutOffs);
+        assertThat(List.of(missing, refused)).allMatch(fetch -> fetch.startedUs.isEmpty());
     }
 
     @Test
@@ -166,48 +165,58 @@ class PeerPathTest {
         assertThat(honest.tookUs).isBetween(1L, 1_200_000L);
     }
 
-    @Test
-    void aReturningHoldersDataTravelsWithItsLease() {
-        Fetch first = playOnce();
-        street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
-        street.run(viewer.oneWayUs);
-        Fetch second = viewer.fetch(BYTES);
-        street.run(viewer.oneWayUs - 1);
-        assertThat(second.transfer.receivedBytes()).isPositive();
-        assertThat(street.cutOffs).hasSize(1);
-
-        street.run(SECOND);
-        assertThat(second.assembly.segment().content())
-                .isEqualTo(first.assembly.segment().content());
-        assertThat(street.cutOffs).hasSize(2);
-    }
-
     @ParameterizedTest
-    @CsvSource({"300000, 0, 200000", "300000, 5, 0", "300001, 0, 0"})
-    void aLeaseStartedAheadMayComeLateOrBeForOtherChunksOrNeverBeUsed(int leased, int first, int lateUs) {
-        playOnce();
-        street.box.path.onLeased(viewer.ticket(leased), first, 32);
-        street.run(viewer.oneWayUs + lateUs);
+    @CsvSource({"true, 1", "false, 2"})
+    void aProvenAddressHasItsLeaseAndFirstBytesInOneRoundTrip(boolean proven, int roundTrips) {
+        street.provesAddress = proven;
         Fetch fetch = viewer.fetch(BYTES);
         street.run(SECOND);
 
-        assertThat(fetch.end).isEqualTo(End.COMPLETE);
-        assertThat(street.cutOffs).hasSize(2);
+        assertThat(fetch.startedUs).hasSize(1);
+        assertThat(fetch.startedUs.getFirst() / (2 * viewer.oneWayUs)).isEqualTo(roundTrips);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void aProofAfterACutOffCountsOnceAndIsRepeatedUntilItIsHeard(int lost) {
+        Fetch fetch = viewer.fetch(viewer.ticket(5_000_000), done -> done.transfer.close(done.transfer.verifiedBytes(), 7));
+        street.run(SECOND / 2);
+        street.passes = datagram -> tapped.add(datagram) && (kind(datagram) != Kind.CLOSE || count(Kind.CLOSE) > lost);
+        street.cutOffs.getFirst().run();
+        street.run(10 * SECOND);
+
+        assertThat(fetch.end).isEqualTo(End.BROKEN);
+        assertThat(street.proofs).filteredOn(proof -> proof.bytes() > 0).containsExactly(new Proof(fetch.transfer.verifiedBytes(), 7));
+        assertThat(count(Kind.CLOSE)).isEqualTo(lost + 1);
     }
 
     @Test
-    void nothingIsSentAheadToAnAddressThatHasNotAnsweredLately() {
-        street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
-        street.run(SECOND);
-        assertThat(tapped).isEmpty();
+    void aCutOffThatCrossesALostProofIsNotTakenForItsAcknowledgement() {
+        Fetch fetch = viewer.fetch(5_000_000);
+        street.run(SECOND / 2);
+        street.passes = datagram -> tapped.add(datagram) && (kind(datagram) != Kind.CLOSE || count(Kind.CLOSE) > 1);
+        fetch.transfer.close(1_000, 7);
+        street.cutOffs.getFirst().run();
+        street.run(10 * SECOND);
 
-        playOnce();
-        street.run(30 * SECOND);
-        tapped.clear();
-        street.box.path.onLeased(viewer.ticket(BYTES), 0, 32);
-        street.run(SECOND);
-        assertThat(tapped).isEmpty();
+        assertThat(street.proofs).containsExactly(Proof.NONE, new Proof(1_000, 7));
     }
+
+    @Test
+    void aProofWhoseAcknowledgementIsLostCountsOnce() {
+        Fetch fetch = viewer.fetch(BYTES);
+        street.run(SECOND);
+        street.passes = datagram -> tapped.add(datagram) && (kind(datagram) != Kind.CLOSED || count(Kind.CLOSED) > 2);
+        fetch.transfer.close(BYTES, 7);
+        street.run(10 * SECOND);
+
+        assertThat(street.proofs).containsExactly(new Proof(BYTES, 7));
+        assertThat(count(Kind.CLOSE)).isEqualTo(3);
+    }
+
+
+
+
 
     @Test
     void aTicketWithoutItsSecretGetsNoAnswer() {
@@ -247,10 +256,14 @@ class PeerPathTest {
                 .doesNotHaveDuplicates();
     }
 
-    private Fetch playOnce() {
-        Fetch fetch = viewer.fetch(viewer.ticket(BYTES), done -> done.transfer.close(BYTES, 1));
-        street.run(4 * SECOND);
-        return fetch;
+
+
+    private long count(Kind kind) {
+        return tapped.stream().filter(each -> kind(each) == kind).count();
+    }
+
+    private static Kind kind(Datagram datagram) {
+        return Packet.read(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length).kind();
     }
 
     private static int bytes(List<Datagram> datagrams) {

@@ -1,5 +1,7 @@
 package hearthcast.net.peer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import hearthcast.core.Address;
 import hearthcast.core.Env;
 import hearthcast.core.auth.Ticket;
@@ -46,6 +48,10 @@ final class Street implements Source {
     final Host box = new Host(BOX, 0);
     final List<Proof> proofs = new ArrayList<>();
     final List<Runnable> cutOffs = new ArrayList<>();
+
+    /** The cut-offs of the uploads that have not been ended. */
+    final List<Runnable> held = new ArrayList<>();
+
     Predicate<Datagram> passes = _ -> true;
     double loss;
     int jitterUs;
@@ -106,7 +112,11 @@ final class Street implements Source {
             return null;
         }
         cutOffs.add(cutOff);
-        return (bytes, proof) -> proofs.add(new Proof(bytes, proof));
+        held.add(cutOff);
+        return (bytes, proof) -> {
+            assertThat(held.remove(cutOff) || bytes > 0).as("only a proof follows the end").isTrue();
+            proofs.add(new Proof(bytes, proof));
+        };
     }
 
     private void carry(Datagram datagram) {
@@ -199,6 +209,7 @@ final class Street implements Source {
         Transfer transfer;
         Transfer.End end;
         long tookUs;
+        final List<Long> startedUs = new ArrayList<>();
     }
 
     final class Host implements Env {
@@ -227,10 +238,18 @@ final class Street implements Source {
             Fetch fetch = new Fetch();
             long startUs = nowUs;
             fetch.assembly = new VerifyingTransport(path, TestSegments.VERIFIER).assemble(ticket.segment());
-            fetch.transfer = fetch.assembly.fetch(BOX, ticket, 0, 32, end -> {
-                fetch.end = end;
-                fetch.tookUs = nowUs - startUs;
-                ended.accept(fetch);
+            fetch.transfer = fetch.assembly.fetch(BOX, ticket, 0, 32, new Transfer.Listener() {
+                @Override
+                public void onStart() {
+                    fetch.startedUs.add(nowUs - startUs);
+                }
+
+                @Override
+                public void onEnd(Transfer.End end) {
+                    fetch.end = end;
+                    fetch.tookUs = nowUs - startUs;
+                    ended.accept(fetch);
+                }
             });
             return fetch;
         }

@@ -13,7 +13,7 @@ public final class Forger {
     }
 
     public static Forger holder(Ticket ticket) {
-        return new Forger(new Sealer(ticket, new Salts()));
+        return new Forger(new Sealer(ticket));
     }
 
     public static Forger source(Ticket ticket, long transfer) {
