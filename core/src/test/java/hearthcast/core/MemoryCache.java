@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A cache that notes what the core puts in it. */
 final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
+    final Set<Long> runs = new TreeSet<>();
     final Set<Long> put = new HashSet<>();
     final Set<Long> runs = new TreeSet<>();
 
