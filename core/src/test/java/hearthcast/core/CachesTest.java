@@ -12,7 +12,6 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.StripedShelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.wire.FillDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -102,7 +101,8 @@ class CachesTest {
             stage.runMs(4_000);
             assertThat(ending.played).isEqualTo(segment);
         }
-        assertThat(stage.transport.transfers).noneMatch(each -> each.ticket.holder() == Stage.id(50) && each.ticket.isCentral());
+        assertThat(stage.transport.transfers)
+                .noneMatch(each -> each.ticket.holder() == Stage.id(50) && each.ticket.isCentral());
     }
 
     private long copies(long segment) {

@@ -53,7 +53,9 @@ class HedgingTest {
         Ending ending = Ending.request(stage.viewer(50));
         stage.runMs(400);
         assertThat(transfers).hasSize(2).allMatch(Scripted::isOpen);
-        assertThat(transfers.getFirst().end).isEqualTo(transfers.getLast().first).isBetween(12, 26);
+        assertThat(transfers.getFirst().end)
+                .isEqualTo(transfers.getLast().first)
+                .isBetween(12, 26);
         assertThat(transfers.getLast().end).isEqualTo(Chunks.COUNT);
         transfers.getLast().complete();
         stage.runMs(1);

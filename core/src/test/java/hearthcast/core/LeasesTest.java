@@ -1,17 +1,14 @@
 package hearthcast.core;
 
-import hearthcast.core.Puppet.Bid;
-import hearthcast.core.Puppet.Granted;
-import hearthcast.wire.NoticeDecoder;
-import hearthcast.wire.Outcome;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Run;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.Stage.Datagram;
+import hearthcast.core.Puppet.Bid;
+import hearthcast.core.Puppet.Granted;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
@@ -20,11 +17,12 @@ import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
-import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.GreetDecoder;
 import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.HelloDecoder;
+import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.Outcome;
 import hearthcast.wire.WelcomeDecoder;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +82,12 @@ class LeasesTest {
         stage.runMs(10);
         int haves = stage.sent(HaveDecoder.TEMPLATE_ID).size();
         int asks = stage.sent(AskDecoder.TEMPLATE_ID).size();
-        Stream.of(AskDecoder.TEMPLATE_ID, AnswerDecoder.TEMPLATE_ID, NoticeDecoder.TEMPLATE_ID, GreetDecoder.TEMPLATE_ID, HaveDecoder.TEMPLATE_ID)
+        Stream.of(
+                        AskDecoder.TEMPLATE_ID,
+                        AnswerDecoder.TEMPLATE_ID,
+                        NoticeDecoder.TEMPLATE_ID,
+                        GreetDecoder.TEMPLATE_ID,
+                        HaveDecoder.TEMPLATE_ID)
                 .flatMap(type -> stage.sent(type).stream())
                 .toList()
                 .forEach(stage::deliver);
@@ -116,8 +119,7 @@ class LeasesTest {
                     .as("byte %d changed", at)
                     .isNull();
         }
-        assertThat(box.counters().get(HomeCounter.LEASES_FORGED))
-                .isEqualTo(Ticket.BYTES);
+        assertThat(box.counters().get(HomeCounter.LEASES_FORGED)).isEqualTo(Ticket.BYTES);
         assertThat(box.secret(ticket)).isEqualTo(new Source.Secret(ticket.secret(), Stage.address(55)));
         open(ticket).end(0, 0);
         assertThat(open(ticket)).isNull();

@@ -1,24 +1,23 @@
 package hearthcast.core;
 
-import hearthcast.wire.Outcome;
-import static hearthcast.core.Stage.SEGMENT;
-import hearthcast.wire.BeatDecoder;
 import static hearthcast.core.Stage.LIVE;
-import hearthcast.wire.OrderDecoder;
-import hearthcast.core.origin.Origin;
-import hearthcast.wire.PublishedDecoder;
+import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.box.Offer;
+import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.wire.BeatDecoder;
+import hearthcast.wire.OrderDecoder;
+import hearthcast.wire.Outcome;
+import hearthcast.wire.PublishedDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Boxes that are all there, but whose datagrams or transfers do not get through. */
@@ -40,7 +39,8 @@ class LossyLinksTest {
         stage.runMs(14_000);
         stage.transport.script = transfer -> {
             assertThat(transfer.ticket.isCentral()
-                            || caches.get(transfer.ticket.box()).relayed.stream().anyMatch(part -> covers(part, transfer)))
+                            || caches.get(transfer.ticket.box()).relayed.stream()
+                                    .anyMatch(part -> covers(part, transfer)))
                     .isTrue();
             stage.after(50_000, transfer::complete);
         };

@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import java.util.TreeSet;
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
@@ -18,7 +17,6 @@ final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
     final Set<Long> runs = new TreeSet<>();
     final Set<Long> put = new HashSet<>();
-    final Set<Long> runs = new TreeSet<>();
 
     /** Segment, first chunk and end of each part. */
     final Set<List<Long>> relayed = new HashSet<>();

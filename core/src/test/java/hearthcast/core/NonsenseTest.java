@@ -1,20 +1,17 @@
 package hearthcast.core;
 
-import hearthcast.core.Puppet.Granted;
-import hearthcast.wire.HaveDecoder;
 import static hearthcast.core.Stage.LIVE;
-import hearthcast.wire.PunchDecoder;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.auth.Ticket;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.core.Puppet.Granted;
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.Stage.Datagram;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
@@ -22,6 +19,7 @@ import hearthcast.core.origin.OriginCounter;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Source;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Outbound;
@@ -29,12 +27,14 @@ import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.BeatDecoder;
 import hearthcast.wire.EnvelopeDecoder;
+import hearthcast.wire.HaveDecoder;
 import hearthcast.wire.HelloDecoder;
 import hearthcast.wire.HelloEncoder;
 import hearthcast.wire.JoinDecoder;
 import hearthcast.wire.JoinEncoder;
 import hearthcast.wire.NoticeDecoder;
 import hearthcast.wire.Outcome;
+import hearthcast.wire.PunchDecoder;
 import hearthcast.wire.ReportDecoder;
 import hearthcast.wire.Router;
 import hearthcast.wire.StockDecoder;
@@ -89,7 +89,8 @@ class NonsenseTest {
                         StockDecoder.TEMPLATE_ID,
                         AskDecoder.TEMPLATE_ID,
                         ReportDecoder.TEMPLATE_ID);
-        assertThat(honest.get(BeatDecoder.TEMPLATE_ID)).anyMatch(beat -> beat.read(new BeatDecoder()).copies().count() > 0);
+        assertThat(honest.get(BeatDecoder.TEMPLATE_ID))
+                .anyMatch(beat -> beat.read(new BeatDecoder()).copies().count() > 0);
         stage.box(2, 2);
         babble(honest.values(), (model, _) -> model.bytes());
         assertThat(shard.counters().get(ShardCounter.DATAGRAMS_MALFORMED)).isPositive();
@@ -114,7 +115,11 @@ class NonsenseTest {
             holder.greet(granted, _ -> {});
             Datagram model = stage.sent.getLast();
             stage.deliver(new Datagram(model.from(), model.to(), mutateAndSeal(model.bytes(), granted.key)));
-            bidNonsense(holder, granted.key, granted.token, holder.ticket(granted, granted.grant.segment() + random.nextInt(8), Rank.of(round % 6), 0));
+            bidNonsense(
+                    holder,
+                    granted.key,
+                    granted.token,
+                    holder.ticket(granted, granted.grant.segment() + random.nextInt(8), Rank.of(round % 6), 0));
             stage.runMs(round % 10 == 0 ? 70 : 0);
         }
         stage.runMs(5_000);
@@ -130,7 +135,8 @@ class NonsenseTest {
             Puppet holder = any(holders);
             long segment = (round / 100 % 2 == 0 ? SEGMENT : LIVE) + random.nextInt(8);
             if (round % 100 == 0) {
-                holders.forEach(each -> each.list(segment, ask -> ask.flags().forCopy(each.link.me().id() == Stage.id(1))));
+                holders.forEach(each -> each.list(
+                        segment, ask -> ask.flags().forCopy(each.link.me().id() == Stage.id(1))));
             }
             bidNonsense(holder, holder.passKey, 0, holder.centralTicket(segment, Rank.of(round % 6), 0));
             stage.runMs(round % 10 == 0 ? 20 : 0);
@@ -148,7 +154,8 @@ class NonsenseTest {
         begin(seed);
         Home viewer = stage.viewer(50);
         stage.lost = datagram -> {
-            boolean isLie = (datagram.type() == HaveDecoder.TEMPLATE_ID || datagram.type() == PunchDecoder.TEMPLATE_ID) && datagram.from() == Stage.address(1);
+            boolean isLie = (datagram.type() == HaveDecoder.TEMPLATE_ID || datagram.type() == PunchDecoder.TEMPLATE_ID)
+                    && datagram.from() == Stage.address(1);
             for (int copy = 0; isLie && copy < 2 && stage.sent.size() < 20_000; copy++) {
                 Datagram lie =
                         new Datagram(datagram.from(), datagram.to(), mutateAndSeal(datagram.bytes(), keyOf(datagram)));
@@ -219,9 +226,11 @@ class NonsenseTest {
         Ticket altered = Ticket.fromBytes(bytes);
         Ticket ticket = altered.signed(altered.plea(), holder.link.mac(key), token);
         int first = random.nextBoolean() ? 0 : random.nextInt(-1, 34);
-        Source.Upload upload = stage.open(ticket, first, random.nextBoolean() ? Chunks.COUNT : random.nextInt(-1, 34), () -> {});
+        Source.Upload upload =
+                stage.open(ticket, first, random.nextBoolean() ? Chunks.COUNT : random.nextInt(-1, 34), () -> {});
         if (upload != null && random.nextBoolean()) {
-            upload.end(random.nextBoolean() ? 1_000 : (int) EXTREMES[random.nextInt(EXTREMES.length)], random.nextLong());
+            upload.end(
+                    random.nextBoolean() ? 1_000 : (int) EXTREMES[random.nextInt(EXTREMES.length)], random.nextLong());
         }
     }
 

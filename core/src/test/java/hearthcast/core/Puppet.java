@@ -1,30 +1,32 @@
 package hearthcast.core;
 
-import hearthcast.wire.AnswerDecoder;
-import java.util.ArrayList;
-import hearthcast.wire.AskEncoder;
-import hearthcast.core.transfer.Chunks;
-import java.util.function.Consumer;
+import static hearthcast.core.Stage.SHARD_A;
+
 import hearthcast.core.Stage.Datagram;
-import org.agrona.DirectBuffer;
-import hearthcast.core.wire.Fields;
 import hearthcast.core.auth.Grant;
-import hearthcast.wire.GreetEncoder;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.core.wire.HomeLink;
 import hearthcast.core.auth.Key;
-import java.util.List;
-import hearthcast.wire.Outcome;
 import hearthcast.core.auth.Pass;
 import hearthcast.core.auth.Plea;
 import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.wire.Fields;
+import hearthcast.core.wire.HomeLink;
+import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.AskEncoder;
+import hearthcast.wire.GreetEncoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.Outcome;
 import hearthcast.wire.ReportEncoder;
 import hearthcast.wire.Router;
-import static hearthcast.core.Stage.SHARD_A;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.wire.Sizes;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.auth.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
 /** An enrolled home that asks, greets, bids and reviews only what a test tells it to. */
 final class Puppet implements Node {
     /** A grant, and what its box has said under it. */
@@ -66,14 +68,13 @@ final class Puppet implements Node {
     final List<Granted> grants = new ArrayList<>();
     final HomeLink link;
 
-    /** For the title that was last asked for. */
+    /** From the latest answer that had one. */
     Pass pass;
 
     Key passKey;
 
     private final Stage stage;
     private int asks;
-    private int title;
     private long greetedUs;
     private int serial;
 
@@ -85,7 +86,6 @@ final class Puppet implements Node {
 
     /** Asks for as many boxes as an answer can name. */
     void ask(long segment, Consumer<AskEncoder> change) {
-        title = SegmentKey.title(segment);
         AskEncoder ask = link.begin(new AskEncoder())
                 .number(++asks)
                 .segment(segment)
@@ -95,7 +95,8 @@ final class Puppet implements Node {
                 .neededUs(3_000_000)
                 .lineBytesPerS(0);
         ask.flags().clear().first(true).fresh(true);
-        Fields.write(0, ask.candidates().peerPort(0).routerTag(0).router(Router.OPEN).lan());
+        Fields.write(
+                0, ask.candidates().peerPort(0).routerTag(0).router(Router.OPEN).lan());
         Fields.write(0, ask.candidates().ipv6());
         change.accept(ask);
         ask.avoidCount(0);
@@ -207,13 +208,22 @@ final class Puppet implements Node {
     private void onAnswer(AnswerDecoder answer) {
         long me = link.me().id();
         for (AnswerDecoder.GrantsDecoder field : answer.grants()) {
-            Grant grant = new Grant(field.box(), field.term(), field.number(), me, 0, answer.segment(), field.startByUs(), answer.lifeUs(), field.mint());
+            Grant grant = new Grant(
+                    field.box(),
+                    field.term(),
+                    field.number(),
+                    me,
+                    0,
+                    answer.segment(),
+                    field.startByUs(),
+                    answer.lifeUs(),
+                    field.mint());
             Key key = link.mac().wrap(new Key(field.key0(), field.key1()), grant.term(), grant.number(), grant.mint());
             grants.add(new Granted(grant, key, Fields.address(field.address())));
         }
         for (AnswerDecoder.PassDecoder field : answer.pass()) {
-            pass = new Pass(me, 0, title, field.standing(), field.expiresUs());
-            passKey = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), title, pass.standing());
+            pass = new Pass(me, 0, field.standing(), field.expiresUs());
+            passKey = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
         }
     }
 }

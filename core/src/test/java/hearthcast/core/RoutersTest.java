@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.wire.PunchDecoder;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,13 +9,13 @@ import hearthcast.core.Stage.Datagram;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
-import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.GreetDecoder;
 import hearthcast.wire.NoticeDecoder;
 import hearthcast.wire.Outcome;
-import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.PunchDecoder;
 import hearthcast.wire.Router;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,8 +86,7 @@ class RoutersTest {
                 .isEqualTo(2);
         assertThat(shard.counters().get(ShardCounter.unreachable(Router.RESTRICTED)))
                 .isEqualTo(1);
-        assertThat(shard.counters().get(ShardCounter.SEGMENTS_GRANTED))
-                .isEqualTo(3);
+        assertThat(shard.counters().get(ShardCounter.SEGMENTS_GRANTED)).isEqualTo(3);
     }
 
     @Test
@@ -186,9 +184,7 @@ class RoutersTest {
         stage.lend(1, 1);
         long claimed = Address.of(Long.parseUnsignedLong(high, 16), Long.parseUnsignedLong(low, 16), 53);
         new Puppet(stage, 50)
-                .ask(
-                        SEGMENT,
-                        ask -> Fields.write(claimed, ask.candidates().ipv6()));
+                .ask(SEGMENT, ask -> Fields.write(claimed, ask.candidates().ipv6()));
         stage.runMs(10);
         assertThat(namedAddresses()).contains(Stage.address(50)).doesNotContain(claimed);
     }

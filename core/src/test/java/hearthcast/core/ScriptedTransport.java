@@ -1,17 +1,18 @@
 package hearthcast.core;
 
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.SegmentKey;
-import java.util.ArrayList;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.function.LongPredicate;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Transfer;
 import hearthcast.core.transfer.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
 /** Transfers that bid for their lease over the stage's paths, and then move only when a test says so. */
 final class ScriptedTransport implements Transport, Assembly {
     final class Scripted implements Transfer {
@@ -112,7 +113,8 @@ final class ScriptedTransport implements Transport, Assembly {
 
         @Override
         public String toString() {
-            return "%s %d-%d of box %d, %s".formatted(SegmentKey.format(ticket.segment()), first, end, ticket.box(), ticket.plea());
+            return "%s %d-%d of box %d, %s"
+                    .formatted(SegmentKey.format(ticket.segment()), first, end, ticket.box(), ticket.plea());
         }
 
         private void onArrival() {
@@ -126,7 +128,8 @@ final class ScriptedTransport implements Transport, Assembly {
             });
             if (upload == null) {
                 stage.path.accept(() -> finish(End.TURNED_AWAY));
-            } else if (upload.equals(Source.Upload.MISSING) || (ticket.isCentral() && originLacks.test(ticket.segment()))) {
+            } else if (upload.equals(Source.Upload.MISSING)
+                    || (ticket.isCentral() && originLacks.test(ticket.segment()))) {
                 upload.end(0, 0);
                 stage.path.accept(() -> finish(End.MISSING));
             } else {

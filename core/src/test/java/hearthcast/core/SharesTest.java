@@ -1,10 +1,10 @@
 package hearthcast.core;
 
-import hearthcast.core.scheduler.Shard;
-import hearthcast.core.scheduler.ShardCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.origin.Origin;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +27,8 @@ class SharesTest {
 
     private long lentBytesPerS() {
         stage.runMs(1_000);
-        return shards.stream().mapToLong(shard -> shard.counters().get(ShardCounter.NOW_CENTRAL_BYTES_PER_S)).sum();
+        return shards.stream()
+                .mapToLong(shard -> shard.counters().get(ShardCounter.NOW_CENTRAL_BYTES_PER_S))
+                .sum();
     }
 }

@@ -1,9 +1,9 @@
 package hearthcast.core;
 
-import hearthcast.core.transfer.Source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.auth.Ticket;
+import hearthcast.core.transfer.Source;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -35,7 +35,9 @@ final class SlotCheck {
     void onMoving(Source box, Ticket ticket) {
         Set<Long> uploads = moving.computeIfAbsent(box, _ -> new HashSet<>());
         assertThat(uploads.add(ticket.seal())).as("a ticket is honoured once").isTrue();
-        assertThat(uploads.size()).as("uploads of box %d", ticket.box()).isLessThanOrEqualTo(advertised.get(ticket.box()));
+        assertThat(uploads.size())
+                .as("uploads of box %d", ticket.box())
+                .isLessThanOrEqualTo(advertised.get(ticket.box()));
     }
 
     void onStopped(Source box, Ticket ticket) {

@@ -1,13 +1,12 @@
 package hearthcast.core;
 
-import hearthcast.core.Puppet.Bid;
-import hearthcast.core.Puppet.Granted;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.auth.Ticket;
+import hearthcast.core.Puppet.Bid;
+import hearthcast.core.Puppet.Granted;
 import hearthcast.core.box.Offer;
 import java.util.List;
 import java.util.Random;
@@ -34,8 +33,6 @@ class SlotsTest {
         }
         assertThat(stage.nowUs - 100_000).isGreaterThan(expiresUs);
     }
-
-
 
     @Test
     void leavingDoesNotFreeASlotWhoseUploadGoesOn() {

@@ -1,8 +1,7 @@
 package hearthcast.core;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Keyring;
@@ -39,8 +38,10 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;

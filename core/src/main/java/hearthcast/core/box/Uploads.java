@@ -146,7 +146,6 @@ final class Uploads implements Source {
         boolean matches = grant != null
                 && ticket.box() == grant.box()
                 && ticket.holder() == grant.holder()
-                && ticket.expiresUs() == 0
                 && ticket.mint() == grant.mint()
                 && ticket.epoch() == grant.epoch();
         return matches ? guest : null;

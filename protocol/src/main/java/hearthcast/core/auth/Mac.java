@@ -72,6 +72,7 @@ public final class Mac {
                 .word(pair(small, ticket.number()))
                 .word(ticket.holder())
                 .word(ticket.segment())
+                .word(ticket.expiresUs())
                 .word(ticket.mint())
                 .word(pair(plea.serial(), plea.dueUs()))
                 .word(token)

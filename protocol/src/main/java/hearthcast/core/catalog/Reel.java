@@ -30,10 +30,10 @@ public final class Reel {
         first = title.live() ? 0 : sequence - sequence % Shelf.RUN;
     }
 
-    /** Null unless the catalogue has the segment's title and track. */
+    /** Null unless the key is well formed, and the catalogue has the segment's title and track. */
     public static @Nullable Reel of(Catalog catalog, long segment) {
         Title title = catalog.title(SegmentKey.title(segment));
-        return title == null || segment < 0 || title.track(SegmentKey.track(segment)) == null
+        return title == null || segment < 0 || (int) segment < 0 || title.track(SegmentKey.track(segment)) == null
                 ? null
                 : new Reel(title, SegmentKey.track(segment), SegmentKey.sequence(segment));
     }

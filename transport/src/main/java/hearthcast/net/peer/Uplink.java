@@ -1,7 +1,7 @@
 package hearthcast.net.peer;
 
-import hearthcast.core.wire.Outbound;
 import hearthcast.core.Env;
+import hearthcast.core.wire.Outbound;
 import hearthcast.net.Budget;
 import hearthcast.net.seal.Packet;
 import java.util.ArrayList;

@@ -179,14 +179,17 @@ class PeerPathTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 4})
     void aProofAfterACutOffCountsOnceAndIsRepeatedUntilItIsHeard(int lost) {
-        Fetch fetch = viewer.fetch(viewer.ticket(5_000_000), done -> done.transfer.close(done.transfer.verifiedBytes(), 7));
+        Fetch fetch =
+                viewer.fetch(viewer.ticket(5_000_000), done -> done.transfer.close(done.transfer.verifiedBytes(), 7));
         street.run(SECOND / 2);
         street.passes = datagram -> tapped.add(datagram) && (kind(datagram) != Kind.CLOSE || count(Kind.CLOSE) > lost);
         street.cutOffs.getFirst().run();
         street.run(10 * SECOND);
 
         assertThat(fetch.end).isEqualTo(End.BROKEN);
-        assertThat(street.proofs).filteredOn(proof -> proof.bytes() > 0).containsExactly(new Proof(fetch.transfer.verifiedBytes(), 7));
+        assertThat(street.proofs)
+                .filteredOn(proof -> proof.bytes() > 0)
+                .containsExactly(new Proof(fetch.transfer.verifiedBytes(), 7));
         assertThat(count(Kind.CLOSE)).isEqualTo(lost + 1);
     }
 
@@ -213,10 +216,6 @@ class PeerPathTest {
         assertThat(street.proofs).containsExactly(new Proof(BYTES, 7));
         assertThat(count(Kind.CLOSE)).isEqualTo(3);
     }
-
-
-
-
 
     @Test
     void aTicketWithoutItsSecretGetsNoAnswer() {
@@ -256,14 +255,13 @@ class PeerPathTest {
                 .doesNotHaveDuplicates();
     }
 
-
-
     private long count(Kind kind) {
         return tapped.stream().filter(each -> kind(each) == kind).count();
     }
 
     private static Kind kind(Datagram datagram) {
-        return Packet.read(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length).kind();
+        return Packet.read(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length)
+                .kind();
     }
 
     private static int bytes(List<Datagram> datagrams) {

@@ -114,7 +114,9 @@ final class Street implements Source {
         cutOffs.add(cutOff);
         held.add(cutOff);
         return (bytes, proof) -> {
-            assertThat(held.remove(cutOff) || bytes > 0).as("only a proof follows the end").isTrue();
+            assertThat(held.remove(cutOff) || bytes > 0)
+                    .as("only a proof follows the end")
+                    .isTrue();
             proofs.add(new Proof(bytes, proof));
         };
     }
