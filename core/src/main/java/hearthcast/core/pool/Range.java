@@ -35,7 +35,7 @@ final class Range implements Transfer.Listener {
     private int end;
     private int bytes;
     private boolean leased;
-private boolean measured;
+    private boolean measured;
     private long sampledUs;
     private long progressUs;
     private double rate;
@@ -61,6 +61,7 @@ private boolean measured;
         home.line.onOpened(dialledUs);
         if (link != null) {
             link.inUse = true;
+            home.link.witness().leaseSought(ticket, expiresUs());
         }
         long address =
                 link != null ? link.address() : Objects.requireNonNull(access).address();
@@ -80,6 +81,9 @@ private boolean measured;
 
     @Override
     public void onEnd(Transfer.End how) {
+        if (link != null && how == Transfer.End.TURNED_AWAY) {
+            home.link.witness().leaseRefused(ticket);
+        }
         download.onEnd(this, how);
         home.soon();
     }
@@ -166,8 +170,8 @@ private boolean measured;
             double recent = more * 1e6 / (double) elapsedUs;
             rate += (recent - rate) * (rate == 0 ? 1 : Math.min(1, (double) elapsedUs / SMOOTHING_US));
             measured = more > 0;
-}
-bytes += more;
+        }
+        bytes += more;
         home.line.onReceived(more, rate);
         sampledUs = nowUs;
         progressUs = more > 0 ? nowUs : progressUs;

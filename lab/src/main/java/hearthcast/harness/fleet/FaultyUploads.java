@@ -31,12 +31,12 @@ final class FaultyUploads implements Source, SegmentStore {
         return session.core().secret(presented);
     }
 
-    /** A stalled upload stays silent even when its lease runs out. */
+    /** A stalled upload stays silent even when it is cut off. */
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         fault = faultOf(ticket);
-        Upload upload =
-                session.core().open(ticket, first, end, fault.kind() == UploadFault.Kind.STALL ? () -> {} : cutOff);
+        Upload upload = session.core()
+                .open(ticket, first, end, fault.kind() == UploadFault.Kind.STALL ? session.silently(cutOff) : cutOff);
         return upload == null ? null : (bytes, proof) -> session.whenRunning(() -> upload.end(bytes, proof));
     }
 

@@ -26,7 +26,9 @@ import hearthcast.net.peer.PeerPath;
 import hearthcast.net.peer.Supply;
 import hearthcast.net.seal.Packet;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
@@ -54,10 +56,12 @@ final class Session implements Node {
     private final Rate uplink = new Rate(0);
     private final Home core;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>(1);
+    private final Set<Long> silenced = new HashSet<>(0);
     private final PeerPath path;
     private @Nullable OriginDialer origins;
     private int originsRebinds;
     private @Nullable MovingUploads moving;
+    private long transferInHand;
     private boolean frozen;
     private boolean over;
 
@@ -92,6 +96,15 @@ final class Session implements Node {
                 lane.world().offer(home).slots(), () -> lane.count(Measure.UPLOADS_OVER_SLOTS, region, 1));
         FaultyUploads uploads = new FaultyUploads(this, store);
         path.serve(new Supply(uploads, uploads, uplink, lane.world().shrink()), lane.loop());
+    }
+
+    /** Makes the upload that is being opened end without a word to its holder. */
+    Runnable silently(Runnable cutOff) {
+        long transfer = transferInHand;
+        return () -> {
+            silenced.add(transfer);
+            cutOff.run();
+        };
     }
 
     Dialer peers() {
@@ -195,7 +208,8 @@ final class Session implements Node {
     private void deliver(DirectBuffer datagram, int length, long from) {
         boolean isPacket = PeerPath.isPacket(datagram, length);
         if (isPacket && moving != null && Packet.kindOf(datagram).isFromHolder()) {
-            moving.onHolderHeard(Packet.transferOf(datagram));
+            transferInHand = Packet.transferOf(datagram);
+            moving.onHolderHeard(transferInHand);
         }
         (isPacket ? path : core).onDatagram(datagram, length, from);
     }
@@ -205,7 +219,7 @@ final class Session implements Node {
     }
 
     private void sendPacket(long to, DirectBuffer packet, int length) {
-        if (!frozen && !over) {
+        if (!frozen && !over && !silenced.contains(Packet.transferOf(packet))) {
             if (moving != null && Packet.kindOf(packet).isData()) {
                 moving.onDataSent(Packet.transferOf(packet));
             }

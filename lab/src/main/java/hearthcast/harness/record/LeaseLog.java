@@ -2,6 +2,8 @@ package hearthcast.harness.record;
 
 import hearthcast.core.auth.Ticket;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Follows leases from their arrival at a holder to their end, and records each once. Shares its recorder's thread. */
@@ -9,9 +11,21 @@ public final class LeaseLog implements AutoCloseable {
     private final Recorder recorder;
     private final Long2ObjectHashMap<Held> byKey = new Long2ObjectHashMap<>();
     private final ArrayDeque<Held> byArrival = new ArrayDeque<>();
+    private final SequencedMap<Long, Held> bids = new LinkedHashMap<>();
 
     public LeaseLog(Recorder recorder) {
         this.recorder = recorder;
+    }
+
+    /** A bid that is never answered is recorded as a lease of no length, since its box may report it spent. */
+    public void sought(Ticket ticket, long atUs, long untilUs) {
+        Held bid = new Held(ticket, atUs);
+        bid.untilUs = untilUs;
+        bids.putLast(key(ticket), bid);
+    }
+
+    public void refused(Ticket ticket) {
+        bids.remove(key(ticket));
     }
 
     /** A second copy of a lease at the same holder is the same lease. At another holder, it is a second grant. */
@@ -19,6 +33,7 @@ public final class LeaseLog implements AutoCloseable {
         if (ticket.isCentral()) {
             return;
         }
+        bids.remove(key(ticket));
         Held held = byKey.get(key(ticket));
         if (held == null) {
             held = new Held(ticket, fromUs);
@@ -39,9 +54,12 @@ public final class LeaseLog implements AutoCloseable {
     public void expire(long nowUs) {
         while (!byArrival.isEmpty() && byArrival.getFirst().untilUs <= nowUs) {
             Held held = byArrival.removeFirst();
-            Ticket ticket = held.ticket;
-            byKey.remove(key(ticket));
-            recorder.lease(ticket.box(), ticket.term(), ticket.number(), ticket.holder(), held.fromUs, held.untilUs);
+            byKey.remove(key(held.ticket));
+            write(held, held.untilUs);
+        }
+        while (!bids.isEmpty() && bids.firstEntry().getValue().untilUs <= nowUs) {
+            Held bid = bids.pollFirstEntry().getValue();
+            write(bid, bid.fromUs);
         }
     }
 
@@ -49,6 +67,11 @@ public final class LeaseLog implements AutoCloseable {
     @Override
     public void close() {
         expire(Long.MAX_VALUE);
+    }
+
+    private void write(Held held, long untilUs) {
+        Ticket ticket = held.ticket;
+        recorder.lease(ticket.box(), ticket.term(), ticket.number(), ticket.holder(), held.fromUs, untilUs);
     }
 
     private static long key(Ticket ticket) {

@@ -39,6 +39,16 @@ public abstract class HomeWitness implements Witness {
     protected abstract void replay(Receipt receipt, long afterUs);
 
     @Override
+    public void leaseSought(Ticket ticket, long expiresUs) {
+        leases.sought(ticket, nowUs(), trueUs(expiresUs));
+    }
+
+    @Override
+    public void leaseRefused(Ticket ticket) {
+        leases.refused(ticket);
+    }
+
+    @Override
     public void leaseArrived(Ticket ticket, long expiresUs) {
         leases.arrived(ticket, nowUs(), trueUs(expiresUs));
         if (!ticket.isCentral() && isGone(World.home(ticket.box()))) {

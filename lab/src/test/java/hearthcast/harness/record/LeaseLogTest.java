@@ -17,6 +17,10 @@ class LeaseLogTest {
         Run run = new Run("sim", "hearthcast", "test", 1, 1, 8, 0, 1, List.of("east"), true, 1, 0);
         try (Recorder recorder = CsvRecorder.buffered(dir, "w", run);
                 LeaseLog log = new LeaseLog(recorder)) {
+            log.sought(ticket(7, 0, 100), 5, 50);
+            log.sought(ticket(8, 0, 100), 6, 50);
+            log.sought(ticket(9, 0, 100), 7, 50);
+            log.refused(ticket(9, 0, 100));
             log.arrived(ticket(7, 0, 100), 10, 50);
             log.arrived(ticket(7, 0, 100), 12, 50);
             log.arrived(ticket(7, 0, 101), 13, 50);
@@ -27,7 +31,12 @@ class LeaseLogTest {
             log.givenUp(ticket(7, 1, 100), 70);
         }
         assertThat(Files.readAllLines(dir.resolve("record/leases-w.csv")))
-                .containsExactly(Kind.LEASES.header(), "7.3.0,7,100,10,30", "7.3.0,7,101,13,50", "7.3.1,7,100,20,60");
+                .containsExactly(
+                        Kind.LEASES.header(),
+                        "7.3.0,7,100,10,30",
+                        "7.3.0,7,101,13,50",
+                        "7.3.1,7,100,20,60",
+                        "8.3.0,8,100,6,6");
     }
 
     private static Ticket ticket(long box, int number, long holder) {

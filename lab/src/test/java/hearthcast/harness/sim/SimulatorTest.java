@@ -71,7 +71,10 @@ class SimulatorTest {
 
         Report later = withSchedulersKilledAt(10);
         assertThat(later.violations()).isEmpty();
-        assertThat(later.score().refused(20, 36)).isPositive().isLessThan(80 * 4 / 2);
+        assertThat(later.json().get("not_applied")).isEmpty();
+        assertThat(later.score().refused(20, 36))
+                .as("pools and passes outlive their shards")
+                .isZero();
     }
 
     @Test
