@@ -85,7 +85,9 @@ final class Uploads implements Source {
         }
         host.onUsed(guest, rung);
         Lease lease = new Lease(guest, ticket, rung, now, cutOff);
-        if (!host.isLending() || !makeRoom(lease, now)) {
+        if (K.WHY) { K.count("try." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v") + lease.rank.ordinal()); }
+if (!host.isLending() || !makeRoom(lease, now)) {
+if (K.WHY) { K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v") + lease.rank.ordinal()); }
             return turnAway(HomeCounter.LEASES_OVER_SLOTS);
         }
         slots.take(now);

@@ -96,8 +96,8 @@ public final class Asker {
 
     /** @param hurried whether a second ask is worth more than the load that it would add */
     public long overdueUs(long shard, boolean hurried) {
-        long usualUs = (isAbroad(shard) ? abroad : atHome).overdueUs();
-        return hurried && link.nowUs() >= congestedUntilUs ? usualUs : usualUs + QUEUE_US;
+        RoundTrip roundTrip = isAbroad(shard) ? abroad : atHome;
+return hurried && link.nowUs() >= congestedUntilUs ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
     }
 
     public void suspect(long shard) {

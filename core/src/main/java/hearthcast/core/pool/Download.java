@@ -302,7 +302,9 @@ int next = range.reached();
             boolean turnedAway = how == Transfer.End.TURNED_AWAY;
             home.count(turnedAway ? HomeCounter.SOURCES_TURNED_AWAY : HomeCounter.SOURCES_BROKEN);
             misses++;
-            box.onBusy(rank(now), !turnedAway, now + restUs(now));
+            // What can wait comes back ever less often to a box that stays full.
+int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, BACKOFF);
+box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
             onTried(rank(now), true);
         }
     }
@@ -447,7 +449,8 @@ int next = range.reached();
         return Backoff.spread(Math.clamp((dueUs - nowUs) / REST_DIV, REST_LEAST, 2_000_000), home.random());
     }
 
-    private static final long REST_DIV = (long) K.d("restDiv", 10);
+    private static final int BACKOFF = (int) K.d("backoff", 1);
+private static final long REST_DIV = (long) K.d("restDiv", 10);
     private static final long REST_LEAST = (long) K.d("restLeast", 100_000);
 
     @Override

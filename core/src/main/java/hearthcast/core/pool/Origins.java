@@ -46,7 +46,9 @@ public final class Origins {
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
     }
 
-    /** Until when whatever can wait should leave the origin alone. */
+    public String describe() { return (spareBytesPerS > 1.5e6 ? "spare" : "nospare") + (link.nowUs() - troubledUs > WARY_US ? "" : "T"); }
+
+/** Until when whatever can wait should leave the origin alone. */
     public long restsUntilUs() {
         return restsUntilUs;
     }

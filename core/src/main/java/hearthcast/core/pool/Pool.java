@@ -162,7 +162,9 @@ private static final double FAR_LEAST_SHARE = 0.15;
         return least;
     }
 
-    Stage stage() {
+    public String describe(int rung, int number) { return links.stream().filter(Link::isConnected).sorted(Comparator.comparingInt(l -> Chunks.first(l.stripe))).map(l -> " s" + Chunks.first(l.stripe) / 8 + (l.far ? "f" : "") + (l.offers(rung, number) != 0 ? "+" : l.offers(0, number) != 0 ? "l" : "-") + "v" + l.viewers + "@" + (int) (l.capacity() / 125000)).reduce("", String::concat); }
+
+Stage stage() {
         return stage;
     }
 

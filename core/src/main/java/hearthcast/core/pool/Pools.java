@@ -112,7 +112,11 @@ line.onSampled(!forCopy, now);
         return plenty > PLENTIFUL;
     }
 
-    /** Whether the player must name a rung before anything of it may be fetched. */
+    boolean isScarce() {
+return plenty < PLENTIFUL;
+}
+
+/** Whether the player must name a rung before anything of it may be fetched. */
     public boolean isBlind() {
         return blind;
     }

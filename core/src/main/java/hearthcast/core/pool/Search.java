@@ -62,6 +62,7 @@ final class Search {
     private boolean isShort;
     private boolean crowd;
     private boolean judged;
+private boolean congested;
     private boolean overLimit;
 
     Search(Pools home, Pool pool) {
@@ -136,6 +137,10 @@ final class Search {
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
         boolean free = asks < (urgent ? FREE_ASKS : isNew() ? 2 : 1);
+        if (asks == 0 && againUs == 0) {
+            // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
+            againUs = nowUs + (urgent || home.mayAskUs(false) < nowUs - 1_000_000 ? 0 : home.random().nextLong((pool.neededUs() - nowUs) / 2));
+        }
         long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(urgent));
         if (nowUs < dueUs) {
             return dueUs;
@@ -159,7 +164,8 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
         if (!judged && asks > 0) {
             boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH;
             judged = enough || ((asks >= near || lacking == 0) && nowUs >= againUs);
-            if (judged && !pool.reel.isLive() && pool.reel.top() > 0) {
+            // A shard that is behind shortens its lists.
+if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
                 home.onFirstList(enough);
             }
         }
@@ -220,12 +226,13 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
         } else if (pool.reel.isLive()) {
             return lacking ? PER_STRIPE : PER_STRIPE - 1;
         }
-        return isShort || home.isBlind() || !home.isPlentiful() ? LONG_LIST : LIST;
+        return isShort || home.isBlind() || home.isScarce() ? LONG_LIST : LIST;
     }
 
     /** A channel's second shard has no relays, so one lost datagram is no reason to go there. */
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
+congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > 1 || !pool.reel.isLive()) {
             if (unanswered > near || (unanswered > 1 && pool.reel.isLive())) {
@@ -249,10 +256,12 @@ moveOn(nowUs);
         long now = home.nowUs();
         if (undecidedUs != Times.NEVER) {
             home.link.witness().decided(now - undecidedUs);
+if (K.WHY && home.isScored() && now - undecidedUs > 60_000) { K.count("dec." + asks + "." + (now - undecidedUs) / 100_000); }
             undecidedUs = Times.NEVER;
         }
         AnswerFlagsDecoder flags = answer.flags();
         overLimit = flags.overLimit();
+congested |= flags.congested();
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
         unanswered = 0;

@@ -5,6 +5,7 @@ final class Carried {
     final Member box;
     final Crowd crowd;
     final int stripe;
+final long sinceUs;
 
     /** The best that it carries. */
     int rung;
@@ -13,7 +14,8 @@ final class Carried {
     boolean gone;
     long confirmedUs;
 
-    Carried(Member box, Crowd crowd, int stripe) {
+    Carried(Member box, Crowd crowd, int stripe, long sinceUs) {
+this.sinceUs = sinceUs;
         this.box = box;
         this.crowd = crowd;
         this.stripe = stripe;

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.Scatter;
+
 import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.wire.ServerLink;
@@ -14,7 +16,12 @@ final class Central {
     private static final long POLL_EVERY_US = (long) K.d("poll", 400_000);
     private static final long VALID_US = 1_500_000;
 
-    /** A poll that takes this much longer than the quickest has waited in the shard's own queue. */
+    /** A busy shard polls sooner, after so many asks, since the answer also shows the length of its own queue. */
+private static final long BUSY_POLL_US = 100_000;
+
+private static final int BUSY_ASKS = 8;
+
+/** A poll that takes this much longer than the quickest has waited in the shard's own queue. */
     private static final long QUEUED_US = 70_000;
 
     /** What one origin said last. */
@@ -38,15 +45,16 @@ final class Central {
     }
 
     private final ServerLink link;
-    private final RandomGenerator random;
+    
     private final PollEncoder poll = new PollEncoder();
     private List<Origin> origins = List.of();
     private long polledUs = Times.LONG_AGO;
     private long down;
+private int asks;
 
-    Central(ServerLink link, RandomGenerator random) {
+    Central(ServerLink link) {
         this.link = link;
-        this.random = random;
+        
     }
 
     /** This shard's equal part of what the origins can send. */
@@ -79,12 +87,17 @@ final class Central {
     @Nullable
     Origin pick(Question ask) {
         Origin chosen = null;
-        double weights = 0;
+double best = 0;
+asks++;
         for (Origin origin : origins) {
             boolean silent = origin.stampUs != Times.LONG_AGO && ask.nowUs - origin.stampUs > VALID_US;
             double weight = (silent ? 1e-3 : (double) origin.bytesPerS) * (ask.avoids(~origin.place) ? 1e-6 : 1);
-            weights += weight;
-            chosen = weight > 0 && (chosen == null || random.nextDouble() * weights <= weight) ? origin : chosen;
+            // A home keeps its connection, so it is sent to the same one each time (weighted rendezvous hashing).
+double draw = origins.size() == 1 ? weight : -weight / StrictMath.log(Scatter.unit(Scatter.mix(ask.home) + origin.address));
+if (draw > best) {
+chosen = origin;
+best = draw;
+}
         }
         return chosen;
     }
@@ -107,10 +120,15 @@ final class Central {
 
     /** @param own this shard's address in the directory */
     void onTick(List<Long> addresses, long own, long nowUs) {
-        if (nowUs - polledUs < POLL_EVERY_US) {
-            return;
-        }
-        polledUs = nowUs;
+        if (nowUs - polledUs < (asks >= BUSY_ASKS ? BUSY_POLL_US : POLL_EVERY_US)) {
+return;
+}
+for (Origin origin : origins) {
+// A poll that has had no answer counts as late for as long as the origin is taken to be there.
+origin.queuedUs = Math.max(origin.queuedUs, origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
+}
+asks = 0;
+polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()
                 .map(address -> known.stream()

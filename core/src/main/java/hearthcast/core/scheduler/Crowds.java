@@ -87,7 +87,7 @@ final class Crowds {
     Carried carry(Member box, Crowd crowd, int stripe, int rung, boolean root, long nowUs) {
         Carried copy = carried(box, crowd);
         if (copy == null || copy.stripe != stripe) {
-            copy = new Carried(box, crowd, stripe);
+            copy = new Carried(box, crowd, stripe, nowUs);
             box.copies = box.copies.isEmpty() ? new ArrayList<>(2) : box.copies;
             box.copies.add(copy);
             box.relays += crowd.reel.isLive() ? 1 : 0;

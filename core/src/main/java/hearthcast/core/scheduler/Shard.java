@@ -124,7 +124,7 @@ public final class Shard implements Node {
         census = new Census(roster, counters);
         index = new ShelfIndex(roster);
         lookAhead = new LookAhead(roster, index, guard);
-        central = new Central(link, random);
+        central = new Central(link);
         crowds = new Crowds(roster, directory);
         Orders orders = new Orders(link, roster, index, crowds, random, counters);
         replicator = new Replicator(

@@ -149,8 +149,7 @@ final class Shortlist {
         for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
             Carried copy = copies.get(at);
             at = at + 1 == copies.size() ? 0 : at + 1;
-            samples -= !copy.gone
-                            && offer(copy.box.index, copy.rung >= rung ? 0 : LOWER_RUNGS, 0, copy.stripe, copies.size())
+            samples -= !copy.gone && offer(copy.box.index, bonus(copy, rung), 0, copy.stripe, copies.size())
                     ? 1
                     : 0;
         }
@@ -203,6 +202,18 @@ final class Shortlist {
         }
         fetched += read;
     }
+
+    /** A crowd's boxes would otherwise be named as often as each other, and the oldest would have by far the most guests. */
+    private int bonus(Carried copy, int rung) {
+        float roomBytesPerS = roster.capacity(copy.box) / (copy.box.grants + 4);
+        int room = (Float.floatToRawIntBits(roomBytesPerS) - Float.floatToRawIntBits(1e5f)) / 4 * BALANCE;
+        boolean warming = ask.nowUs - copy.sinceUs < WARMING_US;
+        return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE) + (copy.rung >= rung ? 0 : LOWER_RUNGS) + (warming ? -WARM * OCTAVE : 0);
+    }
+
+    private static final int BALANCE = (int) K.d("balance", 8);
+    private static final int WARM = (int) K.d("warm", 4);
+    private static final long WARMING_US = 2_500_000;
 
     /** Returns whether the box was usable. */
     private boolean offer(int index, int bonus, int rungs, int stripe, int among) {

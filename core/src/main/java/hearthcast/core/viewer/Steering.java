@@ -27,7 +27,8 @@ final class Steering {
     /** And this home's part of its boxes, among their other viewers, must be this many times the rung. */
     private static final double FAIR_TIMES = K.d("fair", 1.5);
 
-    private static final int SAFE_HOLDERS = 3;
+    private static final double FAIR_LIVE = K.d("fairLive", 0.75);
+private static final int SAFE_HOLDERS = 3;
 
     /** The shares of busy tries at which a blind player stops climbing and steps down, over about so many tries. */
     private static final double STAY_PUT = K.d("stayPut", 0.4);
@@ -140,6 +141,7 @@ return no(reel, rung, bytesPerS > ceiling() ? "ceiling" + lowered : "price");
         double supply = rate;
         if (pool == null || unknown) {
             boolean likely = central || (home.isPlentiful() && reel.title().popularity() > 0 && !reel.isLive());
+if (!likely && K.WHY && home.isScored() && rung == reel.top()) { K.count("thin." + home.isPlentiful() + (reel.title().popularity() > 0) + home.origins.describe()); }
             if (!likely || home.nowUs() - troubledUs < CALM_US * 2 / 3) {
 return no(reel, rung, likely ? "startTrouble" : "startThin");
             }
@@ -150,10 +152,9 @@ return no(reel, rung, likely ? "startTrouble" : "startThin");
                             && pool.holders(rung, sequence, -1) < SAFE_HOLDERS - 1
                     ? sequence - 1
                     : sequence;
-            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0)
-                    && pool.supply(rung, shown, true) >= FAIR_TIMES * bytesPerS;
+            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0) && pool.supply(rung, shown, true) >= (reel.isLive() ? FAIR_LIVE : FAIR_TIMES) * bytesPerS;
             if (!enough) {
-return no(reel, rung, pool.holders(rung, shown, -1) < SAFE_HOLDERS - (reel.isLive() ? 1 : 0) ? "holders" : "crowd");
+return no(reel, rung, pool.holders(rung, shown, -1) < SAFE_HOLDERS - (reel.isLive() ? 1 : 0) ? "holders" : "crowd") || (TRACE2 && rung == reel.top() && home.isScored() && home.hashCode() % 20 == 0 && print(home.describe() + " seq " + sequence + " shown " + shown + " edge " + pool.edge.sequence() + pool.describe(rung, shown)));
             }
             supply = Math.min(supply, 0.8 * pool.supply(rung, shown, false));
         }
@@ -162,6 +163,8 @@ return no(reel, rung, pool.holders(rung, shown, -1) < SAFE_HOLDERS - (reel.isLiv
         return bytes < timeS * (supply >= 0.95 * line ? LINE_SHARE * line : supply / SAFETY) || no(reel, rung, (unknown ? "start" : "") + (supply >= 0.95 * line ? "Line" : supply == rate ? "Rate" : "Supply"));
 }
 
+private static final boolean TRACE2 = K.d("trace2", 0) > 0;
+private static boolean print(String s) { System.out.println("POOL " + s); return false; }
 String why = "";
 String lowered = "";
 
@@ -234,8 +237,8 @@ private static final double CLIMB = K.d("climb", 1.2);
 
     private void lower(Fetch fetch, double divisor) {
         Reel reel = fetch.pool.reel;
-        double bytesPerS = reel.bytesPerS(fetch.rung) / divisor;
-        if (reel.top() > 0 && bytesPerS < ceiling() && CEILING) {
+        double bytesPerS = Math.max(reel.bytesPerS(0), reel.bytesPerS(fetch.rung) / divisor);
+if (reel.top() > 0 && !fetch.pool.isNew() && bytesPerS < ceiling() && CEILING) {
             ceiling = bytesPerS;
 lowered = divisor + (fetch.hurried ? "S" : "");
             loweredUs = home.nowUs();

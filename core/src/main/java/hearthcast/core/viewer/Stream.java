@@ -39,7 +39,8 @@ final class Stream {
     private final Turns turns;
     private final List<Want> wants = new ArrayList<>(2);
     private final List<Pool> pools = new ArrayList<>(2);
-    private Reel reel;
+    private final double turn;
+private Reel reel;
     private int aheadUs;
     private int position = -1;
     private long positionUs;
@@ -64,8 +65,9 @@ private String[] whys = {"", ""};
         this.steering = steering;
         this.turns = turns;
         this.reel = reel;
-        top = reel.top();
-        positionUs = home.nowUs();
+        turn = home.random().nextDouble(0.25, 1);
+top = reel.top();
+positionUs = home.nowUs();
     }
 
     boolean carries(Reel other) {
@@ -295,12 +297,25 @@ return rung;
 
     private boolean mayBegin(Want want, int open, long nowUs) {
         long leftUs = want.dueUs - nowUs;
-        if (deviations > 0) {
+        long turnUs = reel.isLive() && STAGGER > 0 ? turnUs(want) : 0;
+        if (nowUs < turnUs) {
+            home.alarm.wakeAt(turnUs);
+            return false;
+        } else if (deviations > 0) {
             return open < MOST_OPEN && (deviations >= CHOSEN || want.sequence - position <= CHANGING_AHEAD);
         }
         // The promise that is about to be made will choose.
         return leftUs <= allowedUs + reel.periodUs() ? !steered : open < MOST_OPEN;
     }
+
+    /** A crowd spreads its fetches of a new live segment over the time that it has, and leaves the first moments to relays. */
+    private long turnUs(Want want) {
+        long publishedUs = want.pool.edge.publishedUs(want.sequence);
+        long latestUs = Math.min(want.dueUs - allowedUs - reel.periodUs() * 13 / 10, publishedUs + (long) (STAGGER * reel.periodUs()));
+        return publishedUs + (long) (turn * (double) Math.max(0, latestUs - publishedUs));
+    }
+
+    private static final double STAGGER = K.d("stagger", 1.3);
 
     /** @param isLast whether the line has nothing else to do, so that a try costs nothing */
     private int choose(Want want, double queuedBytes, boolean isLast) {
@@ -397,7 +412,7 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
 K.count((reel.isLive() ? "L." : "") + (best.hurried ? "S." : "") + want.why + "/" + (pinned ? whys[promisedSequence == want.sequence ? 1 : 0] : ""));
 }
 if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung < top && home.hashCode() % (int) TRACE == 0))) {
-            System.out.println((played == null ? "REFUSED" : "LOW") + " " + home.describe()
+            System.out.println((played == null ? "REFUSED" : "LOW " + want.why + "/" + whys[0] + whys[1]) + " " + home.describe()
                     + (best.hurried ? " START" : "") + (reel.isLive() ? " LIVE" : "")
                     + (best.rung == 0 ? " low " : " HIGH ") + steering + " | " + best + " busy " + best.busy + " stuck "
                     + best.stuck + " active " + best.activeUs / 1000 + (want.low == null ? "" : " | " + want.low));
