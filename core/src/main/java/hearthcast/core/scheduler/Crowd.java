@@ -25,6 +25,9 @@ final class Crowd {
     /** Sums are made afresh at most this often, so the cost of an ask does not grow with the crowd. */
     private static final long RECOUNT_US = 1_000_000;
 
+    /** Of more copies than this, only a sample is counted each time, so that no recount holds up the shard's asks. */
+    private static final int MOST_COUNTED = 1_024;
+
     /** A box that has been silent for this long has left with its copy. */
     private static final long GONE_US = 60_000_000;
 
@@ -36,6 +39,7 @@ final class Crowd {
     /** The boxes that carry one stripe, and what the usable ones add up to. */
     static final class Carriers {
         final List<Carried> all = new ArrayList<>(0);
+        int recounts;
         int count;
         int upper;
         int roots;
@@ -124,34 +128,45 @@ final class Crowd {
         countedUs = nowUs;
         for (Carriers carriers : byStripe) {
             if (carriers != null) {
-                carriers.all.removeIf(copy -> copy.gone |= copy.box.left || nowUs - copy.box.heardUs > GONE_US);
-                carriers.count = 0;
-                carriers.upper = 0;
-                carriers.roots = 0;
-                carriers.upperRoots = 0;
-                carriers.bytesPerS = 0;
-                carriers.upperBytesPerS = 0;
-                carriers.all.stream()
-                        .filter(copy -> roster.isUsable(copy.box, nowUs))
-                        .forEach(copy -> count(copy, roster, busy));
+                recount(carriers, roster, busy, nowUs);
             }
         }
     }
 
-    void count(Carried copy, Roster roster, boolean busy) {
+    private void recount(Carriers carriers, Roster roster, boolean busy, long nowUs) {
+        carriers.count = 0;
+        carriers.upper = 0;
+        carriers.roots = 0;
+        carriers.upperRoots = 0;
+        carriers.bytesPerS = 0;
+        carriers.upperBytesPerS = 0;
+        int step = 1 + carriers.all.size() / MOST_COUNTED;
+        for (int at = Math.floorMod(carriers.recounts++, step); at < carriers.all.size(); at += step) {
+            Carried copy = carriers.all.get(at);
+            copy.gone |= copy.box.left || nowUs - copy.box.heardUs > GONE_US;
+            if (copy.gone) {
+                carriers.all.remove(at--);
+            } else if (roster.isUsable(copy.box, nowUs)) {
+                count(copy, step, roster, busy);
+            }
+        }
+    }
+
+    /** @param times how many copies this one stands for */
+    void count(Carried copy, int times, Roster roster, boolean busy) {
         Carriers carriers = carriers(copy.stripe);
         double bytesPerS = roster.capacity(copy.box);
         if (reel.isLive()) {
             double use = copy.box.load > 0.85 && !busy ? FULL_RELAY_USE : RELAY_USE;
             bytesPerS = use * bytesPerS / Math.max(1, copy.box.relays) - relayBytesPerS(reel, copy.rung, copy.stripe);
         }
-        carriers.count++;
-        carriers.roots += copy.root ? 1 : 0;
-        carriers.bytesPerS += bytesPerS;
+        carriers.count += times;
+        carriers.roots += copy.root ? times : 0;
+        carriers.bytesPerS += times * bytesPerS;
         if (copy.rung > 0) {
-            carriers.upper++;
-            carriers.upperRoots += copy.root ? 1 : 0;
-            carriers.upperBytesPerS += bytesPerS;
+            carriers.upper += times;
+            carriers.upperRoots += copy.root ? times : 0;
+            carriers.upperBytesPerS += times * bytesPerS;
         }
     }
 

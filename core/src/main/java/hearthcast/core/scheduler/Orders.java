@@ -11,6 +11,7 @@ import hearthcast.wire.FillEncoder;
 import hearthcast.wire.OrderEncoder;
 import hearthcast.wire.PublishedEncoder;
 import hearthcast.wire.Router;
+import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -31,6 +32,11 @@ final class Orders {
 
     private static final double ROOT_SHARE = K.d("roots", 0.1);
 
+    /** So many roots are told of a segment in a tick. Thousands at once would hold up the shard's asks. */
+    private static final int ANNOUNCED_PER_TICK = 384;
+
+    private record News(Member box, long segment) {}
+
     private final ServerLink link;
     private final Roster roster;
     private final ShelfIndex index;
@@ -40,6 +46,8 @@ final class Orders {
     private final FillEncoder fill = new FillEncoder();
     private final OrderEncoder order = new OrderEncoder();
     private final PublishedEncoder published = new PublishedEncoder();
+    private final ArrayDeque<News> untold = new ArrayDeque<>();
+    private int announced;
     private long stampUs;
 
     Orders(
@@ -121,13 +129,30 @@ final class Orders {
 
     /** Tells a root of a new segment. */
     void announce(Member box, long segment) {
-        link.begin(published).edgesCount(1).next().segment(segment);
-        send(box, published);
+        untold.addLast(new News(box, segment));
+        tell();
+    }
+
+    void onTick() {
+        announced = 0;
+        tell();
+    }
+
+    /** A root that is never told asks by itself, a little later. */
+    private void tell() {
+        for (; announced < ANNOUNCED_PER_TICK && !untold.isEmpty(); announced++) {
+            News news = untold.removeFirst();
+            link.begin(published).edgesCount(1).next().segment(news.segment);
+            send(news.box, published);
+        }
+        while (untold.size() > roster.size() + ANNOUNCED_PER_TICK) {
+            untold.removeFirst();
+        }
     }
 
     private OrderEncoder begin(Member box, Crowd crowd, int stripe, int rung, boolean root, int sequence, long nowUs) {
         counters.increment(ShardCounter.ORDERS);
-        crowd.count(crowds.carry(box, crowd, stripe, rung, root, nowUs), roster, true);
+        crowd.count(crowds.carry(box, crowd, stripe, rung, root, nowUs), 1, roster, true);
         link.begin(order).term(box.term).stampUs(stamp(nowUs)).segment(crowd.reel.segment(rung, sequence));
         return order.stripe(stripe).root((short) (root ? 1 : 0));
     }

@@ -68,6 +68,7 @@ public final class Shard implements Node {
     private final ShelfIndex index;
     private final Central central;
     private final Crowds crowds;
+    private final Orders orders;
     private final Channels channels;
     private final Runs runs;
     private final Replicator replicator;
@@ -126,7 +127,7 @@ public final class Shard implements Node {
         lookAhead = new LookAhead(roster, index, guard);
         central = new Central(link, random);
         crowds = new Crowds(roster, directory);
-        Orders orders = new Orders(link, roster, index, crowds, random, counters);
+        orders = new Orders(link, roster, index, crowds, random, counters);
         replicator = new Replicator(
                 roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
         runs = new Runs(index, census, crowds, orders);
@@ -204,6 +205,7 @@ public final class Shard implements Node {
         central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
         abroad.onTick(topology.regions(), nowUs);
         crowds.onTick(nowUs);
+        orders.onTick();
         placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
