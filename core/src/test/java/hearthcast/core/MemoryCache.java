@@ -16,7 +16,7 @@ import java.util.TreeSet;
 final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
     final Set<Long> runs = new TreeSet<>();
-    final Set<Long> put = new HashSet<>();
+    final Set<Long> put = new LinkedHashSet<>();
 
     /** Segment, first chunk and end of each part. */
     final Set<List<Long>> relayed = new HashSet<>();

@@ -323,6 +323,20 @@ final class Stage implements Directory {
                 new Counters<>(HomeCounter.class));
     }
 
+    /** Has a box that has joined {@link #SHARD_A} copy this segment's run, as the first to do so. */
+    void order(int serial, long segment) {
+        long term = sent(JoinDecoder.TEMPLATE_ID).reversed().stream()
+                .filter(join -> join.from == address(serial))
+                .findFirst()
+                .orElseThrow()
+                .read(new JoinDecoder())
+                .term();
+        Env env = env(SHARD_A);
+        ServerLink shard = new ServerLink(env, () -> KEYS);
+        OrderEncoder copy = shard.begin(new OrderEncoder()).term(term).stampUs(env.nowUs()).segment(segment).stripe(-1);
+        shard.send(address(serial), id(serial), 0, copy.root((short) 1).pressing((short) 1).neededUs(0).liveEdge(-1).edgeAgeUs(0));
+    }
+
     <N extends Node> N start(long address, Function<Env, N> core) {
         Host host = new Host(address);
         N node = core.apply(host);

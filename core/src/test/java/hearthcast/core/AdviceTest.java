@@ -1,0 +1,68 @@
+package hearthcast.core;
+
+/** A player that names its own rung, with the viewer's advice or against it. */
+class AdviceTest {
+    private static final int SEGMENTS = 40;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final Home viewer = stage.viewer(50);
+    private long playedBytes;
+
+    AdviceTest() {
+        stage.catalog = Stage.ladder(SEGMENTS);
+        stage.shard(SHARD_A);
+        stage.lend(20, 1);
+        stage.transport.script = Scripted::flow;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void aPlayerThatFollowsIsSoonOnTheTopRungAndNothingIsFetchedInVain(int aheadS) {
+        List<Integer> tracks = play(aheadS, (_, advised) -> advised);
+        assertThat(tracks.subList(4, SEGMENTS)).containsOnly(0);
+        assertThat(fetchedBytes()).isLessThan(playedBytes * 11 / 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "20, 0", "20, 1"})
+    void aPlayerThatIgnoresAdviceGetsWhatItNamesAndLittleElseIsFetched(int aheadS, int track) {
+        play(aheadS, (_, _) -> track);
+        assertThat(fetchedBytes() - playedBytes).isLessThanOrEqualTo(3L * Stage.SEGMENT_BYTES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 7})
+    void aPlayerThatKeepsChangingItsMindIsNeverRefused(int every) {
+        play(20, (sequence, _) -> sequence / every % 2);
+        assertThat(fetchedBytes()).isLessThan(3 * playedBytes);
+    }
+
+    @Test
+    void aPlayerThatHasChosenIsReadAheadForAndRidesOutAGap() {
+        stage.after(60_000_000, () -> stage.transport.script = _ -> {});
+        stage.after(70_000_000, () -> stage.transport.script = Scripted::flow);
+        play(20, (_, _) -> 1);
+    }
+
+    /** Asks for advice after each request, as the gateway does. Every request must be played. */
+    private List<Integer> play(int aheadS, IntBinaryOperator choice) {
+        viewer.readAhead(aheadS * 1_000_000);
+        List<Integer> tracks = new ArrayList<>();
+        int advised = viewer.outlook(SEGMENT);
+        for (int sequence = 0; sequence < SEGMENTS; sequence++) {
+            long segment = SegmentKey.of(0, choice.applyAsInt(sequence, advised), sequence);
+            Ending ending = new Ending();
+            viewer.request(segment, 4_000_000, sequence == 0, false, ending);
+            advised = viewer.outlook(SEGMENT + sequence + 1);
+            stage.runMs(4_000);
+            assertThat(ending.played).as("segment %d", sequence).isEqualTo(segment);
+            tracks.add(SegmentKey.track(segment));
+            playedBytes += stage.catalog.track(segment).segmentBytes();
+        }
+        return tracks;
+    }
+
+    private long fetchedBytes() {
+        return stage.transport.transfers.stream().mapToLong(Scripted::receivedBytes).sum();
+    }
+}

@@ -1,0 +1,128 @@
+package hearthcast.core;
+
+/** A live match, and the boxes that pass it on. */
+class RelaysTest {
+    private static final int BOXES = 300;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final Shard shard = stage.shard(SHARD_A);
+    private final Origin origin = stage.origin(20_000_000);
+    private final List<MemoryCache> caches = new ArrayList<>();
+    private final List<Home> viewers = new ArrayList<>();
+    private final List<Ending> endings = new ArrayList<>();
+    private int edge = 100;
+
+    RelaysTest() {
+        stage.catalog = Stage.ladder(1);
+        stage.transport.script = Scripted::flow;
+        for (int serial = 1; serial <= BOXES; serial++) {
+            caches.add(MemoryCache.full(stage.catalog));
+            stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40), caches.getLast());
+        }
+        stage.runMs(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 60})
+    void relaysCarryTheCrowdAndTakeInNoMoreThanItDoes(int crowd) {
+        join(crowd);
+        publish(5, 4_000);
+        stage.transport.transfers.clear();
+        publish(10, 4_000);
+        assertThat(endings).allMatch(ending -> ending.played >= 0);
+        assertThat(bytes(each -> !isViewers(each))).isLessThan(bytes(RelaysTest::isViewers));
+        assertThat(bytes(each -> each.ticket.isCentral())).isLessThan(bytes(RelaysTest::isViewers) / 2);
+        assertThat(caches).allMatch(cache -> cache.put.isEmpty());
+    }
+
+    @Test
+    void aCrowdThatSaysItIsShortCannotEnlistMoreRelaysThanItHasViewers() {
+        publish(1, 1_000);
+        List<Puppet> crowd = IntStream.range(1_000, 1_020).mapToObj(serial -> new Puppet(stage, serial)).toList();
+        for (int round = 0; round < 30; round++) {
+            boolean fresh = round == 0;
+            for (Puppet viewer : crowd) {
+                viewer.list(LIVE + edge, ask -> ask.flags().fresh(fresh).thin(true).urgent(true));
+                stage.runMs(fresh ? 1_000 : 10);
+            }
+        }
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID)).isNotEmpty().hasSizeLessThanOrEqualTo(Reel.STRIPES * crowd.size());
+    }
+
+    @Test
+    void oneHomeCannotPassForACrowd() {
+        publish(1, 1_000);
+        Puppet liar = new Puppet(stage, 1_000);
+        for (int round = 0; round < 100; round++) {
+            liar.list(LIVE + edge, ask -> ask.chunks(Reel.stripe(0)).count((short) 1).flags().crowd(true));
+        }
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID).size()).isLessThanOrEqualTo(Reel.STRIPES * 8);
+    }
+
+    @Test
+    void relaysStopAndFreeTheirMemoryOnceNobodyWatches() {
+        join(20);
+        publish(40, 4_000);
+        assertThat(caches).anyMatch(cache -> !cache.relayed.isEmpty()).allMatch(cache -> cache.relayed.size() <= 2 * Integer.SIZE);
+        viewers.clear();
+        publish(60, 4_000);
+        stage.transport.transfers.clear();
+        publish(3, 4_000);
+        assertThat(stage.transport.transfers.size()).isZero();
+        assertThat(caches).allMatch(cache -> cache.relayed.isEmpty());
+        assertThat(shard.counters().get(ShardCounter.NOW_RELAYS)).isZero();
+    }
+
+    @Test
+    void segmentsThatComeEarlyLateOrTogetherAreAllPlayedAndMostlyFromRelays() {
+        join(30);
+        publish(4, 4_000);
+        stage.transport.transfers.clear();
+        for (int gapMs : new int[] {6_000, 2_000, 4_000, 9_000, 1_500, 1_500, 4_000, 5_500, 5_500, 5_500, 2_500, 2_500, 2_500, 4_000}) {
+            publish(1, gapMs);
+        }
+        assertThat(endings).allMatch(ending -> ending.played >= 0);
+        assertThat(bytes(each -> each.ticket.isCentral())).isLessThan(bytes(RelaysTest::isViewers) / 2);
+    }
+
+    @Test
+    void aStreamThatStallsCostsFewTriesAndIsPlayedWhenItResumes() {
+        join(30);
+        publish(5, 4_000);
+        long relays = shard.counters().get(ShardCounter.NOW_RELAYS);
+        stage.transport.transfers.clear();
+        stage.runMs(20_000);
+        assertThat((long) stage.transport.transfers.size()).as("one a second for each relay").isLessThan(20 * relays);
+        publish(5, 4_000);
+        assertThat(endings).allMatch(ending -> ending.played >= 0);
+    }
+
+    private void join(int crowd) {
+        IntStream.range(0, crowd).forEach(nth -> viewers.add(stage.viewer(1_000 + nth)));
+    }
+
+    /** Each viewer asks for each segment between one and three seconds after it is published. */
+    private void publish(int segments, int gapMs) {
+        for (int left = segments; left > 0; left--) {
+            long segment = LIVE + ++edge;
+            origin.onPublished(segment);
+            origin.onPublished(SegmentKey.onTrack(segment, 1));
+            for (int nth = 0; nth < viewers.size(); nth++) {
+                Home viewer = viewers.get(nth);
+                stage.after(1_000_000 + 2_000_000L * nth / viewers.size(), () -> {
+                    Ending ending = Ending.request(viewer, segment);
+                    stage.after(4_000_000, () -> endings.add(ending));
+                });
+            }
+            stage.runMs(gapMs);
+        }
+    }
+
+    private static boolean isViewers(Scripted transfer) {
+        return transfer.ticket.holder() > Stage.id(BOXES);
+    }
+
+    private long bytes(Predicate<Scripted> which) {
+        return stage.transport.transfers.stream().filter(which).mapToLong(Scripted::receivedBytes).sum();
+    }
+}

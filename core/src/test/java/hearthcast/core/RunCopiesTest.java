@@ -1,0 +1,182 @@
+package hearthcast.core;
+
+/** When a shard has runs copied, and what a box does with them. Shelves are left as they are. */
+class RunCopiesTest {
+    private static final long NEXT_RUN = SEGMENT + Shelf.RUN;
+    private static final long RUN_BYTES = (long) Shelf.RUN * (Stage.SEGMENT_BYTES + Stage.LOW_BYTES);
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final List<MemoryCache> caches = new ArrayList<>();
+    private int homes = 1_000;
+
+    RunCopiesTest() {
+        stage.catalog = Stage.ladder(2 * Shelf.RUN);
+        stage.shard(SHARD_A);
+        stage.lost = datagram -> datagram.type() == FillDecoder.TEMPLATE_ID;
+        stage.transport.script = Scripted::flow;
+    }
+
+    @Test
+    void aColdRunIsCopiedLowestRungFirstAndItsNextViewerNeedsNoOrigin() {
+        stage.origin(50_000_000);
+        lend(20, 0);
+        for (int viewer = 0; viewer < 3; viewer++) {
+            watch(SEGMENT);
+        }
+        assertThat(caches).filteredOn(cache -> !cache.put.isEmpty()).isNotEmpty().allMatch(cache -> SegmentKey.track(cache.put.iterator().next()) == 1);
+        assertThat(stage.transport.transfers)
+                .filteredOn(each -> each.ticket.isCentral() && each.ticket.holder() <= Stage.id(20) && each.provenBytes >= 0 && each.chunks > 0)
+                .as("boxes copy from each other")
+                .hasSizeLessThan(caches.stream().mapToInt(cache -> cache.put.size()).sum());
+        stage.stop(Stage.ORIGIN);
+        assertThat(watch(SEGMENT)).isEqualTo(Shelf.RUN);
+    }
+
+    @Test
+    void aThinRunIsCopiedFromItsOnlyHolderAndOutlivesIt() {
+        lend(20, 1);
+        watch(NEXT_RUN);
+        assertThat(caches).anyMatch(cache -> cache.runs.contains(LOW + Shelf.RUN));
+        stage.stop(Stage.address(1));
+        watch(NEXT_RUN);
+    }
+
+    @Test
+    void aRunThatHasHoldersEnoughIsNotCopied() {
+        lend(40, 10);
+        for (int viewer = 0; viewer < 3; viewer++) {
+            assertThat(watch(NEXT_RUN)).isEqualTo(Shelf.RUN);
+        }
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHotRunIsCopiedUnlessTheFleetIsWarmAndShort(boolean shortage) {
+        lend(40, 6);
+        if (shortage) {
+            occupy(40);
+        }
+        stage.runMs(30_000);
+        stage.sent.clear();
+        for (int viewer = 0; viewer < 100; viewer++) {
+            new Puppet(stage, homes++).list(NEXT_RUN, _ -> {});
+        }
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID).isEmpty()).isEqualTo(shortage);
+    }
+
+    @Test
+    void aCopyMakesWayOnlyOnceItIsOutOfUse() {
+        MemoryCache cache = lendWithACopy();
+        Puppet viewer = new Puppet(stage, 50);
+        for (int turn = 0; turn < 20; turn++) {
+            viewer.bid(viewer.meet(SEGMENT), SEGMENT + 3).upload.end(0, 0);
+            stage.runMs(10_000);
+            stage.order(1, SEGMENT + 2 * Shelf.RUN);
+        }
+        assertThat(cache.runs).containsExactly(SEGMENT, LOW);
+
+        stage.runMs(300_000);
+        stage.order(1, SEGMENT + 2 * Shelf.RUN);
+        stage.runMs(60_000);
+        assertThat(cache.runs).containsExactly(SEGMENT + 2 * Shelf.RUN, LOW + 2 * Shelf.RUN);
+        assertThat(cache.put).hasSize(2 * Shelf.RUN);
+    }
+
+    @Test
+    void aCopySurvivesARestartOfItsBoxAndOfItsShard() {
+        MemoryCache cache = lendWithACopy();
+        stage.stop(Stage.ORIGIN);
+        stage.shard(SHARD_A);
+        Home box = stage.box(1, offer(), cache);
+        stage.runMs(15_000);
+        assertThat(watch(SEGMENT)).isEqualTo(Shelf.RUN);
+        assertThat(box.counters().get(HomeCounter.COPIES)).isZero();
+    }
+
+    @Test
+    void aRungThatHasLostASegmentIsNotOfferedWholeAfterARestart() {
+        MemoryCache cache = lendWithACopy();
+        Home box = stage.box(1, offer(), cache);
+        stage.runMs(15_000);
+        box.onLost(SEGMENT + 3);
+        assertThat(cache.runs).containsExactly(LOW);
+        Puppet viewer = new Puppet(stage, 50);
+        assertThat(viewer.bid(viewer.meet(SEGMENT), SEGMENT + 3).isLeased()).isFalse();
+    }
+
+    @Test
+    void aReplayedOrderIsIgnoredAndAWithdrawnTitlesCopyIsDeleted() {
+        MemoryCache cache = lendWithACopy();
+        Catalog published = stage.catalog;
+        stage.catalog = Catalog.of(List.of());
+        stage.runMs(30_000);
+        assertThat(cache.runs).isEmpty();
+        assertThat(cache.put).isEmpty();
+        stage.catalog = published;
+        stage.sent(OrderDecoder.TEMPLATE_ID).forEach(stage::deliver);
+        stage.runMs(30_000);
+        assertThat(cache.put).isEmpty();
+    }
+
+    /** Every box has the first run, unless none has the second, which the first so many have. */
+    private void lend(int boxes, int holders) {
+        for (int serial = 1; serial <= boxes; serial++) {
+            MemoryCache cache = new MemoryCache();
+            shelve(cache, SEGMENT, holders > 0);
+            shelve(cache, NEXT_RUN, serial <= holders);
+            caches.add(cache);
+            stage.box(serial, new Offer(1, Stage.UPLINK_BYTES_PER_S, 1L << 40), cache);
+        }
+        stage.runMs(60_000);
+    }
+
+    private void shelve(MemoryCache cache, long run, boolean held) {
+        cache.saveShelf(Shelf.of(run), held ? Shelf.cells(Shelf.of(run), stage.catalog) : 0);
+    }
+
+    /** One box, with the second run on a shelf, and room for the copy of the first that it has made. */
+    private MemoryCache lendWithACopy() {
+        stage.catalog = Stage.ladder(3 * Shelf.RUN);
+        stage.origin(50_000_000);
+        MemoryCache cache = new MemoryCache();
+        shelve(cache, NEXT_RUN, true);
+        stage.box(1, offer(), cache);
+        stage.runMs(13_000);
+        stage.order(1, SEGMENT);
+        stage.runMs(60_000);
+        assertThat(cache.runs).containsExactly(SEGMENT, LOW);
+        return cache;
+    }
+
+    private static Offer offer() {
+        return new Offer(1, Stage.UPLINK_BYTES_PER_S, RUN_BYTES * 5 / 2);
+    }
+
+    /** Keeps a slot of each of so many boxes in use for the next 40 seconds. */
+    private void occupy(int boxes) {
+        Set<Long> occupied = new HashSet<>();
+        while (occupied.size() < boxes) {
+            Puppet viewer = new Puppet(stage, homes++);
+            Granted granted = viewer.meet(SEGMENT);
+            boolean isNew = occupied.add(granted.grant.box());
+            for (int turn = 0; isNew && turn < 12; turn++) {
+                stage.after(turn * 4_000_000L, () -> viewer.bid(granted, SEGMENT));
+            }
+            stage.runMs(0);
+        }
+    }
+
+    /** A new viewer plays a run without a refusal. Returns how much of it was on the top rung. */
+    private int watch(long run) {
+        Home viewer = stage.viewer(homes++);
+        int top = 0;
+        for (long segment = run; segment < run + Shelf.RUN; segment++) {
+            Ending ending = Ending.request(viewer, segment);
+            stage.runMs(4_000);
+            assertThat(ending.ends).as(SegmentKey.format(segment)).containsExactly("PLAYED");
+            top += ending.played == segment ? 1 : 0;
+        }
+        return top;
+    }
+}
