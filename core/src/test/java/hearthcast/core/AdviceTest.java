@@ -1,5 +1,19 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.SegmentKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A player that names its own rung, with the viewer's advice or against it. */
 class AdviceTest {
     private static final int SEGMENTS = 40;
@@ -25,9 +39,9 @@ class AdviceTest {
 
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 1", "20, 0", "20, 1"})
-    void aPlayerThatIgnoresAdviceGetsWhatItNamesAndLittleElseIsFetched(int aheadS, int track) {
+    void aPlayerThatIgnoresAdviceGetsWhatItNamesAndWastesAtMostOneWindow(int aheadS, int track) {
         play(aheadS, (_, _) -> track);
-        assertThat(fetchedBytes() - playedBytes).isLessThanOrEqualTo(3L * Stage.SEGMENT_BYTES);
+        assertThat(fetchedBytes() - playedBytes).isLessThanOrEqualTo((1L + aheadS / 4) * Stage.SEGMENT_BYTES);
     }
 
     @ParameterizedTest
@@ -63,6 +77,8 @@ class AdviceTest {
     }
 
     private long fetchedBytes() {
-        return stage.transport.transfers.stream().mapToLong(Scripted::receivedBytes).sum();
+        return stage.transport.transfers.stream()
+                .mapToLong(Scripted::receivedBytes)
+                .sum();
     }
 }

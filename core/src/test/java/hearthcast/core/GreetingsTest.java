@@ -1,5 +1,32 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.LOW;
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Puppet.Granted;
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.Stage.Datagram;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.transfer.Chunks;
+import hearthcast.core.wire.Outbound;
+import hearthcast.wire.FillDecoder;
+import hearthcast.wire.GreetDecoder;
+import hearthcast.wire.HaveDecoder;
+import hearthcast.wire.HaveEncoder;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What a box and a holder tell each other, and what a stranger who copies or alters that can do. */
 class GreetingsTest {
     private static final long ELSEWHERE = Stage.address(99);
@@ -31,7 +58,8 @@ class GreetingsTest {
         holder.greet(granted, _ -> {});
         copyTheTopRung();
         assertThat(claimed.haves).hasSize(1);
-        HaveDecoder.RungsDecoder rungs = granted.haves.getLast().read(new HaveDecoder()).rungs();
+        HaveDecoder.RungsDecoder rungs =
+                granted.haves.getLast().read(new HaveDecoder()).rungs();
         assertThat(rungs.next().next().segments()).isEqualTo(Chunks.mask(0, Shelf.RUN));
     }
 
@@ -99,7 +127,8 @@ class GreetingsTest {
     @ValueSource(booleans = {true, false})
     void aViewerHeedsNoHaveThatIsOldOrAltered(boolean altered) {
         Home viewer = stage.viewer(51);
-        stage.transport.script = transfer -> transfer.flow(transfer.ticket.holder() == Stage.id(1) ? 100_000_000 : Stage.UPLINK_BYTES_PER_S);
+        stage.transport.script = transfer ->
+                transfer.flow(transfer.ticket.holder() == Stage.id(1) ? 100_000_000 : Stage.UPLINK_BYTES_PER_S);
         viewer.request(SEGMENT, 4_000_000, false, false, new Ending());
         stage.runMs(1_000);
         Datagram old = stage.sent(HaveDecoder.TEMPLATE_ID).getFirst();
@@ -108,7 +137,10 @@ class GreetingsTest {
         stage.stop(SHARD_A);
         byte[] bytes = old.bytes().clone();
         if (altered) {
-            new HaveEncoder().wrap(new UnsafeBuffer(bytes), Outbound.OVERHEAD_BYTES - Long.BYTES).serial(1_000).stripe(0);
+            new HaveEncoder()
+                    .wrap(new UnsafeBuffer(bytes), Outbound.OVERHEAD_BYTES - Long.BYTES)
+                    .serial(1_000)
+                    .stripe(0);
         }
         Ending ending = new Ending();
         viewer.request(SEGMENT + 1, 4_000_000, false, false, ending);

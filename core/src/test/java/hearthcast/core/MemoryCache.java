@@ -6,6 +6,7 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

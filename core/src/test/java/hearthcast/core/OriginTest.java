@@ -1,5 +1,27 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.LIVE;
+import static hearthcast.core.Stage.LOW;
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Puppet.Bid;
+import hearthcast.core.auth.Pass;
+import hearthcast.core.auth.Rank;
+import hearthcast.core.auth.Ticket;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.origin.Origin;
+import hearthcast.core.origin.OriginCounter;
+import hearthcast.core.transfer.Source;
+import hearthcast.core.wire.Sizes;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** Whose tickets an origin takes up, when its cap is so small that one segment fills its queue. */
 class OriginTest {
     /** From the least. */
@@ -70,7 +92,10 @@ class OriginTest {
     @Test
     void anOriginWithRoomCutsNobodyOff() {
         stage.origin(1_000_000_000);
-        assertThat(Stream.of(Need.values()).map(need -> bid(need, need.ordinal())).toList()).allMatch(bid -> bid.isLeased() && !bid.cutOff);
+        assertThat(Stream.of(Need.values())
+                        .map(need -> bid(need, need.ordinal()))
+                        .toList())
+                .allMatch(bid -> bid.isLeased() && !bid.cutOff);
     }
 
     @Test
@@ -92,7 +117,9 @@ class OriginTest {
         for (int at = 0; at < Ticket.BYTES; at++) {
             byte[] altered = ticket.toBytes();
             altered[at] ^= 1;
-            assertThat(origin.secret(Ticket.fromBytes(altered))).as("byte %d changed", at).isNull();
+            assertThat(origin.secret(Ticket.fromBytes(altered)))
+                    .as("byte %d changed", at)
+                    .isNull();
             assertThat(origin.open(Ticket.fromBytes(altered), 0, 1, () -> {})).isNull();
         }
         assertThat(origin.counters().get(OriginCounter.LEASES_FORGED)).isEqualTo(Ticket.BYTES);

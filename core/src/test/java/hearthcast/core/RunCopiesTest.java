@@ -1,5 +1,26 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.LOW;
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Puppet.Granted;
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.wire.FillDecoder;
+import hearthcast.wire.OrderDecoder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** When a shard has runs copied, and what a box does with them. Shelves are left as they are. */
 class RunCopiesTest {
     private static final long NEXT_RUN = SEGMENT + Shelf.RUN;
@@ -23,11 +44,18 @@ class RunCopiesTest {
         for (int viewer = 0; viewer < 3; viewer++) {
             watch(SEGMENT);
         }
-        assertThat(caches).filteredOn(cache -> !cache.put.isEmpty()).isNotEmpty().allMatch(cache -> SegmentKey.track(cache.put.iterator().next()) == 1);
+        assertThat(caches)
+                .filteredOn(cache -> !cache.put.isEmpty())
+                .isNotEmpty()
+                .allMatch(cache -> SegmentKey.track(cache.put.iterator().next()) == 1);
         assertThat(stage.transport.transfers)
-                .filteredOn(each -> each.ticket.isCentral() && each.ticket.holder() <= Stage.id(20) && each.provenBytes >= 0 && each.chunks > 0)
+                .filteredOn(each -> each.ticket.isCentral()
+                        && each.ticket.holder() <= Stage.id(20)
+                        && each.provenBytes >= 0
+                        && each.chunks > 0)
                 .as("boxes copy from each other")
-                .hasSizeLessThan(caches.stream().mapToInt(cache -> cache.put.size()).sum());
+                .hasSizeLessThan(
+                        caches.stream().mapToInt(cache -> cache.put.size()).sum());
         stage.stop(Stage.ORIGIN);
         assertThat(watch(SEGMENT)).isEqualTo(Shelf.RUN);
     }

@@ -1,5 +1,18 @@
 package hearthcast.core;
 
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Puppet.Granted;
+import hearthcast.core.box.Offer;
+import hearthcast.core.ledger.MemoryReceiptStore;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.wire.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Which of two boxes a shard names, where they differ in one thing. */
 class ScoreTest {
     private static final int DRAWS = 400;
@@ -54,7 +67,8 @@ class ScoreTest {
     void aVerdictOnOneGrantCountsOnceEvenWhenTwoHomesTakeTurns() {
         stage.lend(1, 2);
         List<Puppet> liars = List.of(new Puppet(stage, 50), new Puppet(stage, 51));
-        liars.forEach(liar -> liar.review(liar.grant(SEGMENT), Outcome.SILENT, 0));
+        liars.forEach(liar -> liar.grant(SEGMENT));
+        liars.forEach(liar -> liar.review(liar.grants.getFirst(), Outcome.SILENT, 0));
         stage.runMs(100);
         double trust = shard.explainBox(Stage.id(1)).trust();
         for (int turn = 0; turn < 10; turn++) {

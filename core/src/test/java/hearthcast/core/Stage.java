@@ -29,6 +29,9 @@ import hearthcast.core.transfer.Transport;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Outbound;
+import hearthcast.core.wire.ServerLink;
+import hearthcast.wire.JoinDecoder;
+import hearthcast.wire.OrderEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -333,8 +336,20 @@ final class Stage implements Directory {
                 .term();
         Env env = env(SHARD_A);
         ServerLink shard = new ServerLink(env, () -> KEYS);
-        OrderEncoder copy = shard.begin(new OrderEncoder()).term(term).stampUs(env.nowUs()).segment(segment).stripe(-1);
-        shard.send(address(serial), id(serial), 0, copy.root((short) 1).pressing((short) 1).neededUs(0).liveEdge(-1).edgeAgeUs(0));
+        OrderEncoder copy = shard.begin(new OrderEncoder())
+                .term(term)
+                .stampUs(env.nowUs())
+                .segment(segment)
+                .stripe(-1);
+        shard.send(
+                address(serial),
+                id(serial),
+                0,
+                copy.root((short) 1)
+                        .pressing((short) 1)
+                        .neededUs(0)
+                        .liveEdge(-1)
+                        .edgeAgeUs(0));
     }
 
     <N extends Node> N start(long address, Function<Env, N> core) {

@@ -191,12 +191,11 @@ public final class BoxAgent implements Source {
         @Override
         public void onUsed(Guest guest, int rung) {
             Copy copy = stock.copies.find(guest.reel);
-            // Where shelves stand behind them, copies that only feed each other are not in use.
-            if (copy != null && (copy instanceof Relay || !guest.isForCopy() || stock.isBare())) {
-                copy.usedUs = link.nowUs();
-            }
             if (copy instanceof Relay relay && rung <= relay.reel.top()) {
-                relay.onUsed(rung, link.nowUs());
+                relay.onUsed(rung, !guest.isForCopy(), link.nowUs());
+            } else if (copy != null && (!guest.isForCopy() || stock.isBare())) {
+                // Where shelves stand behind them, copies that only feed each other are not in use.
+                copy.usedUs = link.nowUs();
             }
         }
 

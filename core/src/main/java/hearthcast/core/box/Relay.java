@@ -31,6 +31,9 @@ final class Relay extends Copy {
     /** A root is told of each segment. Failing that, it asks this long after one should have come. */
     private static final long GRACE_US = 200_000;
 
+    /** Long enough for a grant to end, so that a relay that is any use has been named to a viewer since. */
+    private static final int UNWATCHED_TIMES = 4;
+
     private final Cache cache;
     private final long[] wantedUs;
     private final double patience;
@@ -39,6 +42,7 @@ final class Relay extends Copy {
     private int behind;
 
     private int next = -1;
+    private long watchedUs;
 
     Relay(Copier copier, Cache cache, Reel reel, int stripe) {
         super(copier, reel, stripe);
@@ -54,6 +58,7 @@ final class Relay extends Copy {
 
     @Override
     void onOrder(OrderDecoder order, int rung, long nowUs) {
+        watchedUs = nowUs;
         pool().edge.onPublished(order.liveEdge(), nowUs - order.edgeAgeUs());
         if (next < 0) {
             next = SegmentKey.sequence(order.segment());
@@ -84,7 +89,10 @@ final class Relay extends Copy {
         }
     }
 
-    void onUsed(int rung, long nowUs) {
+    /** Relays that only feed each other would go on for good, so they keep each other in use for a while only. */
+    void onUsed(int rung, boolean byViewer, long nowUs) {
+        watchedUs = byViewer ? nowUs : watchedUs;
+        usedUs = nowUs - watchedUs < UNWATCHED_TIMES * idleUs() ? nowUs : usedUs;
         wantedUs[rung] = nowUs;
     }
 
