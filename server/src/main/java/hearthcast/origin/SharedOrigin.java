@@ -42,8 +42,19 @@ final class SharedOrigin implements Node, Source {
     @Override
     public synchronized @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         Upload upload = core.open(ticket, first, end, cutOff);
-        return upload == null || upload.equals(Upload.MISSING)
-                ? upload
-                : (bytes, proof) -> with(_ -> upload.end(bytes, proof));
+        if (upload == null || upload.equals(Upload.MISSING)) {
+            return upload;
+        }
+        return new Upload() {
+            @Override
+            public void end(int bytes, long proof) {
+                with(_ -> upload.end(bytes, proof));
+            }
+
+            @Override
+            public int level() {
+                return upload.level();
+            }
+        };
     }
 }

@@ -21,10 +21,10 @@ abstract class Flow {
     }
 
     /** Never changes. */
-    abstract boolean isRefusal();
+    abstract int level();
 
-    /** What it would cost to send all that is ready now. */
-    abstract long readyBytes();
+/** How many bytes it could send now. */
+abstract long readyBytes();
 
     /** Sends the next bytes, at most {@link #readyBytes}. */
     abstract void send(int bytes);

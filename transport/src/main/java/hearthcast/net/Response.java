@@ -26,7 +26,8 @@ final class Response extends Flow implements UploadBytes.Listener {
     private final ArrayDeque<Slice> batch = new ArrayDeque<>();
     private Source.@Nullable Upload upload;
     private @Nullable UploadBytes bytes;
-    private long readyBytes;
+    private int level;
+private long readyBytes;
     private boolean offered;
     private boolean over;
 
@@ -51,7 +52,8 @@ final class Response extends Flow implements UploadBytes.Listener {
         } else if (upload.equals(Source.Upload.MISSING)) {
             onMissing();
         } else {
-            SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
+            level = upload.level();
+SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
             bytes = new UploadBytes(reader, ask.end(), turns.loop, this);
             bytes.start();
         }
@@ -84,8 +86,8 @@ final class Response extends Flow implements UploadBytes.Listener {
     }
 
     @Override
-    boolean isRefusal() {
-        return false;
+    int level() {
+return level;
     }
 
     @Override

@@ -11,9 +11,9 @@ import java.util.TreeSet;
  * for the cap. What the cap itself cannot carry in time is refused by {@link hearthcast.core.origin.Origin#open}.
  */
 final class Triage {
-    /** Old transfers are finished before new ones, so that a backlog makes a few late and not all. */
+    /** Within a level, old transfers are finished before new ones, so that a backlog makes a few late and not all. */
     private static final Comparator<Flow> ORDER =
-            Comparator.comparing((Flow flow) -> !flow.isRefusal()).thenComparingLong(flow -> flow.arrival);
+            Comparator.comparingInt((Flow flow) -> -flow.level()).thenComparingLong(flow -> flow.arrival);
 
     /** At three times overload the last one let in waits three times this, well short of a viewer's patience. */
     private static final long MOST_LATE_US = 150_000;

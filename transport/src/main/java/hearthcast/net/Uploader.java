@@ -141,8 +141,8 @@ final class Uploader {
             }
 
             @Override
-            boolean isRefusal() {
-                return true;
+            int level() {
+return Integer.MAX_VALUE;
             }
 
             @Override

@@ -47,7 +47,7 @@ final class Copier {
 
     /** Whether an on-demand copy is taking from an origin. One at a time is enough. */
     boolean isAtOrigin() {
-        return downloads.stream().anyMatch(each -> !each.pool.reel.isLive() && each.rangesAtOrigin() > 0);
+        return downloads.stream().anyMatch(each -> !each.pool.reel.isLive() && each.chunksAtOrigin() != 0);
     }
 
     void review() {

@@ -54,7 +54,7 @@ final class Copying extends Download {
 
     @Override
     protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
-        if (nowUs < originUs() || rangesAtOrigin() > 0) {
+        if (nowUs < originUs() || chunksAtOrigin() != 0) {
             return false;
         } else if (pool.reel.isLive()) {
             return holders() == 0 || (!boxAtHand && waitedUs > PATIENCE_US);

@@ -194,7 +194,7 @@ public final class Origin implements Node, Source {
         double bytes = reel.bytes(reel.rung(ticket.segment())) * (end - first) / Chunks.COUNT;
         pressingBytes += level.compareTo(Precedence.Level.LOWEST_SEED) >= 0 ? bytes : 0;
         counters.increment(OriginCounter.UPLOADS);
-        Runnable uncount = precedence.onTaken(ticket, reel, first, now);
+        Runnable uncount = precedence.onTaken(level, ticket, reel, first, now);
         return sendings.add(
                 level,
                 bytes,

@@ -43,11 +43,12 @@ final class Precedence {
 
     private static final int MOST_TRIES = 3;
 
-    /** In each window, a home's urgent transfers may have so many times its length to play. */
+    /** In each window, a viewer's or a box's urgent transfers may have so many times its length to play. */
     private static final int WINDOW_MS = 8_000;
 
     private static final int URGENT_TIMES = 3;
-    private static final int UNIT_MS = 16;
+    private static final int COPY_TIMES = 8;
+private static final int UNIT_MS = 16;
     private static final long DUE_NOW_US = 4_500_000;
 
     private record Part(long segment, int stripe) {}
@@ -81,7 +82,9 @@ final class Precedence {
         boolean lowest = reel.rung(ticket.segment()) == 0;
         Rank claimed = ticket.plea().rank();
         if (pass.isForCopy()) {
-            return ofCopy(pass, claimed, lowest, reel, copies.get(part(ticket, reel, first)), nowUs);
+            Level level = ofCopy(pass, claimed, lowest, reel, copies.get(part(ticket, reel, first)), nowUs);
+boolean believed = urgentByHome.count(~ticket.holder(), 0, nowUs) <= COPY_TIMES * WINDOW_MS / UNIT_MS;
+return believed || level.compareTo(Level.LOWEST_SEED) < 0 ? level : Level.LOWEST_SEED;
         } else if (claimed.isAbove(Rank.SOON)
                 && urgentByHome.count(ticket.holder(), 0, nowUs) <= URGENT_TIMES * WINDOW_MS / UNIT_MS) {
             return claimed == Rank.RESCUE && lowest
@@ -92,15 +95,15 @@ final class Precedence {
     }
 
     /** Counts a transfer that was taken up, and returns what undoes that if it is cut off. */
-    Runnable onTaken(Ticket ticket, Reel reel, int first, long nowUs) {
+    Runnable onTaken(Level level, Ticket ticket, Reel reel, int first, long nowUs) {
         Pass pass = Pass.behind(ticket);
-        if (!pass.isForCopy()) {
-            long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
-            urgentByHome.count(
-                    ticket.holder(), ticket.plea().rank().isAbove(Rank.SOON) ? (int) (playingMs / UNIT_MS) : 0, nowUs);
-            return () -> {};
-        }
-        while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
+        long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
+int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
+urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
+if (!pass.isForCopy()) {
+return () -> {};
+}
+while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
             copies.pollFirstEntry();
         }
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));

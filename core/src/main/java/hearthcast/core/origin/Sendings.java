@@ -24,7 +24,7 @@ final class Sendings {
     private static final Precedence.Level[] LEVELS = Precedence.Level.values();
 
     private final Counters<OriginCounter> counters;
-    private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
+    
     private final List<SequencedSet<Sending>> byLevel = new ArrayList<>();
     private final double[] backlogBytes = new double[LEVELS.length];
     private final SequencedSet<Sending> open = new LinkedHashSet<>();
@@ -54,7 +54,7 @@ final class Sendings {
 
     Source.Upload add(Precedence.Level level, double bytes, Runnable cutOff, long nowUs) {
         Sending sending = new Sending(level.ordinal(), bytes, cutOff, nowUs);
-        waiting.add(sending);
+        
         byLevel.get(sending.level).add(sending);
         open.add(sending);
         backlogBytes[sending.level] += bytes;
@@ -71,13 +71,17 @@ final class Sendings {
     private void drain(long bytesPerS, long nowUs) {
         double sent = (double) (nowUs - drainedUs) * (double) bytesPerS / 1e6;
         drainedUs = nowUs;
-        while (!waiting.isEmpty() && waiting.element().leftBytes <= sent) {
-            sent -= waiting.element().leftBytes;
-            waiting.remove().leave();
-        }
-        if (!waiting.isEmpty()) {
-            waiting.element().leftBytes -= sent;
-            backlogBytes[waiting.element().level] -= sent;
+        for (int level = LEVELS.length - 1; level >= 0 && sent > 0; level--) {
+            while (!byLevel.get(level).isEmpty() && sent > 0) {
+                Sending oldest = byLevel.get(level).getFirst();
+                double taken = Math.min(sent, oldest.leftBytes);
+                sent -= taken;
+                oldest.leftBytes -= taken;
+                backlogBytes[level] -= taken;
+                if (oldest.leftBytes == 0) {
+                    oldest.leave();
+                }
+            }
         }
     }
 
@@ -107,7 +111,12 @@ final class Sendings {
             sinceUs = nowUs;
         }
 
-        void leave() {
+        @Override
+public int level() {
+return level;
+}
+
+void leave() {
             backlogBytes[level] -= leftBytes;
             leftBytes = 0;
             byLevel.get(level).remove(this);

@@ -153,7 +153,12 @@ return hurried && link.nowUs() >= congestedUntilUs ? roundTrip.promptUs() : roun
         }
     }
 
-    private void onAnswer(AnswerDecoder answer) {
+    /** The box has answered after all. Returns whether its review had not been sent yet. */
+boolean withdraw(Grant grant) {
+return reviews.removeIf(review -> review.grant.equals(grant));
+}
+
+private void onAnswer(AnswerDecoder answer) {
         long now = link.nowUs();
         Open ask = open.stream()
                 .filter(one -> one.number == answer.number())

@@ -188,13 +188,14 @@ public abstract class Download {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && home.link.tuning().hedging();
             Link box = choose(free, nowUs);
-            if (mayTryOrigin(nowUs)
-                    && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
-                    && dialOrigin(free, nowUs)) {
+            // A second place in the origin's queue is no better than the first.
+int unasked = free & ~chunksAtOrigin();
+if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
+                    && dialOrigin(unasked, nowUs)) {
                 if (box != null && pressed) {
                     originRestsUntilUs = nowUs + 1;
                 } else {
-                    free &= ~Chunks.head(free, Chunks.COUNT);
+                    free &= ~Chunks.head(unasked, Chunks.COUNT);
                 }
             } else if (box != null) {
                 int most = Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
@@ -237,15 +238,16 @@ public abstract class Download {
         return originRestsUntilUs;
     }
 
-    public final int rangesAtOrigin() {
-        int count = 0;
-        for (Range range : ranges) {
-            count += range.link == null ? 1 : 0;
-        }
-        return count;
-    }
+    /** Those that an origin has been asked for. */
+public final int chunksAtOrigin() {
+int chunks = 0;
+for (Range range : ranges) {
+chunks |= range.link == null ? range.chunks() : 0;
+}
+return chunks;
+}
 
-    /** Reads its transfers. */
+/** Reads its transfers. */
     final void sample(long nowUs) {
         for (Range range : ranges) {
 range.sample(nowUs);
@@ -318,7 +320,8 @@ box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
         boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
         if (how == Transfer.End.MISSING) {
             // A live segment may be a moment late, or the stream may have ended.
-            originRestsUntilUs = nowUs + Backoff.jittered(100_000, Math.min(2 * originMisses++, 7), home.random());
+            originRestsUntilUs = nowUs + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
+originMisses++;
         } else {
             originRefusals++;
             originRestsUntilUs =

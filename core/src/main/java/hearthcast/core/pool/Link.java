@@ -60,6 +60,7 @@ final class Link {
     private boolean everConnected;
     private boolean proven;
     private boolean reviewed;
+private boolean stalled;
     private int greetings;
     private long greetUs;
     private long greetedUs = Times.LONG_AGO;
@@ -182,7 +183,13 @@ final class Link {
         review(Outcome.CORRUPT);
     }
 
-    void onSilent(long untilUs) {
+    /** @param leased whether it had begun to send, which no queue on the way explains */
+void onSilent(boolean leased, long untilUs) {
+if (leased) {
+review(Outcome.SILENT);
+stalled = true;
+}
+
         restsUntilUs = untilUs;
         bytesPerS *= 0.7;
     }
@@ -313,8 +320,11 @@ final class Link {
         if (!everConnected) {
             home.count(HomeCounter.SOURCES_CONNECTED);
         }
-        connected = true;
-        everConnected = true;
+        if (!connected && reviewed && !stalled && faults == 0) {
+reviewed = !home.asker.withdraw(grant);
+}
+connected = true;
+everConnected = true;
     }
 
     private void review(Outcome outcome) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A home's pass for an origin, and how welcome it has lately been there. */
 public final class Origins {
     /** After a refusal that mattered, the origin is not counted on for this long. */
-    private static final long WARY_US = 15_000_000;
+    private static final long WARY_US = 25_000_000;
 
     /** The origin stands in for boxes only while it has this many times a rung's rate to spare. */
     private static final double SPARE_TIMES = 3;

@@ -234,7 +234,7 @@ Stage stage() {
             int count = 0;
             double bytesPerS = 0;
             for (Link link : links) {
-                if (link.isConnected() && link.faults == 0 && link.lasts(byUs) && (link.stripe & part(part)) != 0) {
+                if (link.isConnected() && (!link.far || search.isHeardAtHome()) && link.faults == 0 && link.lasts(byUs) && (link.stripe & part(part)) != 0) {
                     count++;
                     bytesPerS += link.bytesPerS();
                 }

@@ -26,7 +26,8 @@ public final class Pools {
     private static final long TOGETHER_US = 2_000_000;
 
     private static final long YOUNG_US = 5_000_000;
-    private static final double PLENTIFUL = 0.7;
+    private static final long SHAKEN_US = 30_000_000;
+private static final double PLENTIFUL = 0.7;
 
     public final Line line = new Line();
     public final Origins origins;
@@ -107,9 +108,9 @@ line.onSampled(!forCopy, now);
         return false;
     }
 
-    /** Whether recent first lists had enough boxes. */
-    public boolean isPlentiful() {
-        return plenty > PLENTIFUL;
+    /** Whether recent first lists had enough boxes, and those have not fallen silent together since. */
+public boolean isPlentiful() {
+return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
     }
 
     boolean isScarce() {
@@ -178,7 +179,7 @@ public String describe() {
     /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
     void onSilent(Pool pool, Link box, boolean hadBegun) {
         long now = nowUs();
-        box.onSilent(now + TOGETHER_US / 4);
+        box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
         if (now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
             doubtedUs = now;

@@ -63,6 +63,8 @@ final class Search {
     private boolean crowd;
     private boolean judged;
 private boolean congested;
+private boolean hasMore;
+private boolean heardAtHome;
     private boolean overLimit;
 
     Search(Pools home, Pool pool) {
@@ -85,7 +87,12 @@ private boolean congested;
         return unanswered > 0 && unanswered >= Math.min(asks, 2);
     }
 
-    boolean isOverLimit() {
+    /** Whether a shard of the home's own region has answered. Until then, other regions' boxes are only a stopgap. */
+boolean isHeardAtHome() {
+return heardAtHome;
+}
+
+boolean isOverLimit() {
         return overLimit;
     }
 
@@ -136,7 +143,7 @@ private boolean congested;
                     judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
-        boolean free = asks < (urgent ? FREE_ASKS : isNew() ? 2 : 1);
+        boolean free = asks < (urgent ? FREE_ASKS : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
             againUs = nowUs + (urgent || home.mayAskUs(false) < nowUs - 1_000_000 ? 0 : home.random().nextLong((pool.neededUs() - nowUs) / 2));
@@ -162,7 +169,7 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
     /** Tells the home, once, whether this run was easy to find. */
     private void judge(int lacking, long nowUs) {
         if (!judged && asks > 0) {
-            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH;
+            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
             judged = enough || ((asks >= near || lacking == 0) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
 if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
@@ -207,8 +214,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
         overdueUs = nowUs
-                + home.asker.overdueUs(shards.get(place), asks == 0 && !home.forCopy)
-                + 2 * home.alarm.lateUs(nowUs);
+                + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
         asks++;
         unanswered++;
     }
@@ -234,7 +240,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         home.count(HomeCounter.ASKS_OVERDUE);
 congested = true;
         overdueUs = Times.NEVER;
-        if (unanswered > 1 || !pool.reel.isLive()) {
+        if (unanswered > 1 || !pool.reel.isLive() || crowd) {
             if (unanswered > near || (unanswered > 1 && pool.reel.isLive())) {
 home.asker.suspect(shards.get(place));
             }
@@ -262,6 +268,8 @@ if (K.WHY && home.isScored() && now - undecidedUs > 60_000) { K.count("dec." + a
         AnswerFlagsDecoder flags = answer.flags();
         overLimit = flags.overLimit();
 congested |= flags.congested();
+hasMore |= flags.more();
+heardAtHome |= !home.asker.isAbroad(shard);
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
         unanswered = 0;
@@ -279,7 +287,10 @@ congested |= flags.congested();
             overdueUs = Times.NEVER;
             isShort &= granted == 0;
             pause(granted > 0, home.asker.isAbroad(shard), now);
-            if (!flags.more() || home.forCopy) {
+            if (!heardAtHome && granted > 0) {
+place = 0;
+againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
+} else if (!flags.more() || home.forCopy) {
                 moveOn(Math.max(now, againUs));
             }
         }

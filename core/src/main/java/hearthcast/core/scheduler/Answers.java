@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one answer at a time: signs each grant in it and its pass, and sends each box its notice. */
 final class Answers {
     /** A run's grant has so many leases for each segment left, and a few more, since any may be cut off or shared. */
-    private static final int LEASES_PER_SEGMENT = 3;
+    private static final int LEASES_PER_SEGMENT = 2;
 
     private static final int SPARE_LEASES = 12;
 

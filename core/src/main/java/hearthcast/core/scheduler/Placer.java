@@ -93,8 +93,9 @@ final class Placer {
      */
     void place(Question ask, @Nullable Reel reel, Abroad.@Nullable Link link, int copyStanding) {
         // A household's copies are counted apart from its player.
-        long account = ask.forCopy ? ~ask.home : ask.home;
-        int granted = grantsByHome.count(account, 0, ask.nowUs) / (ask.forCopy ? COPY_TIMES : 1);
+boolean isOwnCopy = ask.forCopy && roster.indexOf(ask.home) >= 0;
+long account = isOwnCopy ? ~ask.home : ask.home;
+        int granted = grantsByHome.count(account, 0, ask.nowUs) / (isOwnCopy ? COPY_TIMES : 1);
         boolean flooding = asksByHome.count(ask.home, 1, ask.nowUs) > MOST_ASKS_PER_S;
         boolean overLimit = flooding || granted >= MOST_GRANTS;
         boolean crowded =
@@ -119,7 +120,7 @@ final class Placer {
                 .young(young)
                 .congested(isCongested());
         boolean passes =
-                reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || roster.indexOf(ask.home) >= 0);
+                reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || isOwnCopy);
         Central.Origin origin = passes ? central.pick(ask) : null;
         answers.reply(
                 ask,

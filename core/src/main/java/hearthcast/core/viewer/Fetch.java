@@ -154,7 +154,7 @@ private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
         boolean live = pool.reel.isLive();
         double needsUs = 1e6 * missingBytes() / Math.max(home.line.bytesPerS(), pool.reel.bytesPerS(rung));
         boolean late = leftUs < needsUs + 6 * home.roundTripUs() + 1_200_000;
-        if (rangesAtOrigin() >= (must ? Reel.STRIPES : 1)
+        if ((!must && chunksAtOrigin() != 0)
                 || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
             return false;
         } else if (boxAtHand) {

@@ -341,9 +341,7 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
         long timeUs = want.dueUs - now;
         Fetch best = want.best;
         if (best == null) {
-            return isBold(want, queuedBytes, timeUs)
-                    ? top
-                    : steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
+            return  steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
         }
         boolean keep = best.isDone()
                 || best.rung == 0
@@ -353,15 +351,6 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
             want.giveUp(best);
         }
         return keep ? best.rung : 0;
-    }
-
-    private static final double BOLD = K.d("bold", 0);
-
-    /** A home that knows nothing yet. */
-    private boolean isBold(Want want, double queuedBytes, long timeUs) {
-        return steering.rate() == 0
-                && want.pool.isNew()
-                && (reel.bytes(top) + queuedBytes) * 1e6 / (double) timeUs < BOLD * 125_000;
     }
 
     /** With nothing else to do, it tries again for the upper rung of a segment that it holds low. */

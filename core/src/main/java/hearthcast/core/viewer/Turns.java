@@ -113,8 +113,7 @@ boolean smallRescue =
                     tickUs,
                     watched
                             ? LEAST_TICK_US
-                            : leftUs < Fetch.URGENT_US
-                                    ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
+                            : leftUs < Fetch.URGENT_US && !fetch.pool.isNew() ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
                                     : CALM_TICK_US);
             reserved |= needsLine(fetch, supplied, now);
         }

@@ -17,6 +17,11 @@ public interface Source {
          * proof, or zeros. A proof still counts after the upload was cut off.
          */
         void end(int provenBytes, long proof);
+
+/** An origin sends the higher first, and otherwise the older. It never changes. */
+default int level() {
+return 0;
+}
     }
 
     /**

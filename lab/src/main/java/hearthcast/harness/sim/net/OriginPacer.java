@@ -4,7 +4,7 @@ import hearthcast.core.origin.EgressLimiter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sends the bytes of one origin process through its limiter, oldest transfer first, and records them. */
+/** Sends the bytes of one origin process through its limiter, highest level and then oldest first, and records them. */
 final class OriginPacer {
     /** Half the time in which the limiter's bucket fills, so that no tokens spill. */
     private static final int TICK_US = 5_000;
@@ -20,11 +20,13 @@ final class OriginPacer {
 
     private static final class Paced {
         final Upload upload;
-        final long mostPerTick;
+        final int level;
+final long mostPerTick;
         long leftBytes;
 
         Paced(Upload upload) {
             this.upload = upload;
+level = upload.level();
             mostPerTick = (long) Math.ceil(upload.contentPerUs(Double.POSITIVE_INFINITY) * TICK_US);
             leftBytes = (long) Math.ceil(SENT_PER_CONTENT_BYTE * (double) upload.bytesToGoal()) + 1;
         }
@@ -37,7 +39,11 @@ final class OriginPacer {
     }
 
     void add(Upload upload) {
-        queue.add(new Paced(upload));
+        int at = queue.size();
+while (at > 0 && queue.get(at - 1).level < upload.level()) {
+at--;
+}
+queue.add(at, new Paced(upload));
         if (!ticking) {
             ticking = true;
             lane.after(0, this::tick);

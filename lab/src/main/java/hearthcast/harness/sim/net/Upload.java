@@ -38,7 +38,11 @@ final class Upload extends Flow<Upload> {
         return stopped;
     }
 
-    boolean truncates() {
+    int level() {
+return slot == null ? 0 : slot.level();
+}
+
+boolean truncates() {
         return truncates;
     }
 
