@@ -6,6 +6,7 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.transfer.Segment;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,7 @@ import java.util.TreeSet;
 final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
     final Set<Long> runs = new TreeSet<>();
-    final Set<Long> put = new HashSet<>();
+    final Set<Long> put = new LinkedHashSet<>();
 
     /** Segment, first chunk and end of each part. */
     final Set<List<Long>> relayed = new HashSet<>();
