@@ -4,7 +4,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** An origin's answer to one request, as its {@link Turns} and the {@link Pacer} see it. Its loop's thread owns it. */
 abstract class Flow {
-    private static final AtomicLong ARRIVALS = new AtomicLong();
+    static final int REFUSAL = Integer.MAX_VALUE;
+
+private static final AtomicLong ARRIVALS = new AtomicLong();
 
     /** Rises with each request, on whichever loop. */
     final long arrival = ARRIVALS.getAndIncrement();
@@ -20,10 +22,10 @@ abstract class Flow {
         this.turns = turns;
     }
 
-    /** Never changes. */
+    /** The higher is sent first. It never changes. */
     abstract int level();
 
-/** How many bytes it could send now. */
+/** What it would cost to send all that is ready now. */
 abstract long readyBytes();
 
     /** Sends the next bytes, at most {@link #readyBytes}. */

@@ -37,7 +37,7 @@ final class Turns {
 
     /** The flow has bytes ready. Offer it again only after {@link Flow#onCaughtUp}. */
     void offer(Flow flow) {
-        if (flow.isRefusal()) {
+        if (flow.level() == Flow.REFUSAL) {
             send(flow, pacer.take(flow, flow.readyBytes()));
             return;
         }

@@ -142,7 +142,7 @@ final class Uploader {
 
             @Override
             int level() {
-return Integer.MAX_VALUE;
+return REFUSAL;
             }
 
             @Override

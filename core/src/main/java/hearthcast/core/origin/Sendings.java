@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SequencedSet;
 
 /**
- * An origin's short queue, in which a higher level cuts off a lower. The transport sends oldest first, so the queue is
+ * An origin's short queue, in which a higher level cuts off a lower. The transport sends in that order, and the queue is
  * reckoned to drain at the origin's rate. This only decides who waits: the cap is kept by the {@link EgressLimiter}.
  */
 final class Sendings {
