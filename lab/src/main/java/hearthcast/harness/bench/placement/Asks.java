@@ -12,6 +12,9 @@ final class Asks {
     /** The product asks for a run this long before it is needed. */
     private static final int AHEAD_US = 12_000_000;
 
+    /** The product has itself counted among a channel's viewers again after this long. */
+    private static final long COUNTED_US = Sizes.GRANT_LIFE_US * 6L / 10;
+
     private static final int PER_STRIPE = 3;
 
     /** So many boxes are asked for by a copy, and so many are what a pool that tops up gets in the simulator. */
@@ -64,6 +67,10 @@ final class Asks {
         boolean live = fleet.library().isLive(viewer.segment);
         int parts = live && !forCopy ? Reel.STRIPES : 1;
         int count = forCopy || viewer.topsUp ? FEW / parts : live ? PER_STRIPE : fleet.mix().list;
+        boolean fresh = !viewer.topsUp
+                && fleet.mix() != Mix.BARE
+                && (!live || !sent.first || wire.nowUs() - viewer.countedUs > COUNTED_US);
+        viewer.countedUs = fresh ? wire.nowUs() : viewer.countedUs;
         wire.outbound
                 .begin(ask)
                 .number(number)
@@ -77,7 +84,7 @@ final class Asks {
                 .clear()
                 .urgent(viewer.urgent)
                 .forCopy(forCopy)
-                .fresh(!viewer.topsUp && fleet.mix() != Mix.BARE)
+                .fresh(fresh)
                 .first(!viewer.topsUp)
                 .crowd(viewer.crowd);
         Line.of(fleet.mix(), viewer.id).write(ask.candidates());

@@ -1,5 +1,6 @@
 package hearthcast.harness.bench.placement;
 
+import hearthcast.core.Times;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.pool.RoundTrip;
 import hearthcast.core.wire.Sizes;
@@ -31,6 +32,9 @@ final class Viewer {
 
     /** The anchor of its channel has sent it to its own shard. */
     boolean crowd;
+
+    /** When it last had itself counted among its channel's viewers. */
+    long countedUs = Times.LONG_AGO;
 
     // The need in hand.
     long dueUs;
