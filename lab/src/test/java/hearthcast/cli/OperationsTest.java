@@ -12,6 +12,7 @@ import hearthcast.cluster.Role;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.media.Signer;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OperationsTest {
     private static final int BOXES = 24;
     private static final int VIEWERS = 8;
+    private static final int SERIAL_RUNS = 6;
     private static final List<String> SMALL_JVM = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx256m");
 
     private record Result(int status, String text) {}
@@ -91,7 +94,7 @@ class OperationsTest {
                     restart(server);
                 }
                 audience.during("a new scheduler");
-                addScheduler(children);
+                addScheduler(children, viewers.getFirst());
                 audience.during("peer upload off");
                 switchPeerUploadOff(audience);
                 audience.during("revocation");
@@ -131,7 +134,7 @@ class OperationsTest {
         }
     }
 
-    private void addScheduler(Children children) throws Exception {
+    private void addScheduler(Children children, ViewerClient viewer) throws Exception {
         int port = ClusterBuilder.freePorts().take(ClusterBuilder.LOOPBACK, 3);
         Files.writeString(
                 cluster.specFile(), "\n[[region.scheduler]]\nport = " + port + "\n", StandardOpenOption.APPEND);
@@ -143,7 +146,14 @@ class OperationsTest {
         assertThat(run("apply"))
                 .contains("Now in the cluster: scheduler-local-2")
                 .doesNotContain("cap");
-        eventually("it grants leases", () -> sum(List.of(added), "scheduler_leases") > 0);
+        // A run is asked for at two of the three shards, and the film is a single run.
+        AtomicInteger runs = new AtomicInteger();
+        eventually("it grants leases", () -> {
+            long segment = SegmentKey.of(1, 0, runs.getAndIncrement() % SERIAL_RUNS * Shelf.RUN);
+            assertThat(viewer.fetch(segment, Duration.ofSeconds(4), false, false).get().content()).isEqualTo(Audience.content(segment));
+            Thread.sleep(1_000);
+            return sum(List.of(added), "scheduler_leases") > 0;
+        });
     }
 
     private void switchPeerUploadOff(Audience audience) throws Exception {
@@ -170,13 +180,20 @@ class OperationsTest {
         Signer signer = Signer.of(cluster.manifestSigningKey());
         try (OriginClient origins = OriginClient.open(cluster);
                 ControlClient control = new ControlClient(cluster)) {
-            origins.put(IntStream.range(0, Audience.SEGMENTS)
-                    .mapToLong(sequence -> SegmentKey.of(0, 0, sequence))
+            List<Title> titles = List.of(title(0, "film", Audience.SEGMENTS, 1), title(1, "serial", SERIAL_RUNS * Shelf.RUN, 0));
+            for (Title title : titles) {
+                origins.put(IntStream.range(0, title.tracks().getFirst().segments())
+                    .mapToLong(sequence -> SegmentKey.of(title.id(), 0, sequence))
                     .mapToObj(segment -> signer.sign(segment, Audience.content(segment)))
                     .toList());
-            Track track = new Track(80, Audience.SEGMENT_BYTES, 4_000, Audience.SEGMENTS, Track.NONE);
-            control.load(List.of(new Title(0, "film", List.of(track), false, 1, 0)));
+            }
+            control.load(titles);
         }
+    }
+
+    private static Title title(int id, String name, int segments, float popularity) {
+        Track track = new Track(80, Audience.SEGMENT_BYTES, 4_000, segments, Track.NONE);
+        return new Title(id, name, List.of(track), false, popularity, 0);
     }
 
     private BoxProcess startBox(int number) throws IOException {

@@ -152,7 +152,8 @@ class MonitoringTest {
     @Test
     @Order(5)
     void theDashboardShowsARefusalAndADeadServer() throws Exception {
-        // The sample itself would play on, from what was read ahead and from runs that outlive their scheduler.
+        // The sample itself would play on, from what was read ahead and from pools that outlive their scheduler.
+        // So does a pass, which is why the origin has to go too.
         demo.succeed("publish", root.resolve("demo/sample/master.m3u8").toString(), "--title", "unwatched");
         assertThat(demo.get(demo.url("unwatched/master.m3u8")).statusCode()).isEqualTo(200);
         try (Tab tab = new Tab(scratch)) {
@@ -162,7 +163,7 @@ class MonitoringTest {
             tab.awaitText("#about-homes", "5 homes, of which 5 answer");
 
             demo.info().processes().stream()
-                    .filter(member -> member.role().equals("scheduler"))
+                    .filter(member -> Set.of("scheduler", "origin").contains(member.role()))
                     .forEach(member ->
                             ProcessHandle.of(member.pid()).orElseThrow().destroyForcibly());
             tab.awaitText("#servers", "scheduler-local-1\\s+down");

@@ -65,8 +65,11 @@ class PilotTest {
         eventually("it plays", () -> get("0.ts").statusCode() == 200);
 
         cluster.stopScheduler();
+        // The home's pass outlives the scheduler.
+        cluster.stopOrigin();
         assertThat(get("30.ts").headers().firstValue("Location")).hasValue(CDN + "30.ts");
 
+        cluster.startOrigin();
         cluster.startScheduler(Wiring.DIRECT);
         eventually(
                 "the scheduler hears what was played while it was down",

@@ -100,8 +100,12 @@ public final class Neighbourhood implements AutoCloseable {
         scheduler.close();
     }
 
-    public void restartOrigin() throws IOException {
+    public void stopOrigin() {
         origin.close();
+    }
+
+    public void restartOrigin() throws IOException {
+        stopOrigin();
         startOrigin();
     }
 
@@ -110,7 +114,7 @@ public final class Neighbourhood implements AutoCloseable {
         resources.close();
     }
 
-    private void startOrigin() throws IOException {
+    public void startOrigin() throws IOException {
         origin = OriginProcess.start(dir(), origin(), dir().dataDir(origin()), OriginProcess.Hooks.NONE);
     }
 }

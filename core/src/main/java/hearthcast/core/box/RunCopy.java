@@ -84,7 +84,7 @@ final class RunCopy extends Copy {
             storedUs = nowUs;
             fedUs = nowUs;
         }
-        pressing |= root || order.pressing() != 0;
+        pressing |= (root && reel.isCheap()) || order.pressing() != 0;
         rungs |= 1 << rung;
         whole = false;
     }

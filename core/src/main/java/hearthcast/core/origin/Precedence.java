@@ -136,7 +136,9 @@ while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COU
         } else if (!first && !(sent == 0 && cutOff)) {
             return awaited ? Level.LOWEST_SEED : Level.IDLE;
         } else if (lowest) {
-            return awaited && first ? Level.FIRST : awaited || pass.isCold() ? Level.FIRST_HERE : Level.LOWEST_SEED;
+            // What nobody awaits yet goes ahead of viewers only if it is cheap.
+            boolean ahead = awaited || (pass.isCold() && reel.isCheap());
+            return awaited && first ? Level.FIRST : ahead ? Level.FIRST_HERE : Level.LOWEST_SEED;
         }
         return claimed == Rank.BACKGROUND ? Level.IDLE : Level.UPPER_SEED;
     }

@@ -48,6 +48,7 @@ private static final int SAFE_HOLDERS = 3;
     private double doublingUs = 1;
     private long loweredUs;
     private double busyShare;
+    private long triedUs = Times.LONG_AGO;
     private double lastBytesPerS = Double.POSITIVE_INFINITY;
     private long pricedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
@@ -82,7 +83,10 @@ private static final int SAFE_HOLDERS = 3;
     }
 
     void onTried(boolean busy) {
-        busyShare += ((busy ? 1 : 0) - busyShare) / TRIES;
+        // Where tries are rare, old ones lapse all the same.
+        double weight = Math.clamp((double) (home.nowUs() - triedUs) / (2 * CALM_US), 1 / TRIES, 1.0 / 4);
+        triedUs = home.nowUs();
+        busyShare += ((busy ? 1 : 0) - busyShare) * weight;
     }
 
     /** The best rung, up to {@code top}, that the home's own line carries. */

@@ -141,6 +141,11 @@ public final class Reel {
         return bytes(rung) * SMALL_RUNG <= bytes(top()) ? -1 : stripe;
     }
 
+    /** Whether its lowest rung costs little beside the title's largest track, as audio does. A lone rung of video does not. */
+    public boolean isCheap() {
+        return title.tracks().stream().anyMatch(other -> bytes(0) * SMALL_RUNG <= other.segmentBytes());
+    }
+
     /** The bit of the cell, on the run's shelf, that holds this rung. */
     public int cell(int rung) {
         return Shelf.cell(title, tracks[rung]);
