@@ -441,6 +441,7 @@ class OriginsTest {
                     .isOne();
 
             eventually("each origin serves it", () -> {
+                cluster.changeViewer();
                 assertThat(cluster.play(key)).isEqualTo(content(1));
                 String cached = "cache/" + SegmentKey.format(key);
                 return Files.exists(cluster.data(0, cached)) && Files.exists(cluster.data(1, cached));

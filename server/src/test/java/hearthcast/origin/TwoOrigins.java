@@ -37,7 +37,9 @@ final class TwoOrigins implements AutoCloseable {
     final Server scheduler;
     private final Resources resources = new Resources();
     private final OriginProcess[] running = new OriginProcess[2];
-    private final ViewerClient viewer;
+    private final Path folder;
+    private ViewerClient viewer;
+    private int viewers;
 
     TwoOrigins(Path folder) throws Exception {
         TestCluster cluster = resources.add(new TestCluster(
@@ -57,7 +59,17 @@ final class TwoOrigins implements AutoCloseable {
             stop(1);
         });
         startBoth();
-        viewer = resources.add(ViewerClient.connect(dir.joinFile(), folder.resolve("viewer"), "north"));
+        this.folder = folder;
+        changeViewer();
+        resources.add(() -> viewer.close());
+    }
+
+    /** A home keeps to one origin for as long as that serves it. */
+    void changeViewer() throws Exception {
+        if (viewer != null) {
+            viewer.close();
+        }
+        viewer = ViewerClient.connect(dir.joinFile(), folder.resolve("viewer-" + viewers++), "north");
     }
 
     static byte[] content(long key) {

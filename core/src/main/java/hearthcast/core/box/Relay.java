@@ -42,6 +42,9 @@ final class Relay extends Copy {
     private int behind;
 
     private int next = -1;
+    /** After so many segments without a viewer, it makes way for those who watch something else. */
+    private static final int DESERTED_PERIODS = (int) K.d("deserted", 3);
+
     private long watchedUs;
 
     Relay(Copier copier, Cache cache, Reel reel, int stripe) {
@@ -140,7 +143,8 @@ final class Relay extends Copy {
                     : (long) (patience * PATIENCE_US) / (lowest ? 2 : 1);
             long sinceUs = Math.max(edge.publishedUs(download.sequence), download.begunUs);
             long dueUs = nowUs + DUE_US + (lowest ? 0 : 1_000) + download.sequence - first;
-            download.plan(lowest ? Rank.RESCUE : Rank.COPY, dueUs, sinceUs + waitUs);
+            boolean deserted = nowUs - watchedUs > DESERTED_PERIODS * Math.max(4_000_000, reel.periodUs());
+            download.plan(deserted ? Rank.BACKGROUND : lowest ? Rank.RESCUE : Rank.COPY, dueUs, sinceUs + waitUs);
         }
         fedUs = coming.isEmpty() ? nowUs : fedUs;
         pool.setStarved(nowUs - fedUs > PATIENCE_US);

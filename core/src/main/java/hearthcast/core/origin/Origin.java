@@ -82,7 +82,7 @@ public final class Origin implements Node, Source {
         return counters;
     }
 
-    /** While this is false, shards are told that it can send nothing, and so send their viewers to other origins. */
+    /** While this is false, shards are told that it can send nothing, and homes that have a pass are sent away too. */
     public void lend(boolean on) {
         lending = on;
     }
@@ -181,7 +181,8 @@ public final class Origin implements Node, Source {
         }
         Reel reel = Reel.of(directory.catalog(), ticket.segment());
         Edge edge = edges.get(SegmentKey.rendition(ticket.segment()));
-        if (reel == null
+        if (!lending
+                || reel == null
                 || (reel.isLive()
                         ? edge != null && ticket.segment() > edge.segment
                         : !reel.spans(SegmentKey.sequence(ticket.segment())))) {

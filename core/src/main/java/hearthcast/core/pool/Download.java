@@ -28,6 +28,9 @@ public abstract class Download {
     /** After so many origins have said so, a segment that no box has does not exist. */
     private static final int MOST_MISSING = 3;
 
+    /** An origin that lacks it is asked again only if no pass for another has come in this time. */
+    private static final long OTHER_PASS_US = 700_000;
+
     public final Pool pool;
     public final int rung;
     public final int sequence;
@@ -47,6 +50,7 @@ public abstract class Download {
     private int misses;
     private int originRefusals;
     private int originMisses;
+    private int missedAt = -1;
     private boolean leased;
     private long uncoveredUs = Times.NEVER;
     private long originRestsUntilUs;
@@ -322,6 +326,11 @@ box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
             // A live segment may be a moment late, or the stream may have ended.
             originRestsUntilUs = nowUs + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
 originMisses++;
+            // Another origin may have it, and a pass for that one has to be asked for.
+            if (!pool.reel.isLive() && home.origins.hasChoice()) {
+                missedAt = Objects.requireNonNull(range.access).place();
+                originRestsUntilUs = nowUs + OTHER_PASS_US;
+            }
         } else {
             originRefusals++;
             originRestsUntilUs =
@@ -407,6 +416,11 @@ originMisses++;
     }
 
     private boolean mayTryOrigin(long nowUs) {
+        Origins.Access access = home.origins.access();
+        if (missedAt >= 0 && access != null && access.place() != missedAt) {
+            missedAt = -1;
+            originRestsUntilUs = nowUs;
+        }
         return nowUs >= originRestsUntilUs
                 && ranges.size() < 2 * MOST_SOURCES
                 && (pool.reel.isLive() || originMisses < MOST_MISSING);

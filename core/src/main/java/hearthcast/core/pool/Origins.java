@@ -99,6 +99,10 @@ public final class Origins {
     /** It is silent, or lacks a segment. Returns whether there is another to ask for. */
     boolean onFailed(Access used) {
 failedPlace = used.place;
+        return hasChoice();
+    }
+
+    boolean hasChoice() {
         return link.directory().topology().origins().size() > 1;
     }
 }
