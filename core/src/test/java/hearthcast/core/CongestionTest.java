@@ -161,7 +161,6 @@ class CongestionTest {
         assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isZero();
     }
 
-    @Disabled("Not met: a box that answers greetings is never blamed")
     @Test
     void sourcesThatFallSilentOnAClearPathAreBlamedAndLowerNothing() {
         play();

@@ -25,7 +25,6 @@ import hearthcast.wire.PermitEncoder;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** What a box lets the holder of a grant do, with or without a scheduler. */
@@ -149,7 +148,6 @@ class GrantsTest {
                         .toList());
     }
 
-    @Disabled("Not met: it is worth nearly four times")
     @Test
     void aGrantIsWorthLessThanThreeTimesItsRun() {
         long mint = holder.grant(SEGMENT).grant.mint();

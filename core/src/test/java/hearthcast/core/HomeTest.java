@@ -158,7 +158,6 @@ class HomeTest {
         }
     }
 
-    @Disabled("Not met: it ticks with no source in sight")
     @Test
     void aLongRequestThatCanOnlyWaitSleeps() {
         Ending ending = new Ending();

@@ -139,7 +139,6 @@ class LiarsTest {
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }
 
-    @Disabled("Not met: any home may claim to copy")
     @Test
     void aHomeThatIsNoBoxGetsNoMoreGrantsByClaimingToCopy() {
         givingGrantsUpWhileUsingThemDoesNotLiftTheLimit(Claim.COPY);
@@ -178,7 +177,6 @@ class LiarsTest {
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }
 
-    @Disabled("Not met: copies have no allowance at an origin")
     @Test
     void oneBoxCannotTakeAllOfTheCapByClaimingToCopy() {
         oneHomeCannotTakeAllOfTheCapWhateverItSaysItWantsItFor(Claim.COPY);

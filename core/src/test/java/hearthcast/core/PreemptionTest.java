@@ -21,10 +21,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who gets a full box's slot, and what becomes of the lease that is cut off. The stage checks promise 3 throughout. */
 class PreemptionTest {
@@ -169,17 +169,16 @@ class PreemptionTest {
         assertThat(liar.bid(granted, LOW, Rank.RESCUE, 0).isLeased()).isTrue();
     }
 
-    @Disabled("Not met: only proven bytes are charged")
-    @Test
-    void withholdingProofsDoesNotRenewAHomesAllowance() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void provingLittleOrNothingDoesNotSpareAHomesAllowance(int provenBytes) {
         stage.lend(1, 1);
         Puppet liar = new Puppet(stage, 50);
         Granted granted = liar.meet(LOW);
-        assertThat(winsOfTwenty(() -> liar.bid(granted, LOW, Rank.RESCUE, 0), 0))
+        assertThat(winsOfTwenty(() -> liar.bid(granted, LOW, Rank.RESCUE, 0), provenBytes))
                 .isBetween(1, 6);
     }
 
-    @Disabled("Not met: the allowance is kept for each grant")
     @Test
     void aNewGrantDoesNotRenewAHomesAllowance() {
         stage.lend(1, 1);

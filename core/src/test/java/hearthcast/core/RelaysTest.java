@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +75,6 @@ class RelaysTest {
                 .hasSizeLessThanOrEqualTo(Reel.STRIPES * crowd.size());
     }
 
-    @Disabled("Not met: every ask that says it is fresh counts as a viewer")
     @Test
     void oneHomeCannotPassForACrowd() {
         publish(1, 1_000);

@@ -86,7 +86,9 @@ class RoutersTest {
                 .isEqualTo(2);
         assertThat(shard.counters().get(ShardCounter.unreachable(Router.RESTRICTED)))
                 .isEqualTo(1);
-        assertThat(shard.counters().get(ShardCounter.SEGMENTS_GRANTED)).isEqualTo(3);
+        assertThat(shard.counters().get(ShardCounter.SEGMENTS_GRANTED))
+                .as("one home's one segment")
+                .isOne();
     }
 
     @Test

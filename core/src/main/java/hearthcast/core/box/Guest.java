@@ -47,7 +47,12 @@ final class Guest {
     private int punches = PUNCHES;
     private long punchUs = Times.NEVER;
     private long sentUs;
-    private long urgentPaidUs = Times.LONG_AGO;
+    private Allowance urgent = new Allowance();
+
+    /** Until when a home's urgent uploads have used up its allowance. */
+    private static final class Allowance {
+        long paidUs = Times.LONG_AGO;
+    }
 
     Guest(HomeLink link, Grant grant, Key key, Reel reel) {
         this.link = link;
@@ -58,6 +63,13 @@ final class Guest {
 
     boolean isForCopy() {
         return Run.isForCopy(grant.mint());
+    }
+
+    /** A new grant does not renew a home's allowance for a ladder. */
+    void shareAllowanceOf(Guest other) {
+        if (other.grant.holder() == grant.holder() && other.isForCopy() == isForCopy() && other.reel.continues(reel)) {
+            urgent = other.urgent;
+        }
     }
 
     /** Whether its address has echoed a token, and so may be sent what it has not asked for. */
@@ -135,16 +147,17 @@ final class Guest {
 
     /** The rank that the box gives a plea for this share of a segment. */
     Rank believe(Rank claimed, int rung, long nowUs) {
-        if (urgentPaidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs()) && !isForCopy()) {
+        if (urgent.paidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs()) && !isForCopy()) {
             return claimed.atMost(Rank.SOON);
         }
         return claimed.atMost(rung == 0 ? Rank.RESCUE : isForCopy() ? Rank.COPY : Rank.NEEDED);
     }
 
-    /** An upload of this rank has sent so much. */
+    /** An upload of this rank was for so much. */
     void charge(Rank rank, int rung, int bytes, long nowUs) {
         if (rank.isAbove(Rank.SOON)) {
-            urgentPaidUs = Math.max(urgentPaidUs, nowUs) + (long) (1e6 * bytes / (URGENT_RATE * reel.bytesPerS(rung)));
+            urgent.paidUs =
+                    Math.max(urgent.paidUs, nowUs) + (long) (1e6 * bytes / (URGENT_RATE * reel.bytesPerS(rung)));
         }
     }
 

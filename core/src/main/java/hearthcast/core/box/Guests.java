@@ -173,6 +173,7 @@ final class Guests {
                         grant.number(),
                         grant.endUs() + link.tuning().maxLeaseUs());
         if (admitted) {
+            open.forEach(guest::shareAllowanceOf);
             open.add(guest);
             link.counters().increment(HomeCounter.RUNS);
         }

@@ -85,9 +85,14 @@ final class Uploads implements Source {
         }
         host.onUsed(guest, rung);
         Lease lease = new Lease(guest, ticket, rung, now, cutOff);
-        if (K.WHY) { K.count("try." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v") + lease.rank.ordinal()); }
-if (!host.isLending() || !makeRoom(lease, now)) {
-if (K.WHY) { K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v") + lease.rank.ordinal()); }
+        if (K.WHY) {
+            K.count("try." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v") + lease.rank.ordinal());
+        }
+        if (!host.isLending() || !makeRoom(lease, now)) {
+            if (K.WHY) {
+                K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v")
+                        + lease.rank.ordinal());
+            }
             return turnAway(HomeCounter.LEASES_OVER_SLOTS);
         }
         slots.take(now);
@@ -122,6 +127,7 @@ if (K.WHY) { K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCo
             }
         }
         if (victim != null && !slots.hasFree(nowUs)) {
+            victim.yielded = victim.ticket.holder() != next.ticket.holder();
             cutOff(victim);
         }
         boolean free = slots.hasFree(nowUs);
@@ -166,6 +172,10 @@ if (K.WHY) { K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCo
         final Rank rank;
         final long dueUs;
         final long expiresUs;
+
+        /** Whether another home took its slot. */
+        boolean yielded;
+
         private long endedUs;
 
         Lease(Guest guest, Ticket ticket, int rung, long nowUs, Runnable cutOff) {
@@ -192,6 +202,9 @@ if (K.WHY) { K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCo
         protected void onEnd() {
             endedUs = link.nowUs();
             link.witness().leaseSpent(ticket);
+            // Not by its proof, which a holder can withhold.
+            guest.charge(
+                    rank, rung, yielded ? 0 : (int) (guest.reel.bytes(rung) * ticket.chunks() / Chunks.COUNT), endedUs);
             leases.remove(this);
             slots.free(endedUs);
         }
@@ -202,7 +215,6 @@ if (K.WHY) { K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCo
                 link.counters().increment(HomeCounter.PROOFS_MISSING);
                 return;
             }
-            guest.charge(rank, rung, provenBytes, endedUs);
             outbox.add(new Receipt(
                     ticket.box(),
                     ticket.term(),

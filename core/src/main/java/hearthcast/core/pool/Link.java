@@ -60,7 +60,7 @@ final class Link {
     private boolean everConnected;
     private boolean proven;
     private boolean reviewed;
-private boolean stalled;
+    private boolean stalled;
     private int greetings;
     private long greetUs;
     private long greetedUs = Times.LONG_AGO;
@@ -184,11 +184,11 @@ private boolean stalled;
     }
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
-void onSilent(boolean leased, long untilUs) {
-if (leased) {
-review(Outcome.SILENT);
-stalled = true;
-}
+    void onSilent(boolean leased, long untilUs) {
+        if (leased) {
+            review(Outcome.SILENT);
+            stalled = true;
+        }
 
         restsUntilUs = untilUs;
         bytesPerS *= 0.7;
@@ -321,10 +321,10 @@ stalled = true;
             home.count(HomeCounter.SOURCES_CONNECTED);
         }
         if (!connected && reviewed && !stalled && faults == 0) {
-reviewed = !home.asker.withdraw(grant);
-}
-connected = true;
-everConnected = true;
+            reviewed = !home.asker.withdraw(grant);
+        }
+        connected = true;
+        everConnected = true;
     }
 
     private void review(Outcome outcome) {

@@ -2,6 +2,7 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.Counters;
 import hearthcast.core.K;
+import hearthcast.core.Scatter;
 import hearthcast.core.auth.Pass;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.RateCounter;
@@ -44,6 +45,7 @@ final class Placer {
     private final Counters<ShardCounter> counters;
     private final RateCounter asksByHome = new RateCounter(1_000_000);
     private final RateCounter grantsByHome = new RateCounter(GRANT_WINDOW_US);
+    private final RateCounter arrivals = new RateCounter(GRANT_WINDOW_US);
     private double ease = 1;
     private double missShare;
     private boolean young;
@@ -93,8 +95,8 @@ final class Placer {
      */
     void place(Question ask, @Nullable Reel reel, Abroad.@Nullable Link link, int copyStanding) {
         // A household's copies are counted apart from its player.
-boolean isOwnCopy = ask.forCopy && roster.indexOf(ask.home) >= 0;
-long account = isOwnCopy ? ~ask.home : ask.home;
+        boolean isOwnCopy = ask.forCopy && roster.indexOf(ask.home) >= 0;
+        long account = isOwnCopy ? ~ask.home : ask.home;
         int granted = grantsByHome.count(account, 0, ask.nowUs) / (isOwnCopy ? COPY_TIMES : 1);
         boolean flooding = asksByHome.count(ask.home, 1, ask.nowUs) > MOST_ASKS_PER_S;
         boolean overLimit = flooding || granted >= MOST_GRANTS;
@@ -125,8 +127,7 @@ long account = isOwnCopy ? ~ask.home : ask.home;
                 .overLimit(overLimit)
                 .young(young)
                 .congested(isCongested());
-        boolean passes =
-                reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || isOwnCopy);
+        boolean passes = reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || isOwnCopy);
         Central.Origin origin = passes ? central.pick(ask) : null;
         if (names && isUnmet(ask) && (origin == null || origin.isFull())) {
             counters.increment(ShardCounter.ASKS_UNMET);
@@ -142,6 +143,8 @@ long account = isOwnCopy ? ~ask.home : ask.home;
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link) {
         boolean isOwnViewer = link == null && !ask.forCopy;
+        // One home must not pass for a crowd.
+        ask.fresh = ask.fresh && !ask.forCopy && arrivals.count(Scatter.mix(ask.home) + reel.key(), 1, ask.nowUs) == 1;
         if (isOwnViewer && ask.lineBytesPerS > 0) {
             roster.onLine(ask.lineBytesPerS);
         }
