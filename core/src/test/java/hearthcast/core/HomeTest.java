@@ -1,5 +1,13 @@
 package hearthcast.core;
 
+import hearthcast.core.Stage.Datagram;
+import hearthcast.wire.EnvelopeEncoder;
+import java.util.stream.IntStream;
+import hearthcast.wire.MessageHeaderEncoder;
+import hearthcast.core.wire.Outbound;
+import hearthcast.wire.SettledDecoder;
+import hearthcast.wire.SubmitEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -74,6 +82,24 @@ class HomeTest {
                 ledger.begin(new RecalledEncoder()).batch(id).term(highest));
         stage.runMs(15_000);
         assertThat(lease().term()).isGreaterThan(highest);
+    }
+
+    @Test
+    void theLongestBatchOfAReleasedBoxIsStillSettled() {
+        stage.ledger();
+        int receipts = 29;
+        UnsafeBuffer datagram = new UnsafeBuffer(new byte[1_400]);
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        SubmitEncoder submit = new SubmitEncoder().wrapAndApplyHeader(datagram, EnvelopeEncoder.BLOCK_LENGTH, header);
+        SubmitEncoder.ReceiptsEncoder group = submit.batch(1).receiptsCount(receipts);
+        IntStream.range(0, receipts).forEach(number -> group.next().term(1).number(number));
+        new EnvelopeEncoder().wrap(datagram, 0).home(Stage.id(1)).sealedBytes(submit.limit());
+        datagram.putLong(submit.limit(), stage.link(1).mac().of(datagram, submit.limit()));
+        assertThat(submit.limit()).isGreaterThan(Outbound.MAX_BYTES);
+
+        stage.deliver(new Datagram(Stage.address(1), Stage.LEDGER, datagram.byteArray()));
+        stage.runMs(1_000);
+        assertThat(stage.sent(SettledDecoder.TEMPLATE_ID).getLast().read(new SettledDecoder()).verdicts().count()).isEqualTo(receipts);
     }
 
     @Test

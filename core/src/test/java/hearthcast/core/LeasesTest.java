@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import hearthcast.core.wire.Sizes;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -202,5 +203,14 @@ class LeasesTest {
         assertThat(2 * stage.sent(WelcomeDecoder.TEMPLATE_ID).getFirst().bytes().length)
                 .isLessThanOrEqualTo(
                         stage.sent(HelloDecoder.TEMPLATE_ID).getFirst().bytes().length);
+    }
+
+    @Test
+    void anAskThatIsPaddedLessGetsAShorterAnswerWhateverItAsksFor() {
+        stage.origin(50_000_000);
+        stage.lend(20, 1);
+        holder.askBytes = Sizes.answerBytes(2);
+        assertThat(holder.list(SEGMENT, _ -> {})).hasSize(2);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID).getLast().bytes()).hasSizeLessThanOrEqualTo(holder.askBytes);
     }
 }

@@ -196,6 +196,8 @@ class LiarsTest {
         stage.runMs(10);
         stage.runMs(5_000);
         assertThat(honestRequest(SEGMENT).played).isEqualTo(SEGMENT);
+        assertThat(stage.leases).anyMatch(lease -> lease.holder() == Stage.id(501));
+        assertThat(liar.list(LIVE + 100, _ -> {})).isNotEmpty();
     }
 
     @Test

@@ -1,5 +1,10 @@
 package hearthcast.core;
 
+import hearthcast.wire.AnswerDecoder;
+import hearthcast.wire.CapacityDecoder;
+import hearthcast.wire.OrderDecoder;
+import hearthcast.wire.PollDecoder;
+import hearthcast.wire.PublishedDecoder;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -206,6 +211,28 @@ class NonsenseTest {
         stage.runMs(4_000);
         assertThat(ending.played).isEqualTo(SEGMENT + 1);
         assertThat(stage.leases.getLast().box()).isEqualTo(Stage.id(1));
+    }
+
+    /** A home can seal what only a server should say, but only in its own name. */
+    @Property(seed = "10", tries = 20)
+    void noCoreHeedsAServersMessageThatAHomeHasSealed(@ForAll long seed) {
+        begin(seed);
+        stage.transport.script = Scripted::flow;
+        Ending.request(stage.viewer(50), LIVE + 5);
+        stage.runMs(4_000);
+        Map<Integer, List<Datagram>> honest = stage.sent.stream()
+                .filter(datagram -> datagram.from() == SHARD_A || datagram.from() == Stage.ORIGIN)
+                .collect(Collectors.groupingBy(Datagram::type, TreeMap::new, Collectors.toList()));
+        assertThat(honest.keySet()).contains(AnswerDecoder.TEMPLATE_ID, NoticeDecoder.TEMPLATE_ID, OrderDecoder.TEMPLATE_ID, PollDecoder.TEMPLATE_ID, CapacityDecoder.TEMPLATE_ID, PublishedDecoder.TEMPLATE_ID);
+        stage.sent.clear();
+        for (int round = 0; round < ROUNDS; round++) {
+            Datagram model = any(any(List.copyOf(honest.values())));
+            UnsafeBuffer bytes = new UnsafeBuffer(model.bytes().clone());
+            bytes.putLong(EnvelopeDecoder.homeEncodingOffset(), round % 2 == 0 ? Stage.id(60) : Inbound.claimedHome(bytes, bytes.capacity()));
+            stage.deliver(new Datagram(model.from(), model.to(), mutateAndSeal(bytes.byteArray(), Stage.KEYS.credentials(Stage.id(60)).key())));
+        }
+        assertThat(stage.sent).allMatch(reply -> Inbound.claimedHome(new UnsafeBuffer(reply.bytes()), reply.bytes().length) == Stage.id(60));
+        assertThat(playedBy(51)).isEqualTo(SEGMENT);
     }
 
     private void babble(Collection<List<Datagram>> byType, BiFunction<Datagram, Integer, byte[]> prepare) {

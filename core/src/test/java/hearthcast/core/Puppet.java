@@ -67,6 +67,7 @@ final class Puppet implements Node {
 
     final List<Granted> grants = new ArrayList<>();
     final HomeLink link;
+    int askBytes = Sizes.answerBytes(Sizes.MAX_GRANTS);
 
     /** From the latest answer that had one. */
     Pass pass;
@@ -101,7 +102,7 @@ final class Puppet implements Node {
         change.accept(ask);
         ask.avoidCount(0);
         ask.reviewsCount(0);
-        link.sendPadded(SHARD_A, ask, Sizes.answerBytes(Sizes.MAX_GRANTS));
+        link.sendPadded(SHARD_A, ask, askBytes);
     }
 
     /** Asks, and waits for the answer's grants. */
