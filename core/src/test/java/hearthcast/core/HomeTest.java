@@ -1,29 +1,29 @@
 package hearthcast.core;
 
-import hearthcast.core.Stage.Datagram;
-import hearthcast.wire.EnvelopeEncoder;
-import java.util.stream.IntStream;
-import hearthcast.wire.MessageHeaderEncoder;
-import hearthcast.core.wire.Outbound;
-import hearthcast.wire.SettledDecoder;
-import hearthcast.wire.SubmitEncoder;
-import org.agrona.concurrent.UnsafeBuffer;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.Stage.Datagram;
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.wire.Outbound;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.AskDecoder;
+import hearthcast.wire.EnvelopeEncoder;
+import hearthcast.wire.MessageHeaderEncoder;
 import hearthcast.wire.RecallDecoder;
 import hearthcast.wire.RecalledEncoder;
+import hearthcast.wire.SettledDecoder;
+import hearthcast.wire.SubmitEncoder;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,7 +99,12 @@ class HomeTest {
 
         stage.deliver(new Datagram(Stage.address(1), Stage.LEDGER, datagram.byteArray()));
         stage.runMs(1_000);
-        assertThat(stage.sent(SettledDecoder.TEMPLATE_ID).getLast().read(new SettledDecoder()).verdicts().count()).isEqualTo(receipts);
+        assertThat(stage.sent(SettledDecoder.TEMPLATE_ID)
+                        .getLast()
+                        .read(new SettledDecoder())
+                        .verdicts()
+                        .count())
+                .isEqualTo(receipts);
     }
 
     @Test

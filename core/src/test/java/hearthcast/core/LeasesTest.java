@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.core.wire.Sizes;
 import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -16,6 +15,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.GreetDecoder;

@@ -1,10 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.CapacityDecoder;
-import hearthcast.wire.OrderDecoder;
-import hearthcast.wire.PollDecoder;
-import hearthcast.wire.PublishedDecoder;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
@@ -29,8 +24,10 @@ import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.Inbound;
 import hearthcast.core.wire.Outbound;
 import hearthcast.core.wire.Sizes;
+import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.BeatDecoder;
+import hearthcast.wire.CapacityDecoder;
 import hearthcast.wire.EnvelopeDecoder;
 import hearthcast.wire.HaveDecoder;
 import hearthcast.wire.HelloDecoder;
@@ -38,7 +35,10 @@ import hearthcast.wire.HelloEncoder;
 import hearthcast.wire.JoinDecoder;
 import hearthcast.wire.JoinEncoder;
 import hearthcast.wire.NoticeDecoder;
+import hearthcast.wire.OrderDecoder;
 import hearthcast.wire.Outcome;
+import hearthcast.wire.PollDecoder;
+import hearthcast.wire.PublishedDecoder;
 import hearthcast.wire.PunchDecoder;
 import hearthcast.wire.ReportDecoder;
 import hearthcast.wire.Router;
@@ -223,15 +223,31 @@ class NonsenseTest {
         Map<Integer, List<Datagram>> honest = stage.sent.stream()
                 .filter(datagram -> datagram.from() == SHARD_A || datagram.from() == Stage.ORIGIN)
                 .collect(Collectors.groupingBy(Datagram::type, TreeMap::new, Collectors.toList()));
-        assertThat(honest.keySet()).contains(AnswerDecoder.TEMPLATE_ID, NoticeDecoder.TEMPLATE_ID, OrderDecoder.TEMPLATE_ID, PollDecoder.TEMPLATE_ID, CapacityDecoder.TEMPLATE_ID, PublishedDecoder.TEMPLATE_ID);
+        assertThat(honest.keySet())
+                .contains(
+                        AnswerDecoder.TEMPLATE_ID,
+                        NoticeDecoder.TEMPLATE_ID,
+                        OrderDecoder.TEMPLATE_ID,
+                        PollDecoder.TEMPLATE_ID,
+                        CapacityDecoder.TEMPLATE_ID,
+                        PublishedDecoder.TEMPLATE_ID);
         stage.sent.clear();
         for (int round = 0; round < ROUNDS; round++) {
             Datagram model = any(any(List.copyOf(honest.values())));
             UnsafeBuffer bytes = new UnsafeBuffer(model.bytes().clone());
-            bytes.putLong(EnvelopeDecoder.homeEncodingOffset(), round % 2 == 0 ? Stage.id(60) : Inbound.claimedHome(bytes, bytes.capacity()));
-            stage.deliver(new Datagram(model.from(), model.to(), mutateAndSeal(bytes.byteArray(), Stage.KEYS.credentials(Stage.id(60)).key())));
+            bytes.putLong(
+                    EnvelopeDecoder.homeEncodingOffset(),
+                    round % 2 == 0 ? Stage.id(60) : Inbound.claimedHome(bytes, bytes.capacity()));
+            stage.deliver(new Datagram(
+                    model.from(),
+                    model.to(),
+                    mutateAndSeal(
+                            bytes.byteArray(),
+                            Stage.KEYS.credentials(Stage.id(60)).key())));
         }
-        assertThat(stage.sent).allMatch(reply -> Inbound.claimedHome(new UnsafeBuffer(reply.bytes()), reply.bytes().length) == Stage.id(60));
+        assertThat(stage.sent)
+                .allMatch(reply ->
+                        Inbound.claimedHome(new UnsafeBuffer(reply.bytes()), reply.bytes().length) == Stage.id(60));
         assertThat(playedBy(51)).isEqualTo(SEGMENT);
     }
 
