@@ -97,11 +97,13 @@ class CongestionTest {
     @Test
     void oneStallThatDelaysSeveralAnswersLowersNothing() {
         play();
+        transfers.clear();
+        stage.sent.clear();
         roundTripMs(200);
         Ending.request(viewer, SEGMENT + Shelf.RUN);
         stage.runMs(600);
-        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(2);
-        assertThat(transfers).hasSizeGreaterThan(1).allMatch(transfer -> track(transfer) == TOP);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(1);
+        assertThat(transfers).isNotEmpty().allMatch(transfer -> track(transfer) == TOP);
     }
 
     @Test

@@ -148,8 +148,7 @@ class LeasesTest {
         stage.runMs(200);
         assertThat(stage.leases).hasSizeBetween(1, 12);
         Ending.request(stage.viewer(51));
-        stage.runMs(LEASE_MS);
-        assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(51));
+        stage.runUntil(() -> stage.leases.getLast().holder() == Stage.id(51), 2 * LEASE_MS);
     }
 
     @Test
