@@ -63,6 +63,9 @@ class PilotTest {
     void playersGoToTheFallbackWithoutASchedulerButNotForTheCap() throws Exception {
         run(0, "set", "--title", "film", "--fallback", CDN);
         eventually("it plays", () -> get("0.ts").statusCode() == 200);
+        eventually(
+                "the scheduler has heard of it, and so will forget it",
+                () -> cluster.status(cluster.scheduler()).sum(Played.BYTES, "central") >= 100_000);
 
         cluster.stopScheduler();
         // The home's pass outlives the scheduler.
