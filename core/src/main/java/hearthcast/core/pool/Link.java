@@ -121,9 +121,13 @@ private boolean stalled;
 
     /** The chunks of this segment that it can be asked for. */
     int offers(int rung, int sequence) {
+        return connected && has(rung, sequence) ? pool.reel.chunks(rung, stripe) : 0;
+    }
+
+    /** By its own word, or until then by the shard's. */
+    boolean has(int rung, int sequence) {
         int place = sequence - first;
-        boolean has = connected && place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
-        return has ? pool.reel.chunks(rung, stripe) : 0;
+        return place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
     }
 
     /** As measured, or else as its like have been. */

@@ -249,6 +249,17 @@ Stage stage() {
         return lacking;
     }
 
+    /** Whether few of a viewer's boxes for a run, connected or not, have the rung that it would like. */
+    boolean lacksBest() {
+        int count = 0;
+        for (Link link : links) {
+            count += link.has(bestRung(), reel.end() - 1) && (link.isConnected() || link.isConnecting()) ? 1 : 0;
+        }
+        return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0 && BEST;
+    }
+
+    private static final boolean BEST = K.on("best");
+
     /** Whether it has so few boxes that the shard should make more. */
     boolean isThin() {
         int covered = ~stripe;

@@ -130,6 +130,8 @@ boolean isOverLimit() {
         long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
         // A copy that has tried the nearest shards makes do, until it starves.
         boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
+        // Boxes with the lowest rung alone make a pool safe, and the other shard may have those with the best.
+        wanting |= asks < near && !congested && pool.lacksBest();
         if (asks > 0
                 && !wanting
                 && !isShort
@@ -170,7 +172,7 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
     private void judge(int lacking, long nowUs) {
         if (!judged && asks > 0) {
             boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
-            judged = enough || ((asks >= near || lacking == 0) && nowUs >= againUs);
+            judged = enough || ((asks >= near || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
 if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
                 home.onFirstList(enough);
@@ -290,7 +292,7 @@ heardAtHome |= !home.asker.isAbroad(shard);
             if (!heardAtHome && granted > 0) {
 place = 0;
 againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
-} else if (!flags.more() || home.forCopy) {
+} else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
                 moveOn(Math.max(now, againUs));
             }
         }
