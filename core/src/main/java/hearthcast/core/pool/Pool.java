@@ -258,6 +258,10 @@ Stage stage() {
         return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0 && BEST;
     }
 
+    boolean borrows() {
+        return links.stream().anyMatch(link -> link.far && link.isConnected());
+    }
+
     private static final boolean BEST = K.on("best");
 
     /** Whether it has so few boxes that the shard should make more. */

@@ -37,6 +37,10 @@ final class Search {
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
+
+    /** A pool that makes do with another region's lowest rung looks at home again this often. */
+    private static final long HOMESICK_US = 15_000_000;
+
     private static final long GAP_US = (long) K.d("gap", 0);
 
     /** A shard counts a viewer again after this long, when it comes back for new grants. */
@@ -132,6 +136,10 @@ boolean isOverLimit() {
         boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
         // Boxes with the lowest rung alone make a pool safe, and the other shard may have those with the best.
         wanting |= asks < near && !congested && pool.lacksBest();
+        if (!wanting && nowUs - askedUs > HOMESICK_US && pool.borrows() && pool.lacksBest()) {
+            wanting = true;
+            place = 0;
+        }
         if (asks > 0
                 && !wanting
                 && !isShort
