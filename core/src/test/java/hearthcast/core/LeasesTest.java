@@ -15,6 +15,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.GreetDecoder;
@@ -202,5 +203,14 @@ class LeasesTest {
         assertThat(2 * stage.sent(WelcomeDecoder.TEMPLATE_ID).getFirst().bytes().length)
                 .isLessThanOrEqualTo(
                         stage.sent(HelloDecoder.TEMPLATE_ID).getFirst().bytes().length);
+    }
+
+    @Test
+    void anAskThatIsPaddedLessGetsAShorterAnswerWhateverItAsksFor() {
+        stage.origin(50_000_000);
+        stage.lend(20, 1);
+        holder.askBytes = Sizes.answerBytes(2);
+        assertThat(holder.list(SEGMENT, _ -> {})).hasSize(2);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID).getLast().bytes()).hasSizeLessThanOrEqualTo(holder.askBytes);
     }
 }
