@@ -37,6 +37,10 @@ final class Search {
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
+
+    /** A pool that makes do with another region's lowest rung looks at home again this often. */
+    private static final long HOMESICK_US = 15_000_000;
+
     private static final long GAP_US = (long) K.d("gap", 0);
 
     /** A shard counts a viewer again after this long, when it comes back for new grants. */
@@ -130,6 +134,12 @@ boolean isOverLimit() {
         long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
         // A copy that has tried the nearest shards makes do, until it starves.
         boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
+        // Boxes with the lowest rung alone make a pool safe, and the other shard may have those with the best.
+        wanting |= asks < near && !congested && pool.lacksBest();
+        if (!wanting && nowUs - askedUs > HOMESICK_US && pool.borrows() && pool.lacksBest()) {
+            wanting = true;
+            place = 0;
+        }
         if (asks > 0
                 && !wanting
                 && !isShort
@@ -170,7 +180,7 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
     private void judge(int lacking, long nowUs) {
         if (!judged && asks > 0) {
             boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
-            judged = enough || ((asks >= near || lacking == 0) && nowUs >= againUs);
+            judged = enough || ((asks >= near || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
 if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
                 home.onFirstList(enough);
@@ -290,7 +300,7 @@ heardAtHome |= !home.asker.isAbroad(shard);
             if (!heardAtHome && granted > 0) {
 place = 0;
 againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
-} else if (!flags.more() || home.forCopy) {
+} else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
                 moveOn(Math.max(now, againUs));
             }
         }
