@@ -7,6 +7,7 @@ import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.transfer.Chunks;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class HedgingTest {

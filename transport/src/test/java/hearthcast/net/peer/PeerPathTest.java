@@ -173,7 +173,7 @@ class PeerPathTest {
         street.run(SECOND);
 
         assertThat(fetch.startedUs).hasSize(1);
-        assertThat(fetch.startedUs.getFirst() / (2 * viewer.oneWayUs)).isEqualTo(roundTrips);
+        assertThat(fetch.startedUs.getFirst() / (2L * viewer.oneWayUs)).isEqualTo(roundTrips);
     }
 
     @ParameterizedTest
