@@ -75,7 +75,11 @@ final class Census {
         return latest.filling;
     }
 
-    double cacheBytes() {
+    void onFill() {
+latest.filling++;
+}
+
+double cacheBytes() {
         return latest.cacheBytes;
     }
 

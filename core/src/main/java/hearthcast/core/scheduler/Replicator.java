@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.K;
+
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.wire.Router;
@@ -64,10 +66,14 @@ final class Replicator {
     /** Above this share of the shard's slots, only starved shelves are copied. */
     private static final double BUSY_LOAD = 0.45;
 
-    /** While anyone watches, only this share of the boxes, or so many, take copies that no viewer is waiting for. */
-    private static final double FILLING = 0.08;
+    /**
+ * While anyone watches, only so many boxes fill at once: the first share for shelves with few copies, and the second for
+ * others or where something must make way. Displacing freely, small caches would only chase each other's gaps.
+ */
+    private static final double FILLING = K.d("filling", 0.04);
 
-    private static final int LEAST_FILLING = 2;
+    private static final double DISPLACING = K.d("displacing", 0.005);
+private static final int LEAST_FILLING = 1;
 
     private record Fill(Member box, int cells) {}
 
@@ -212,7 +218,7 @@ final class Replicator {
         missingByTier[shelf.seedingTier]--;
         shelf.seedingTier = fromOrigin ? tier : Shelf.TIERS;
         missingByTier[shelf.seedingTier]++;
-        if (missing == 0 || fills < 1 || shelf.seeder != null) {
+        if (missing == 0 || fills < 1 || shelf.seeder != null || isFilledEnough(FILLING)) {
             return missing != 0;
         }
         int wanted = Survey.ofTitles(missing) & plan.cells[at];
@@ -259,8 +265,8 @@ final class Replicator {
             boolean isStarved = survey.copies(title) < Math.min(floor, census.boxes());
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
-            boolean mustWait =
-                    !cold && watched && census.filling() >= Math.max(LEAST_FILLING, FILLING * census.boxes());
+            boolean mustWait = isFilledEnough(isFew ? FILLING : DISPLACING);
+boolean mayDisplace = !isFilledEnough(DISPLACING);
             // Each copy needs a source, so their number can only about double at a time.
             if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
                 continue;
@@ -269,9 +275,9 @@ final class Replicator {
             Fill fill = null;
             if (isStarved && survey.holders(title) + filling < floor && (behind == null || filling > 0)) {
                 // A small portion is soon a source itself.
-                fill = recruit(at, title, cells, true, false);
+                fill = recruit(at, title, cells, mayDisplace, false);
             } else if (behind != null) {
-                fill = order(behind, at, title, cells, true, false);
+                fill = order(behind, at, title, cells, mayDisplace, false);
             } else if ((wanted & cells) != 0 && (isFew || (census.load() < BUSY_LOAD && topUps >= 1))) {
                 fill = recruit(at, title, wanted & present, false, false);
                 topUps -= fill == null || isFew ? 0 : 1;
@@ -283,7 +289,11 @@ final class Replicator {
         return pressing;
     }
 
-    private static int filling(Progress shelf, int title) {
+    private boolean isFilledEnough(double share) {
+return !cold && watched && census.filling() >= Math.max(LEAST_FILLING, share * census.boxes());
+}
+
+private static int filling(Progress shelf, int title) {
         int count = 0;
         for (Fill fill : shelf.fills) {
             count += (fill.cells & Shelf.titleCells(title)) == 0 ? 0 : 1;
@@ -325,6 +335,7 @@ final class Replicator {
             return null;
         }
         fills--;
+census.onFill();
         orderedUs = nowUs;
         ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
         orders.fill(box, plan.shelves[at], portion, displace, seed, nowUs);
