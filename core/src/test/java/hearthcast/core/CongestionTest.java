@@ -151,7 +151,7 @@ class CongestionTest {
         assertThat(transfers).hasSizeGreaterThan(2).allMatch(transfer -> track(transfer) == TOP);
     }
 
-    @Disabled("Not met: one late greeting counts against a box")
+    @Disabled("Not met: every source that stalls is blamed")
     @Test
     void sourcesThatFallSilentInCongestionAreNotBlamed() {
         play();

@@ -225,7 +225,7 @@ class HomeTest {
         assertThat(viewer.counters().get(HomeCounter.SOURCES_BROKEN)).isZero();
     }
 
-    @Disabled("Not met: it backs off as for a live segment")
+    @Disabled("Not met: an empty answer is given time to settle")
     @Test
     void aSegmentThatNoOriginHasEndsQuicklyAsUnavailable() {
         stage.shard(SHARD_A);
