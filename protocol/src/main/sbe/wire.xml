@@ -80,6 +80,7 @@
       <choice name="first" description="No shard that the asker would rather ask is answering, so this one should enlist relays.">3</choice>
       <choice name="thin" description="The asker has tried the region's shards, and has too few boxes.">4</choice>
       <choice name="crowd" description="The channel's anchor shard is full.">5</choice>
+      <choice name="upper" description="The asker has enough boxes for the lowest rung, and wants only those with the one that it names.">6</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
       <choice name="more" description="The shard has further boxes to name.">0</choice>

@@ -68,7 +68,7 @@ final class Copying extends Download {
     @Override
     protected void onStuck(long waitedUs, long nowUs) {
         if (rank.isAbove(Rank.SOON) && holders() > 0 && waitedUs > Math.max(PATIENCE_US, (dueUs - nowUs) / 3)) {
-            pool.onShort();
+            pool.onShort(rung);
         }
     }
 }

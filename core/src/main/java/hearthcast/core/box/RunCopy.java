@@ -135,7 +135,7 @@ final class RunCopy extends Copy {
     private boolean plan(long nowUs) {
         Pool pool = pool();
         pool.expect(from, neededUs, Times.NEVER);
-        pool.like(rungs);
+        pool.like(held[0] == all() || store.isShelved(reel.segment(0, first)) || pool.holders(0, from, -1) > 0 ? rungs : 1);
         int count = reel.end() - first;
         int offered = 0;
         int unoffered = 0;

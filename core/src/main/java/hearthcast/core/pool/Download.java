@@ -190,7 +190,7 @@ public abstract class Download {
         int free = uncovered(nowUs);
         while (free != 0 && (ranges.isEmpty() || mayAddSource(nowUs))) {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
-            boolean pressed = isPressed(nowUs) && home.link.tuning().hedging();
+            boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
             // A second place in the origin's queue is no better than the first.
 int unasked = free & ~chunksAtOrigin();
@@ -202,7 +202,7 @@ if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - un
                     free &= ~Chunks.head(unasked, Chunks.COUNT);
                 }
             } else if (box != null) {
-                int most = Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
+                int most = home.jam.isOn(nowUs) && rung == 0 ? Chunks.COUNT : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
                 int taken = dialBox(box, free, most, nowUs);
                 free &= ~taken;
                 Link rival = pressed ? choose(taken, nowUs) : null;
@@ -343,7 +343,7 @@ originMisses++;
             }
         }
         if (!busy && home.origins.onFailed(Objects.requireNonNull(range.access))) {
-            pool.onShort();
+            pool.onShort(rung);
         }
     }
 
@@ -356,7 +356,7 @@ originMisses++;
         } else {
             home.origins.onTrouble();
             if (home.origins.onFailed(Objects.requireNonNull(range.access))) {
-                pool.onShort();
+                pool.onShort(rung);
             }
         }
     }
@@ -380,7 +380,7 @@ originMisses++;
     /** The chunks that are not on their way in good time. A source is never blamed for the home's own line. */
     private int uncovered(long nowUs) {
         long leftUs = dueUs - nowUs;
-        double horizonS = home.link.tuning().hedging() ? horizonS(nowUs) : Double.POSITIVE_INFINITY;
+        double horizonS = hedges(nowUs) ? horizonS(nowUs) : Double.POSITIVE_INFINITY;
         boolean lineIsExcuse = home.line.isKnown() || home.line.seconds(missingBytes()) < 0.5e-6 * (double) leftUs;
         int covered = verified;
         for (Range range : ranges) {
@@ -430,7 +430,7 @@ originMisses++;
         Origins.Access access = home.origins.access();
         if (access == null) {
             if (!pool.isNew()) {
-                pool.onShort();
+                pool.onShort(rung);
             }
             return false;
         }
@@ -455,6 +455,10 @@ originMisses++;
             verified |= Chunks.mask(range.first, range.reached());
             chunkBytes = Math.max(1, range.chunkBytes());
         }
+    }
+
+    private boolean hedges(long nowUs) {
+        return home.link.tuning().hedging() && !home.jam.isOn(nowUs);
     }
 
     private int leftUs(long nowUs) {

@@ -60,6 +60,7 @@ final class Link {
     private boolean everConnected;
     private boolean proven;
     private boolean reviewed;
+    private boolean fellSilent;
     private boolean stalled;
     private int greetings;
     private long greetUs;
@@ -189,13 +190,14 @@ final class Link {
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
     void onSilent(boolean leased, long untilUs) {
-        if (leased) {
-            review(Outcome.SILENT);
+        if (leased && !home.jam.isOn(home.nowUs())) {
+review(Outcome.SILENT);
             stalled = true;
         }
 
         restsUntilUs = untilUs;
         bytesPerS *= 0.7;
+        fellSilent = true;
     }
 
     /** It must answer before it is used again. */
@@ -282,11 +284,16 @@ final class Link {
         heardSerial = have.serial();
         boolean isAnswer = have.stampUs() > echoedUs;
         if (isAnswer) {
+            if (fellSilent) {
+                fellSilent = false;
+                home.jam.onFalseAlarm(now);
+            }
             echoedUs = have.stampUs();
             greetUs = Times.NEVER;
             greetings = 0;
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
+                home.jam.onRoundTrip(now - echoedUs, now);
             }
         }
         way.onHeard(from, isAnswer);
@@ -340,7 +347,7 @@ final class Link {
 
     private void greet() {
         send(pool.stage());
-        long waitUs = home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
+        long waitUs = (home.jam.isOn(sentUs) ? Jam.PATIENCE_US : 0) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
         greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
     }
 

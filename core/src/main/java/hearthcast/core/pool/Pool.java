@@ -90,8 +90,8 @@ private static final double FAR_LEAST_SHARE = 0.15;
     }
 
     /** A download that matters has waited too long for a source. */
-    public void onShort() {
-        if (search.onShort()) {
+    public void onShort(int rung) {
+if (search.onShort(rung)) {
             while (links.size() >= MOST_LINKS && forgetWorst()) {}
             poke();
         }
@@ -244,7 +244,7 @@ Stage stage() {
                     : count >= 3 * ENOUGH
                             || (count >= ENOUGH * (home.isBlind() ? 2 : 1)
                                     && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
-            lacking |= enough ? 0 : part(part) & stripe;
+            lacking |= enough || (home.jam.isOn(nowUs) && count >= Jam.BOXES - 1) ? 0 : part(part) & stripe;
         }
         return lacking;
     }

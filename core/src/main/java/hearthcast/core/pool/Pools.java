@@ -32,6 +32,7 @@ private static final double PLENTIFUL = 0.7;
     public final Line line = new Line();
     public final Origins origins;
     public final Alarm alarm;
+    public final Jam jam;
 
     final HomeLink link;
     final Transport transport;
@@ -56,6 +57,7 @@ private static final double PLENTIFUL = 0.7;
         this.forCopy = ownShard != null;
         this.ownShard = ownShard != null ? ownShard : () -> 0;
         origins = new Origins(link);
+        jam = new Jam(link.env().random());
         alarm = new Alarm(link.env());
     }
 
@@ -181,7 +183,7 @@ public String describe() {
         long now = nowUs();
         box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
-        if (now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
+        if (!jam.isOn(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
             doubtedUs = now;
             origins.onTrouble();
             pools.forEach(each -> each.doubtAll(!hadBegun));

@@ -35,6 +35,7 @@ final class Range implements Transfer.Listener {
     private int end;
     private int bytes;
     private boolean leased;
+    private boolean stalled;
     private boolean measured;
     private long sampledUs;
     private long progressUs;
@@ -81,6 +82,9 @@ final class Range implements Transfer.Listener {
 
     @Override
     public void onEnd(Transfer.End how) {
+        if (link != null) {
+            home.jam.onRangeEnd(stalled, home.nowUs());
+        }
         if (link != null && how == Transfer.End.TURNED_AWAY) {
             home.link.witness().leaseRefused(ticket);
         }
@@ -147,6 +151,8 @@ final class Range implements Transfer.Listener {
         long patienceUs = link == null
                 ? 3 * roundTripUs + ORIGIN_QUEUE_US
                 : leased ? Math.max(SILENCE_US, 2 * roundTripUs) : firstByteUs() + roundTripUs / 2 + SILENCE_US;
+        stalled |= sampledUs - progressUs >= patienceUs;
+        patienceUs = home.jam.isOn(nowUs) ? Math.max(patienceUs, Jam.PATIENCE_US) : patienceUs;
         boolean hedges = home.link.tuning().hedging();
         return sampledUs - progressUs
                 >= (hedges

@@ -62,6 +62,7 @@ final class Search {
     private long grantedUs = Times.LONG_AGO;
     private long againUs;
     private long shortUs = Times.LONG_AGO;
+private long lowShortUs = Times.LONG_AGO;
     private long undecidedUs = Times.NEVER;
     private boolean isShort;
     private boolean crowd;
@@ -101,8 +102,9 @@ boolean isOverLimit() {
     }
 
     /** Returns whether this is news. It is heeded ever less often while it goes on. */
-    boolean onShort() {
-        long now = home.nowUs();
+    boolean onShort(int rung) {
+long now = home.nowUs();
+lowShortUs = rung == 0 ? now : lowShortUs;
         if (now - shortUs <= 500_000L << Math.min(4, shorts)) {
             return false;
         }
@@ -167,6 +169,7 @@ boolean isOverLimit() {
     }
 
     private static final boolean RETRY_HOME = K.on("retryHome");
+private static final boolean UPPER = K.on("upper");
 private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
 
     void abandon() {
@@ -211,7 +214,8 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
                 .fresh(fresh)
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
                 .thin(asks >= near && pool.isThin())
-                .crowd(crowd);
+                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US && UPPER)
+.crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
         if (home.origins.failedPlace() >= 0) {
             avoid.add((long) ~home.origins.failedPlace());
@@ -225,6 +229,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         askedUs = nowUs;
         overdueUs = nowUs
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
+        overdueUs += home.jam.isOn(nowUs) ? Jam.PATIENCE_US : 0;
         asks++;
         unanswered++;
     }
@@ -237,6 +242,8 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
     private int count(boolean lacking) {
         if (pool.reel.isOfKeys()) {
             return 0;
+        } else if (home.jam.isOn(home.nowUs())) {
+            return Jam.BOXES;
         } else if (home.forCopy) {
             return FOR_COPY;
         } else if (pool.reel.isLive()) {

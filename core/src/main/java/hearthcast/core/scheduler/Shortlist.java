@@ -129,8 +129,7 @@ final class Shortlist {
                 holders += score > 0 ? 1 : 0;
                 lowBytesPerS += score;
                 wishedBytesPerS += hasWished ? score : 0;
-                samples -=
-                        offer(Holders.box(entry), hasWished ? 0 : LOWER_RUNGS, hasWished ? rung + 1 : 1, -1, shelf.size)
+                samples -= (hasWished || !ask.upper) && offer(Holders.box(entry), hasWished ? 0 : LOWER_RUNGS, hasWished ? rung + 1 : 1, -1, shelf.size)
                                 ? 1
                                 : 0;
             }
@@ -149,7 +148,7 @@ final class Shortlist {
         for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
             Carried copy = copies.get(at);
             at = at + 1 == copies.size() ? 0 : at + 1;
-            samples -= !copy.gone && offer(copy.box.index, bonus(copy, rung), 0, copy.stripe, copies.size())
+            samples -= !copy.gone && (copy.rung >= rung || !ask.upper) && offer(copy.box.index, bonus(copy, rung), 0, copy.stripe, copies.size())
                     ? 1
                     : 0;
         }

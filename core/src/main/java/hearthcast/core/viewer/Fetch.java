@@ -174,7 +174,7 @@ private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
         // A live segment that no relay has yet is no reason to look for more of them.
         boolean matters = !pool.reel.isLive() || holders() > 0 || (must && isUrgent(nowUs));
         if (matters && leftUs < 2 * URGENT_US && waitedUs > Math.max(200_000, leftUs / (must ? 8 : 3))) {
-            pool.onShort();
+            pool.onShort(rung);
         }
     }
 

@@ -91,6 +91,9 @@ private static final int SAFE_HOLDERS = 3;
 
     /** The best rung, up to {@code top}, that the home's own line carries. */
     int carried(Reel reel, int top) {
+        if (home.jam.isOn(home.nowUs())) {
+            return 0;
+        }
         int rung = top;
         while (rung > 0 && home.line.isKnown() && reel.bytesPerS(rung) > CARRIES * home.line.bytesPerS() && MIDDLE) {
             rung--;

@@ -121,6 +121,10 @@ String why = "";
 
     /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
     void insure(Fetch upper, boolean readsAhead, long nowUs) {
+        if (home.jam.isOn(nowUs)) {
+            take(0).requested = requester != null;
+            return;
+        }
         long reserveUs = reserveUs();
         long leftUs = dueUs - nowUs;
         long etaUs = upper.etaUs(nowUs);

@@ -1,0 +1,72 @@
+package hearthcast.core.pool;
+
+import hearthcast.core.Backoff;
+import hearthcast.core.K;
+import hearthcast.core.Times;
+import java.util.random.RandomGenerator;
+
+/**
+ * Whether the way to all boxes is overloaded. Moving a range assumes that the next source will do better. Behind a shared
+ * queue it will not, and each move adds to the queue, so the home then waits for its sources, and takes the lowest rung.
+ *
+ * <p>The sign is that boxes which fell silent turn out to be there, one after another. Boxes that have left answer nothing,
+ * and full ones say so at once; both need every hedge.
+ */
+public final class Jam {
+    /** How long a source may be silent in a jam. */
+    static final long PATIENCE_US = (long) K.d("jamPatience", 4_000_000);
+
+    /** A pool in a jam makes do with so many, since each costs greetings. */
+    static final int BOXES = (int) K.d("jamBoxes", 2);
+
+    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 3);
+
+    private static final int SLOW_TRIPS = (int) K.d("jamTrips", 4);
+    private static final long QUEUE_US = (long) K.d("jamQueue", 210_000);
+
+    /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */
+    private static final long HOLD_US = (long) K.d("jamHold", 16_000_000);
+
+    private final RandomGenerator random;
+    private int falseAlarms;
+    private int slowTrips;
+    private long leastUs = Times.NEVER;
+    private long untilUs = Times.LONG_AGO;
+
+    Jam(RandomGenerator random) {
+        this.random = random;
+    }
+
+    public boolean isOn(long nowUs) {
+        return nowUs < untilUs;
+    }
+
+    /** A box whose range was given up as silent has answered a greeting. */
+    void onFalseAlarm(long nowUs) {
+        if (++falseAlarms >= FALSE_ALARMS && !isOn(nowUs)) {
+            hold(nowUs);
+        }
+    }
+
+    /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
+    void onRoundTrip(long tookUs, long nowUs) {
+        leastUs = Math.min(leastUs, tookUs);
+        slowTrips = tookUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
+        if (slowTrips >= SLOW_TRIPS) {
+            hold(nowUs);
+        }
+    }
+
+    /** @param stalled whether it would have been given up as silent, but for the jam */
+    void onRangeEnd(boolean stalled, long nowUs) {
+        if (!stalled) {
+            falseAlarms = 0;
+        } else if (isOn(nowUs)) {
+            hold(nowUs);
+        }
+    }
+
+    private void hold(long nowUs) {
+        untilUs = Math.max(untilUs, nowUs + Backoff.spread(HOLD_US, random));
+    }
+}
