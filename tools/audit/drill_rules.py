@@ -4,9 +4,10 @@ import json
 import tomllib
 from collections import Counter, defaultdict
 
-KINDS = "clocks boxes slots manifest faults asks ends leases spent receipts ledger egress".split()
-NUMBERS = {"error_us", "at_us", "from_us", "until_us", "deadline_us", "slots", "bytes", "receipts", "event"}
+KINDS = "clocks boxes slots manifest faults asks ends leases spent carried receipts ledger egress measures".split()
+NUMBERS = {"error_us", "at_us", "from_us", "until_us", "deadline_us", "slots", "bytes", "receipts", "event", "amount"}
 SECOND = 1_000_000
+LEAST_PAID = 0.9  # A proof can be lost, or find its box gone or frozen.
 
 
 def load(folder, scenario):
@@ -78,6 +79,16 @@ def slots(r):
                 yield f"box {box} has {held} leases on {allowed} slots at {at} us"
 
 
+def uploads(r):
+    """A box's own word ends a lease early, so this also takes the harness's count of uploads that moved with no slot free."""
+    for row in r["measures"]:
+        if row["measure"] == "uploads_over_slots" and row["amount"]:
+            yield f"{row['amount']} uploads began without a free slot in second {row['second']}"
+    for lease, rows in group(r["spent"], "lease").items():
+        if len(rows) > 1:
+            yield f"lease {lease} was taken up {len(rows)} times"
+
+
 def credit(r):
     leases, ledger = group(r["leases"], "lease"), group(r["ledger"], "box")
     largest = max(r["scenario"]["catalog"]["ladder_kbps"]) * r["scenario"]["catalog"]["segment_s"] * 125
@@ -99,6 +110,35 @@ def credit(r):
         balances = [(row["receipts"], row["bytes"]) for row in ledger[box]] or [(0, 0)]
         if len(balances) > 1 or balances[0] not in possible:
             yield f"box {box} has {balances}; acknowledged {min(possible)}, unanswered or expired {len(doubtful[box])}"
+
+
+def proofs(r):
+    """Each lease that its holder proved, and whether the box had cut it off by then."""
+    spent = {row["lease"]: row["at_us"] for row in r["spent"]}
+    for row in r["carried"]:
+        if row["count"] == "proven" and row["bytes"]:
+            yield row, spent.get(row["lease"], row["at_us"]) < row["at_us"]
+
+
+def paid_shares(r):
+    """How many proofs became credit, of how many: for leases that were cut off (True), and for the others."""
+    acked, shares = {row["lease"] for row in r["receipts"] if row["state"] == "acked"}, {True: [0, 0], False: [0, 0]}
+    for proof, cut_off in proofs(r):
+        shares[cut_off][0] += proof["lease"] in acked
+        shares[cut_off][1] += 1
+    return shares
+
+
+def paid_for_verified(r):
+    """A receipt is for just what its holder proved, which is no more than reached it unspoiled. Being cut off forfeits none of it."""
+    carried = group(r["carried"], "lease")
+    for lease, rows in group(r["receipts"], "lease").items():
+        size, counts = rows[0]["bytes"], group(carried[lease], "count")
+        if [row["bytes"] for row in counts["proven"]] != [size] or any(size > row["bytes"] for row in carried[lease]):
+            yield f"receipt {lease} is for {size} bytes; its lease had {[(row['count'], row['bytes']) for row in carried[lease]]}"
+    paid, proven = paid_shares(r)[True]
+    if not paid or paid < LEAST_PAID * proven:
+        yield f"{paid} of {proven} proofs for leases that were cut off were paid"
 
 
 def busiest_second(r):
@@ -163,6 +203,7 @@ def report(r):
 
 def summary(r):
     counts = {kind: len(r[kind]) for kind in ("asks", "leases")} | Counter(row["state"] for row in r["receipts"])
+    counts |= {"paid_of_cut_off": paid_shares(r)[True], "paid_of_others": paid_shares(r)[False]}
     return counts | {name: round(value, 3) for name, value in figures(r).items()}
 
 
@@ -182,6 +223,16 @@ def shift_credit(r, sign):
     receipt = next(row for row in r["receipts"] if row["box"] not in doubtful)
     balance = first(r["ledger"], box=receipt["box"])
     balance.update(receipts=balance["receipts"] + sign, bytes=balance["bytes"] + sign * receipt["bytes"])
+
+
+def carry_less(r, count):
+    receipt = r["receipts"][0]
+    r["carried"].append({"lease": receipt["lease"], "count": count, "bytes": receipt["bytes"] - 1, "at_us": 0})
+
+
+def forfeit(r):
+    cut = {proof["lease"] for proof, cut_off in proofs(r) if cut_off}
+    r["receipts"] = [row for row in r["receipts"] if row["lease"] not in cut]
 
 
 def skip_ask(r):
@@ -204,6 +255,16 @@ RULES = {
         lambda r: played(r).update(outcome="refused"),
     ],
     slots: [overbook],
+    uploads: [
+        lambda r: r["measures"].append({"measure": "uploads_over_slots", "second": "1", "amount": 1}),
+        lambda r: r["spent"].append(r["spent"][0]),
+    ],
+    paid_for_verified: [
+        lambda r: r["receipts"][0].update(bytes=r["receipts"][0]["bytes"] - 1),
+        lambda r: carry_less(r, "received"),
+        lambda r: carry_less(r, "sound"),
+        forfeit,
+    ],
     credit: [lambda r: shift_credit(r, 1), lambda r: shift_credit(r, -1)],
     cap: [straddle],
     complete: [skip_ask, lambda r: r["faults"].clear()],

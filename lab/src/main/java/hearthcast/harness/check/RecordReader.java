@@ -99,7 +99,7 @@ final class RecordReader {
             case RECEIPTS, LEDGER -> List.of(Promise.CREDIT);
             case EGRESS -> List.of(Promise.CAP);
             case WRITERS -> List.of(Promise.values());
-            case HOMES, FAULTS, SPENT, MEASURES, TIMINGS, NOTES -> List.of();
+            case HOMES, FAULTS, SPENT, CARRIED, MEASURES, TIMINGS, NOTES -> List.of();
         };
     }
 
@@ -128,7 +128,7 @@ final class RecordReader {
                 case CLOCKS -> this::clock;
                 case BOXES -> this::box;
                 case SLOTS -> row -> evidence.slots(listedBox(row, 0, Promise.SLOTS), time(row, 1), amount(row, 2));
-                case HOMES -> _ -> {};
+                case HOMES, CARRIED -> _ -> {};
                 case MANIFEST -> this::manifest;
                 case FAULTS -> this::fault;
                 case ASKS -> this::ask;

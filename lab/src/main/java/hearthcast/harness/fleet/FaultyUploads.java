@@ -3,11 +3,13 @@ package hearthcast.harness.fleet;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
+import hearthcast.harness.record.Carried;
 import hearthcast.harness.world.UploadFault;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
 import java.io.Reader;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ final class FaultyUploads implements Source, SegmentStore {
     /** That of the last ticket shown, which is the one whose reader is asked for next. */
     private UploadFault fault = UploadFault.NONE;
 
+    private @Nullable Ticket shown;
+
     /** @param store must read a whole range at once */
     FaultyUploads(Session session, SegmentStore store) {
         this.session = session;
@@ -27,14 +31,14 @@ final class FaultyUploads implements Source, SegmentStore {
 
     @Override
     public @Nullable Secret secret(Ticket presented) {
-        fault = faultOf(presented);
+        show(presented);
         return session.core().secret(presented);
     }
 
     /** A stalled upload stays silent even when it is cut off. */
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        fault = faultOf(ticket);
+        show(ticket);
         Upload upload = session.core()
                 .open(ticket, first, end, fault.kind() == UploadFault.Kind.STALL ? session.silently(cutOff) : cutOff);
         return upload == null ? null : (bytes, proof) -> session.whenRunning(() -> upload.end(bytes, proof));
@@ -51,14 +55,16 @@ final class FaultyUploads implements Source, SegmentStore {
         return fault.kind() == UploadFault.Kind.NONE ? real : new Faulty(real, first, fault);
     }
 
-    private UploadFault faultOf(Ticket ticket) {
-        return session.lane().world().uploadFault(session.home(), ticket.mint() + ticket.number());
+    private void show(Ticket ticket) {
+        shown = ticket;
+        fault = session.lane().world().uploadFault(session.home(), ticket.mint() + ticket.number());
     }
 
     private final class Faulty implements Reader {
         private final Reader real;
         private final int first;
         private final UploadFault fault;
+        private final Ticket ticket = Objects.requireNonNull(shown);
         private volatile int goodBytes = -1;
 
         Faulty(Reader real, int first, UploadFault fault) {
@@ -78,6 +84,7 @@ final class FaultyUploads implements Source, SegmentStore {
 
         private Stretch spoil(Stretch whole) {
             goodBytes = (int) (fault.point() * whole.length());
+            session.lane().loop().execute(() -> session.lane().carried(ticket, Carried.SOUND, goodBytes));
             if (fault.kind() != UploadFault.Kind.CORRUPT) {
                 return new Stretch(
                         whole.manifest(), whole.segmentBytes(), first, whole.bytes(), whole.offset(), goodBytes);

@@ -11,6 +11,8 @@ import hearthcast.core.catalog.Topology;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transport;
 import hearthcast.core.wire.Inbound;
+import hearthcast.core.auth.Ticket;
+import hearthcast.harness.record.Carried;
 import hearthcast.harness.record.CsvRecorder;
 import hearthcast.harness.record.LeaseLog;
 import hearthcast.harness.record.Measure;
@@ -231,6 +233,10 @@ final class Lane implements ViewerDriver.Stage {
 
     DatagramPaths paths() {
         return fleet.paths();
+    }
+
+    void carried(Ticket ticket, Carried count, long bytes) {
+        recorder.carried(ticket.box(), ticket.term(), ticket.number(), count, bytes, nowUs());
     }
 
     Recorder recorder() {

@@ -1,6 +1,7 @@
 package hearthcast.harness.fleet;
 
 import hearthcast.core.auth.Ticket;
+import hearthcast.harness.record.Carried;
 import hearthcast.harness.record.Measure;
 import hearthcast.harness.world.World;
 import hearthcast.media.Dialer;
@@ -24,6 +25,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     private final Session session;
     private final Lane lane;
     private final long address;
+    private final Ticket ticket;
     private final boolean crossesRegions;
     private final boolean isCentral;
     private final int rttUs;
@@ -40,6 +42,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         this.session = session;
         this.lane = session.lane();
         this.address = address;
+        this.ticket = ticket;
         this.receiver = receiver;
         World world = lane.world();
         rebindsBefore = session.rebinds();
@@ -102,6 +105,10 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
             return;
         }
         closed = true;
+        if (!isCentral && (receivedBytes > 0 || provenBytes > 0)) {
+            lane.carried(ticket, Carried.RECEIVED, Math.max(0, receivedBytes - Manifest.BYTES));
+            lane.carried(ticket, Carried.PROVEN, provenBytes);
+        }
         if (crossesRegions && receivedBytes > Manifest.BYTES) {
             lane.count(Measure.CROSS_REGION_BYTES, session.region(), receivedBytes - Manifest.BYTES);
         }

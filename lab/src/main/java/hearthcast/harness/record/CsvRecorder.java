@@ -166,6 +166,14 @@ public final class CsvRecorder implements Recorder {
     }
 
     @Override
+    public void carried(long box, long term, int number, Carried count, long bytes, long atUs) {
+        if (run.samples(box)) {
+            RowWriter row = row(Kind.CARRIED).lease(box, term, number).word(count);
+            row.number(bytes * run.shrink()).number(atUs).end();
+        }
+    }
+
+    @Override
     public void receipt(long box, long term, int number, long bytes, ReceiptState state, long atUs) {
         if (run.samples(box)) {
             RowWriter row = row(Kind.RECEIPTS).lease(box, term, number).number(box);

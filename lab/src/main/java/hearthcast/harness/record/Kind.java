@@ -18,6 +18,8 @@ public enum Kind {
     ENDS("request,at_us,outcome,kbps,sha256,reason"),
     LEASES("lease,box,holder,from_us,until_us"),
     SPENT("lease,at_us"),
+    /** Optional: a drill's {@link Carried} counts. */
+    CARRIED("lease,count,bytes,at_us"),
     RECEIPTS("lease,box,bytes,state,at_us"),
     LEDGER("box,receipts,bytes"),
     EGRESS("at_us,bytes"),

@@ -38,6 +38,9 @@ public interface Recorder extends AutoCloseable {
     /** The box ended this lease's upload and will honour the lease no more. */
     void spent(long box, long term, int number, long atUs);
 
+    /** Only files keep this, for checks from outside. */
+    default void carried(long box, long term, int number, Carried count, long bytes, long atUs) {}
+
     void receipt(long box, long term, int number, long bytes, ReceiptState state, long atUs);
 
     /** A box's final balance. */
