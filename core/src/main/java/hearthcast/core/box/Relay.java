@@ -43,7 +43,7 @@ final class Relay extends Copy {
 
     private int next = -1;
     /** After so many segments without a viewer, it makes way for those who watch something else. */
-    private static final int DESERTED_PERIODS = (int) K.d("deserted", 3);
+    private static final int DESERTED_PERIODS = (int) K.d("deserted", 2);
 
     private long watchedUs;
 
