@@ -44,6 +44,7 @@ private static final double PLENTIFUL = 0.7;
     private long asksPaidUs = Times.LONG_AGO;
     private long silentUs = Times.LONG_AGO;
     private long doubtedUs = Times.LONG_AGO;
+    private long thinUs = Times.LONG_AGO;
     private long youngUs = Times.LONG_AGO;
     private double plenty = PLENTIFUL;
     private boolean blind;
@@ -173,7 +174,10 @@ public String describe() {
     }
 
     void onFirstList(boolean enough) {
+        // Lists are rare, so an outage must not be remembered for several of them.
+        plenty = nowUs() - thinUs > SHAKEN_US ? Math.max(plenty, PLENTIFUL) : plenty;
         plenty = enough ? (1 + plenty) / 2 : plenty / 4;
+        thinUs = enough ? thinUs : nowUs();
     }
 
     /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
