@@ -12,9 +12,9 @@ public final class K {
     private static final java.util.Map<String, Integer> COUNTS = new java.util.TreeMap<>();
     public static final boolean WHY = d("why", 0) > 0;
 
-    static {
+    public static synchronized void printCounts() {
         if (WHY) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> System.out.println("WHY " + COUNTS)));
+            System.out.println("WHY " + COUNTS);
         }
     }
 
