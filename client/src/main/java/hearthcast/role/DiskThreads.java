@@ -1,11 +1,12 @@
 package hearthcast.role;
 
-import hearthcast.media.SegmentStore;
+import hearthcast.media.Backlog;
 import hearthcast.net.Loop;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,23 @@ import org.jspecify.annotations.Nullable;
 public final class DiskThreads implements AutoCloseable {
     private static final int CLOSE_PATIENCE_S = 5;
 
-    private record Queued(Runnable task, long sinceUs) implements Runnable {
+    private final class Queued implements Runnable {
+        private final Runnable task;
+        private final long sinceUs = Loop.nowUs();
+
+        Queued(Runnable task) {
+            this.task = task;
+        }
+
         @Override
         public void run() {
+            long startUs = Loop.nowUs();
             task.run();
+            eachUs.updateAndGet(us -> Backlog.usualUs(us, (double) (Loop.nowUs() - startUs) / pool.getCorePoolSize()));
         }
     }
 
+    private final AtomicReference<Double> eachUs = new AtomicReference<>(0.0);
     private final ThreadPoolExecutor pool;
 
     public DiskThreads(String name, int threads, int maxQueued) {
@@ -40,7 +51,7 @@ public final class DiskThreads implements AutoCloseable {
     /** False if the queue is full or closed. */
     public boolean offer(Runnable task) {
         try {
-            pool.execute(new Queued(task, Loop.nowUs()));
+            pool.execute(new Queued(task));
             return true;
         } catch (RejectedExecutionException full) {
             return false;
@@ -54,10 +65,10 @@ public final class DiskThreads implements AutoCloseable {
         }
     }
 
-    public SegmentStore.Backlog backlog() {
+    public Backlog backlog() {
         return pool.getQueue().peek() instanceof Queued oldest
-                ? new SegmentStore.Backlog(pool.getQueue().size(), Loop.nowUs() - oldest.sinceUs)
-                : SegmentStore.Backlog.NONE;
+                ? new Backlog(pool.getQueue().size(), Loop.nowUs() - oldest.sinceUs, eachUs.get())
+                : Backlog.NONE;
     }
 
     /** Finishes what is queued. */

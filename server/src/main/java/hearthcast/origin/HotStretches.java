@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
+import hearthcast.media.Backlog;
 import hearthcast.media.Manifest;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;

@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.cluster.Server;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Segment;
+import hearthcast.media.Backlog;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Stretch;
 import hearthcast.media.Verifier;

@@ -20,11 +20,7 @@ public interface SegmentStore {
         default void release(Stretch stretch) {}
     }
 
-    /** Reads that have not begun, and how long the oldest has waited. */
-    record Backlog(int waiting, long waitedUs) {
-        public static final Backlog NONE = new Backlog(0, 0);
-    }
-
+    /** Reads that have not begun. */
     default Backlog backlog() {
         return Backlog.NONE;
     }

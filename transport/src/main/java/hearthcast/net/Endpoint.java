@@ -16,6 +16,7 @@ public final class Endpoint implements AutoCloseable {
     private static final int FREE_PORT_ATTEMPTS = 50;
 
     private static final int BACKLOG = 4_096;
+    private static final int ACCEPTS_PER_TURN = 64;
     private static final long ACCEPT_AGAIN_US = 100_000;
 
     /** Where the kernel cannot be asked what is unsent, a small buffer bounds it. */
@@ -30,13 +31,13 @@ public final class Endpoint implements AutoCloseable {
         this.loop = loop;
         this.socket = socket;
         listener = loop.newListener();
-        // A loop that is running late must take its whole backlog in a turn, or it falls further behind.
+        // A loop that is running late must take many in a turn, or it falls further behind, and yet get to its timers.
         // Netty's epoll guesses from the last descriptor's number that no more are waiting, and takes one.
         listener.config()
                 .setBacklog(BACKLOG)
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
-                        .maxMessagesPerRead(BACKLOG));
+                        .maxMessagesPerRead(ACCEPTS_PER_TURN));
         listener.pipeline().addLast(new Acceptor());
         loop.netty().register(listener).syncUninterruptibly();
         ChannelFuture bound = listener.bind(Addresses.toSocket(address())).awaitUninterruptibly();

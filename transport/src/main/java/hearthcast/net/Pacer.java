@@ -23,6 +23,7 @@ public final class Pacer {
     private long heldBytes;
     private int holders;
     private boolean ticking;
+    private long servedUs;
     private long paidBytes;
 
     /** How long the cap would have taken for all that was paid. Waiting that long is no fault of the machine's. */
@@ -58,6 +59,10 @@ public final class Pacer {
     synchronized int take(Flow flow, long wantedBytes) {
         flow.wantedBytes = wantedBytes;
         long nowUs = Loop.nowUs();
+        if (nowUs - servedUs > 2 * TICK_US) {
+            // The clock's thread may be waiting for a core, while the limiter spills what nobody takes.
+            serveWaiting(nowUs);
+        }
         int piece = waiting.wouldBeFirst(flow) ? pay(flow, nowUs) : 0;
         if (piece == 0) {
             waiting.add(flow, nowUs - (long) paidUs);
@@ -104,7 +109,13 @@ public final class Pacer {
     }
 
     private synchronized void tick() {
-        long nowUs = Loop.nowUs();
+        serveWaiting(Loop.nowUs());
+        ticking = false;
+        planTick();
+    }
+
+    private void serveWaiting(long nowUs) {
+        servedUs = nowUs;
         while (!waiting.isEmpty()) {
             Flow flow = waiting.first();
             int piece = pay(flow, nowUs);
@@ -114,8 +125,6 @@ public final class Pacer {
             waiting.remove(flow);
             flow.turns.onPaid(flow, piece);
         }
-        lateUs = waiting.lateUs(nowUs - (long) paidUs);
-        ticking = false;
-        planTick();
+        lateUs = waiting.lateUs(nowUs - (long) paidUs, 0);
     }
 }

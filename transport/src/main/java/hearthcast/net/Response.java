@@ -24,6 +24,7 @@ final class Response extends Flow implements UploadBytes.Listener {
     private final SourceEnd keys;
     private final int headDivisor;
     private final ArrayDeque<Slice> batch = new ArrayDeque<>();
+    private final CutOff cutOff = new CutOff();
     private Source.@Nullable Upload upload;
     private @Nullable UploadBytes bytes;
     private long readyBytes;
@@ -44,7 +45,8 @@ final class Response extends Flow implements UploadBytes.Listener {
 
     void start(Source source, SegmentStore store) {
         SourceEnd.Ask ask = keys.ask();
-        upload = source.open(ask.ticket(), ask.first(), ask.end(), () -> turns.loop.execute(this::onCutOff));
+        cutOff.response = this;
+        upload = source.open(ask.ticket(), ask.first(), ask.end(), cutOff);
         if (upload == null) {
             onMissing();
         } else {
@@ -182,13 +184,25 @@ final class Response extends Flow implements UploadBytes.Listener {
     private void end() {
         over = true;
         turns.remove(this);
-        // The core keeps its upload, and so this, until the lease expires.
-        batch.clear();
+        cutOff.response = null;
         if (bytes != null) {
             bytes.close();
         }
         if (upload != null) {
             upload.end(0, 0);
+        }
+    }
+
+    /** The core keeps this until the lease expires, and must not keep the response's keys and bytes with it. */
+    private static final class CutOff implements Runnable {
+        volatile @Nullable Response response;
+
+        @Override
+        public void run() {
+            Response open = response;
+            if (open != null) {
+                open.turns.loop.execute(open::onCutOff);
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.net;
 
+import hearthcast.media.Backlog;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.NavigableSet;
@@ -16,7 +17,10 @@ final class Triage {
             Comparator.comparing((Flow flow) -> !flow.isRefusal()).thenComparingLong(flow -> flow.arrival);
 
     /** At three times overload the last one let in waits three times this, well short of a viewer's patience. */
-    private static final long MOST_LATE_US = 150_000;
+    private static final long MOST_LATE_US = 100_000;
+
+    /** In a burst or a worse overload the oldest is still young when the queue is too long, so its length counts too. */
+    private static final int EXPECTED_WAIT_PER_LATE = 3;
 
     /** A shorter queue is soon served, and only waits because the thread or the disk has stood still. */
     private static final int LEAST_QUEUE = 32;
@@ -29,15 +33,17 @@ final class Triage {
         return lateUs > MOST_LATE_US;
     }
 
-    /** How late a queue of this length is, whose oldest has waited so long. */
-    static long lateUs(int waiting, long waitedUs) {
-        return waiting < LEAST_QUEUE ? 0 : waitedUs;
+    static long lateUs(Backlog queue) {
+        return queue.waiting() < LEAST_QUEUE
+                ? 0
+                : Math.max(queue.waitedUs(), (long) (queue.waiting() * queue.eachUs() / EXPECTED_WAIT_PER_LATE));
     }
 
-    long lateUs(long nowUs) {
+    long lateUs(long nowUs, double eachUs) {
         return isEmpty()
                 ? 0
-                : lateUs(sinceUs.size(), nowUs - sinceUs.firstEntry().getValue());
+                : lateUs(
+                        new Backlog(sinceUs.size(), nowUs - sinceUs.firstEntry().getValue(), eachUs));
     }
 
     void add(Flow flow, long nowUs) {

@@ -1,5 +1,6 @@
 package hearthcast.net;
 
+import hearthcast.media.Backlog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class Turns {
     private boolean turning;
     private boolean polling;
 
-    /** When the oldest in a long queue joined it. Any thread may read this, also while the loop stands still. */
+    private double eachUs;
     private volatile long lateSinceUs = Long.MAX_VALUE;
 
     Turns(Loop loop, Pacer pacer) {
@@ -30,8 +31,12 @@ final class Turns {
         this.pacer = pacer;
     }
 
-    /** From any thread. */
     long lateUs() {
+        return ready.lateUs(Loop.nowUs(), eachUs);
+    }
+
+    /** The same from any thread, as of the last turn. It goes on rising while the loop stands still. */
+    long seenLateUs() {
         return Math.max(0, Loop.nowUs() - lateSinceUs);
     }
 
@@ -68,14 +73,16 @@ final class Turns {
     }
 
     private void turn() {
-        long endUs = Loop.nowUs() + TURN_US;
-        while (!ready.isEmpty() && Loop.nowUs() < endUs) {
+        long nowUs = Loop.nowUs();
+        for (long endUs = nowUs + TURN_US; !ready.isEmpty() && nowUs < endUs; ) {
+            long startUs = nowUs;
             Flow flow = ready.first();
             ready.remove(flow);
             send(flow, pacer.take(flow, flow.readyBytes()));
+            nowUs = Loop.nowUs();
+            eachUs = Backlog.usualUs(eachUs, (double) (nowUs - startUs));
         }
-        long nowUs = Loop.nowUs();
-        long lateUs = ready.lateUs(nowUs);
+        long lateUs = lateUs();
         lateSinceUs = lateUs == 0 ? Long.MAX_VALUE : nowUs - lateUs;
         turning = !ready.isEmpty();
         if (turning) {

@@ -1,10 +1,12 @@
 package hearthcast.net;
 
+import hearthcast.media.Backlog;
 import hearthcast.net.seal.Packet;
 import hearthcast.net.seal.SourceEnd;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,11 @@ final class Uploader {
     private final Uploaders all;
     private final int maxConnections;
     private final SequencedMap<Holder, Long> idleSinceUs = new LinkedHashMap<>();
+    private final AtomicInteger arriving = new AtomicInteger();
     private int connections;
+
+    /** About when the oldest connection that is not yet registered was handed over. */
+    private volatile long arrivedUs;
 
     Uploader(Turns turns, Uploaders all, int maxConnections) {
         this.turns = turns;
@@ -35,8 +41,28 @@ final class Uploader {
         turns.loop.execute(this::sweep);
     }
 
-    /** The channel is registered with this loop. */
-    void accept(Channel channel) {
+    /** From the listener's thread. */
+    void handOver(Channel channel) {
+        long nowUs = Loop.nowUs();
+        if (arriving.getAndIncrement() == 0) {
+            arrivedUs = nowUs;
+        }
+        Loop loop = turns.loop;
+        loop.execute(() -> loop.netty().register(channel).addListener(registered -> {
+            arrivedUs = nowUs;
+            arriving.decrementAndGet();
+            if (registered.isSuccess()) {
+                loop.guard(() -> accept(channel));
+            }
+        }));
+    }
+
+    /** How far behind the loop is with new connections. From any thread. */
+    long arrivalsLateUs() {
+        return Triage.lateUs(new Backlog(arriving.get(), Loop.nowUs() - arrivedUs, 0));
+    }
+
+    private void accept(Channel channel) {
         if (connections >= maxConnections) {
             dropIdlest();
         }

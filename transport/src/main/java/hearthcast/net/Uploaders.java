@@ -48,16 +48,20 @@ public final class Uploaders {
     void accept(Channel channel) {
         next = (next + 1) % uploaders.size();
         Uploader uploader = uploaders.get(next);
-        Loop loop = uploader.turns.loop;
-        loop.execute(() -> loop.netty().register(channel).addListener(registered -> {
-            if (registered.isSuccess()) {
-                loop.guard(() -> uploader.accept(channel));
-            }
-        }));
+        if (turnsAway(uploader.arrivalsLateUs())) {
+            // Its request could not even be read in time.
+            channel.unsafe().closeForcibly();
+        } else {
+            uploader.handOver(channel);
+        }
     }
 
     boolean turnsAway(Turns turns) {
-        boolean away = Triage.turnsAway(Math.max(turns.lateUs(), sharedLateUs()));
+        return turnsAway(Math.max(turns.lateUs(), sharedLateUs()));
+    }
+
+    private boolean turnsAway(long lateUs) {
+        boolean away = Triage.turnsAway(lateUs);
         if (away) {
             turnedAway.increment();
         }
@@ -65,14 +69,13 @@ public final class Uploaders {
     }
 
     private long sharedLateUs() {
-        SegmentStore.Backlog reads = store.backlog();
-        return Math.max(pacer.lateUs(), Triage.lateUs(reads.waiting(), reads.waitedUs()));
+        return Math.max(pacer.lateUs(), Triage.lateUs(store.backlog()));
     }
 
     /** The middle loop speaks for all, since one alone may only have lost its core for a moment. */
     private void read(Loop loop, Capacity capacity, LongConsumer bytesPerS) {
         long[] lateUs = uploaders.stream()
-                .mapToLong(uploader -> uploader.turns.lateUs())
+                .mapToLong(uploader -> Math.max(uploader.turns.seenLateUs(), uploader.arrivalsLateUs()))
                 .sorted()
                 .toArray();
         long usualUs = Math.max(lateUs[lateUs.length / 2], sharedLateUs());

@@ -4,12 +4,14 @@ import static hearthcast.media.TestSegments.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.transfer.Transfer.End;
-import hearthcast.media.SegmentStore;
+import hearthcast.media.Backlog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An origin whose cap is ample, and whose machine is not. */
@@ -45,12 +47,36 @@ class OverloadTest {
     void anOriginWhoseDiskIsBehindTurnsRequestsAwayUnread() {
         try (Rig rig = Rig.atRate(true, CAP)) {
             rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
-            rig.backlog = new SegmentStore.Backlog(500, 300_000);
+            rig.backlog = new Backlog(500, 300_000, 100);
+            assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
+            rig.backlog = new Backlog(500, 1_000, 2_000);
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
             assertThat(rig.cutOffs).isEmpty();
 
-            rig.backlog = new SegmentStore.Backlog(2, 300_000);
+            rig.backlog = new Backlog(2, 300_000, 100);
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.COMPLETE);
+        }
+    }
+
+    @Test
+    void newConnectionsThatALoopCouldNotReadInTimeAreResetAndCountAgainstTheFigure() throws Exception {
+        BlockingQueue<Long> told = new LinkedBlockingQueue<>();
+        CompletableFuture<Boolean> busy = new CompletableFuture<>();
+        try (Rig rig = new Rig(true, 1, 1_000, CAP, _ -> {})) {
+            rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
+            rig.senders.getFirst().execute(busy::join);
+            rig.uploaders.watch(rig.loop, told::add);
+            List<Rig.Fetch> early =
+                    Stream.generate(() -> rig.fetch(KEY, 0, 32)).limit(32).toList();
+            try {
+                while (Rig.next(told) == Capacity.UNLIMITED) {
+                    assertThat(early).noneMatch(fetch -> fetch.ended().isDone());
+                }
+                assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.BROKEN);
+            } finally {
+                busy.complete(true);
+            }
+            assertThat(early.stream().map(Rig.Fetch::end)).containsOnly(End.COMPLETE);
         }
     }
 

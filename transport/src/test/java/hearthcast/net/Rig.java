@@ -10,6 +10,7 @@ import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.media.Backlog;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.TestSegments;
 import hearthcast.media.VerifyingTransport;
@@ -53,7 +54,7 @@ final class Rig implements Source, SegmentStore, AutoCloseable {
     final Endpoint endpoint;
     final OriginDialer dialer;
     volatile boolean admits = true;
-    volatile SegmentStore.Backlog backlog = SegmentStore.Backlog.NONE;
+    volatile Backlog backlog = Backlog.NONE;
 
     Rig(boolean epoll, int senders, int maxConnections, long capBytesPerS, LongConsumer meter) {
         Supplier<Loop> loops = () -> new Loop("rig", failures::add, epoll && Epoll.isAvailable());

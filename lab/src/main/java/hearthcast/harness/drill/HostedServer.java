@@ -6,6 +6,7 @@ import hearthcast.cluster.Server;
 import hearthcast.core.Env;
 import hearthcast.core.Node;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.transfer.Segment;
 import hearthcast.harness.record.CsvRecorder;
 import hearthcast.harness.record.Recorder;
 import hearthcast.harness.rig.DriftingEnv;
@@ -14,14 +15,17 @@ import hearthcast.harness.rig.Rig;
 import hearthcast.harness.rig.SyntheticTitles;
 import hearthcast.harness.world.Programme.LiveTitle;
 import hearthcast.harness.world.World;
+import hearthcast.media.Backlog;
 import hearthcast.media.SegmentStore;
 import hearthcast.media.Signer;
 import hearthcast.net.Loop;
 import hearthcast.origin.OriginProcess;
+import hearthcast.role.DiskThreads;
 import hearthcast.role.SchedulerProcess;
 import hearthcast.role.Wiring;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +80,17 @@ public final class HostedServer implements Wiring {
 
     private OriginProcess startOrigin() throws IOException {
         SyntheticTitles titles = new SyntheticTitles(world, Signer.of(cluster.manifestSigningKey()));
-        SegmentStore store = (segment, done) -> {
-            if (isPublished(segment)) {
-                titles.read(segment, done);
-            } else {
-                done.accept(null);
+        // Making and signing a segment stands for reading and checking it, and so has threads of its own.
+        DiskThreads disk = new DiskThreads("titles", Runtime.getRuntime().availableProcessors(), Integer.MAX_VALUE);
+        SegmentStore store = new SegmentStore() {
+            @Override
+            public void read(long segment, Consumer<@Nullable Segment> done) {
+                disk.read(() -> isPublished(segment) ? titles.segment(segment) : null, done);
+            }
+
+            @Override
+            public Backlog backlog() {
+                return disk.backlog();
             }
         };
         Recorder recorder = recorder();

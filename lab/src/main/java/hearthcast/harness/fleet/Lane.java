@@ -34,7 +34,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
@@ -122,17 +121,7 @@ final class Lane implements ViewerDriver.Stage {
         }
         at(SECOND_US / 2, () -> eachSecond(SECOND_US / 2));
         at(0, () -> probeLag(0));
-        rest(Loop.nowUs());
-    }
-
-    /** Sleeps out the turn, once its timers have run and their packets have left. */
-    private void rest(long turnBeganUs) {
-        loop.at(
-                Loop.nowUs(),
-                () -> loop.execute(() -> {
-                    LockSupport.parkNanos((turnBeganUs + TURN_US - Loop.nowUs()) * 1_000);
-                    rest(Loop.nowUs());
-                }));
+        timers.workInTurns(TURN_US);
     }
 
     Session begin(int home, Home.@Nullable Box box, UnaryOperator<Transport> watch) {

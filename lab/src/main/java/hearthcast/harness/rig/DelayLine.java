@@ -3,6 +3,7 @@ package hearthcast.harness.rig;
 import hearthcast.net.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -33,6 +34,17 @@ public final class DelayLine {
     /** The same for a time on the loop's clock, which is never anticipated. */
     public void notBefore(long atUs, Runnable task) {
         add(Math.ceilDiv(Math.max(atUs, Loop.nowUs()), STEP_US), task);
+    }
+
+    /** From now on the loop sleeps out each turn, once its timers have run and their packets have left. No packet wakes it. */
+    public void workInTurns(int turnUs) {
+        long beganUs = Loop.nowUs();
+        loop.at(
+                beganUs,
+                () -> loop.execute(() -> {
+                    LockSupport.parkNanos((beganUs + turnUs - Loop.nowUs()) * 1_000);
+                    workInTurns(turnUs);
+                }));
     }
 
     private void add(long step, Runnable task) {

@@ -6,9 +6,9 @@ import hearthcast.core.auth.Key;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import javax.crypto.KDF;
+import javax.crypto.Mac;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /** Derives each direction's AES-128 key from a lease's secret and fresh salts, by HKDF-SHA256. Thread-safe. */
 final class Keys {
@@ -16,6 +16,9 @@ final class Keys {
     private static final byte[] FROM_HOLDER = "hearthcast path 1 holder".getBytes(US_ASCII);
     private static final byte[] FROM_SOURCE = "hearthcast path 1 source".getBytes(US_ASCII);
     private static final SecureRandom SALTS = new SecureRandom();
+
+    private static final String HMAC_NAME = "HmacSHA256";
+    private static final ThreadLocal<Mac> HMAC = ThreadLocal.withInitial(Keys::newHmac);
 
     private Keys() {}
 
@@ -36,17 +39,25 @@ final class Keys {
         return derive(secret, pair(holderSalt, sourceSalt), info);
     }
 
+    /** RFC 5869, for one block. The JDK's KDF looks up its provider and makes a new HMAC for each key. */
     private static SecretKey derive(Key secret, byte[] salt, byte[] info) {
+        Mac hmac = HMAC.get();
         try {
-            return KDF.getInstance("HKDF-SHA256")
-                    .deriveKey(
-                            "AES",
-                            HKDFParameterSpec.ofExtract()
-                                    .addIKM(pair(secret.k0(), secret.k1()))
-                                    .addSalt(salt)
-                                    .thenExpand(info, KEY_BYTES));
+            hmac.init(new SecretKeySpec(salt, HMAC_NAME));
+            hmac.init(new SecretKeySpec(hmac.doFinal(pair(secret.k0(), secret.k1())), HMAC_NAME));
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has HKDF", e);
+            throw new IllegalStateException(e);
+        }
+        hmac.update(info);
+        hmac.update((byte) 1);
+        return new SecretKeySpec(hmac.doFinal(), 0, KEY_BYTES, "AES");
+    }
+
+    private static Mac newHmac() {
+        try {
+            return Mac.getInstance(HMAC_NAME);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has HMAC-SHA256", e);
         }
     }
 

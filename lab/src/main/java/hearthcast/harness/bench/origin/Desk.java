@@ -11,8 +11,8 @@ import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
 import hearthcast.wire.ShareDecoder;
 import hearthcast.wire.WantEncoder;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 
 /** Stands in for the region's shard. It notes what the origin lends, and issues leases regardless. Thread-safe. */
@@ -26,7 +26,7 @@ final class Desk implements AutoCloseable {
     private final DatagramSocket socket;
     private final ServerLink link;
     private final AtomicInteger numbers = new AtomicInteger();
-    private LongSummaryStatistics lent = new LongSummaryStatistics();
+    private final Histogram lent = new Histogram(3);
     private volatile long term;
     private volatile long originAheadUs;
     private volatile boolean lending;
@@ -46,12 +46,12 @@ final class Desk implements AutoCloseable {
         return lending;
     }
 
-    /** The mean since the last call. */
+    /** The median since the last call. */
     double lentBytesPerS() {
         return loop.call(() -> {
-            double mean = lent.getAverage();
-            lent = new LongSummaryStatistics();
-            return mean;
+            double median = (double) lent.getValueAtPercentile(50);
+            lent.reset();
+            return median;
         });
     }
 
@@ -87,7 +87,7 @@ final class Desk implements AutoCloseable {
             ShareDecoder share = link.inbound().read(new ShareDecoder());
             term = share.term();
             originAheadUs = share.originClockUs() - Loop.nowUs();
-            lent.accept(share.bytesPerS());
+            lent.recordValue(share.bytesPerS());
             lending = share.bytesPerS() > 0;
         }
     }

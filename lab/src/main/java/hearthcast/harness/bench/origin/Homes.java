@@ -3,6 +3,7 @@ package hearthcast.harness.bench.origin;
 import hearthcast.core.auth.HomeId;
 import hearthcast.core.auth.Mac;
 import hearthcast.core.transfer.Chunks;
+import hearthcast.harness.rig.DelayLine;
 import hearthcast.media.Dialer;
 import hearthcast.net.Loop;
 import hearthcast.net.OriginDialer;
@@ -12,6 +13,8 @@ import java.util.stream.IntStream;
 
 /** Homes that take turns to fetch from an origin, each by the product's own dialer, and never wait for an answer. */
 final class Homes implements AutoCloseable {
+    private static final int TURN_US = 1_000;
+
     private final Film film;
     private final Desk desk;
     private final long origin;
@@ -28,6 +31,11 @@ final class Homes implements AutoCloseable {
         dialers = IntStream.range(0, Math.ceilDiv(homes, threads) * threads)
                 .mapToObj(home -> new OriginDialer(loops.get(home % threads)))
                 .toList();
+    }
+
+    /** Over loopback the origin pays for waking each reader, which costs more than a refusal. A real line spares it that. */
+    void readUnwoken() {
+        loops.forEach(loop -> new DelayLine(loop).workInTurns(TURN_US));
     }
 
     Trial offer(Trial trial) {

@@ -47,6 +47,7 @@ public final class OriginBench {
     private final Homes homes;
     private final Map<String, Object> result = new LinkedHashMap<>();
     private long wrong;
+    private long lentPerS;
 
     private OriginBench(Resources resources, Path under, Settings settings, Consumer<String> progress)
             throws IOException {
@@ -94,19 +95,22 @@ public final class OriginBench {
     }
 
     private void compare() throws IOException {
-        Trial steady = ofOrigin("origin", drawn(settings.perS, settings.seconds));
-        report("", steady);
-        Trial cold = ofOrigin(
-                "each file once", new Trial(settings.perS / 2.0, film.drawn(), request -> film.drawn() + request));
-        result.put("cold_transfers_per_cpu_s", cold.perCpuS());
-        Trial full = ofOrigin("at the cap", drawn((double) settings.capBytesPerS / film.fileBytes(), settings.seconds));
-        result.put("at_cap_mbps", full.inTimePerS() * film.fileBytes() / 125_000);
         Path program = NginxRival.find();
         if (program == null) {
             progress.accept("nginx is not installed, so there is nothing to compare with");
-            return;
+            report("", ofOrigin("origin", drawn(settings.perS, settings.seconds)));
+        } else {
+            alternate(program);
         }
-        local.process(local.servers(Role.ORIGIN).getFirst()).kill();
+        Trial full = ofOrigin("at the cap", drawn((double) settings.capBytesPerS / film.fileBytes(), settings.seconds));
+        result.put("at_cap_mbps", full.inTimePerS() * film.fileBytes() / 125_000);
+        Trial cold = ofOrigin(
+                "each file once", new Trial(settings.perS / 2.0, film.drawn(), request -> film.drawn() + request));
+        result.put("cold_transfers_per_cpu_s", cold.perCpuS());
+    }
+
+    /** They take turns of a second, so that other work on the machine weighs on both alike. */
+    private void alternate(Path program) throws IOException {
         cores.moveToServers();
         try (NginxRival nginx =
                 new NginxRival(program, film, segments.resolveSibling("nginx"), segments, settings.cores)) {
@@ -114,27 +118,34 @@ public final class OriginBench {
             local.await("nginx to listen", PATIENCE, nginx::isListening);
             nginx.connect(settings.homes);
             note(
-                    "warming up",
+                    "nginx warming up",
                     nginx.offer(drawn(settings.perS, settings.seconds)).await(nginx::cpuTime));
-            report(
-                    "nginx_",
-                    note(
-                            "nginx",
-                            nginx.offer(drawn(settings.perS, settings.seconds)).await(nginx::cpuTime)));
+            Trial ours = drawn(settings.perS, 0);
+            Trial theirs = drawn(settings.perS, 0);
+            for (int turn = 0; turn < settings.seconds; turn++) {
+                ours.add(homes.offer(drawn(settings.perS, 1)).await(this::cpuTime));
+                theirs.add(nginx.offer(drawn(settings.perS, 1)).await(nginx::cpuTime));
+            }
+            report("", note("origin", ours));
+            report("nginx_", note("nginx", theirs));
         }
     }
 
-    /** The best rate is the most that was finished in time at any rate offered, up to one that it could not hold. */
+    private Duration cpuTime() {
+        return local.cpuTime(Role.ORIGIN);
+    }
+
+    /** The best rate is the most that was finished in time at any rate offered, up to two in a row that it could not hold. */
     private void overload() {
+        homes.readUnwoken();
         long best = 1;
-        for (double perS = settings.perS; ; perS *= STEP) {
+        double perS = settings.perS;
+        for (int misses = 0; misses < 2; perS *= STEP) {
             Trial trial = ofOrigin("searching", drawn(perS, Math.ceilDiv(settings.seconds, 3)));
             best = Math.max(best, trial.inTimePerS());
-            if ((double) trial.inTimePerS() * STEP < perS) {
-                break;
-            }
+            misses = (double) trial.inTimePerS() * STEP < perS ? misses + 1 : 0;
         }
-        desk.lentBytesPerS();
+        progress.accept("the best rate was %,d a second".formatted(best));
         Trial over = ofOrigin("overloaded", drawn((double) best * settings.overload, settings.seconds));
         result.put("best_transfers_per_s", best);
         result.put("offered_per_s", Math.round(over.perS));
@@ -142,7 +153,7 @@ public final class OriginBench {
         result.put("share_of_best", Math.round(100.0 * (double) over.inTimePerS() / (double) best) / 100.0);
         result.put("refused", over.refusedUs.getTotalCount());
         result.put("refused_p99_ms", Trial.ms(over.refusedUs, 99));
-        result.put("lent_transfers_per_s", Math.round(desk.lentBytesPerS() / film.fileBytes()));
+        result.put("lent_transfers_per_s", lentPerS);
     }
 
     private Trial drawn(double perS, int seconds) {
@@ -150,7 +161,10 @@ public final class OriginBench {
     }
 
     private Trial ofOrigin(String label, Trial trial) {
-        return note(label, homes.offer(trial).await(() -> local.cpuTime(Role.ORIGIN)));
+        desk.lentBytesPerS();
+        homes.offer(trial).await(this::cpuTime);
+        lentPerS = Math.round(desk.lentBytesPerS() / film.fileBytes());
+        return note("%s, lending %,d a second".formatted(label, lentPerS), trial);
     }
 
     private Trial note(String label, Trial trial) {

@@ -27,12 +27,14 @@ final class Trial {
     private final LongAdder ended = new LongAdder();
     private final LongAdder doneWithinTrial = new LongAdder();
     private double cpuS;
+    private long offered;
 
     /** @param files gives each request's file from its number */
     Trial(double perS, int requests, IntUnaryOperator files) {
         this.perS = perS;
         this.requests = requests;
         this.files = files;
+        offered = requests;
     }
 
     long dueUs(int request) {
@@ -67,9 +69,19 @@ final class Trial {
         return this;
     }
 
+    /** Counts the results of another at the same rate, which has ended, as its own. */
+    void add(Trial other) {
+        offered += other.offered;
+        doneUs.add(other.doneUs);
+        refusedUs.add(other.refusedUs);
+        wrong.add(other.wrong.sum());
+        doneWithinTrial.add(other.doneWithinTrial.sum());
+        cpuS += other.cpuS;
+    }
+
     /** Only what was finished before the last request fell due, so that a queue adds nothing. */
     long inTimePerS() {
-        return Math.round((double) doneWithinTrial.sum() * perS / requests);
+        return Math.round((double) doneWithinTrial.sum() * perS / (double) offered);
     }
 
     long perCpuS() {
@@ -78,7 +90,7 @@ final class Trial {
 
     /** Neither finished nor refused in time. */
     long lost() {
-        return requests - doneUs.getTotalCount() - refusedUs.getTotalCount();
+        return offered - doneUs.getTotalCount() - refusedUs.getTotalCount();
     }
 
     static double ms(Histogram timesUs, double percentile) {
