@@ -21,6 +21,9 @@ Many titles go at once through the ordinary commands, and wait for players once;
 The allowed pause is the title's running time, between 5 minutes and 3 hours; those bounds are a judgement, not a measurement. On real processes, an edition that nobody played went 7 minutes after it was
 replaced (origins count an upload as use for two), and one that was being played went 5 minutes after its last request.
 
+Asks alone were not enough: a home that plays from its own cache makes none. Playing 75 segments so, slowly and with a 90 s pause, the last 25 were 404. Such a home now names replaced editions in its
+sealed report after each poll of the directory, and polls at least once a minute while it plays from its cache. All 75 then played, and the edition went 414 s after the last.
+
 Replaced editions have a map of their own in a page. Among the titles, a 0.2.0 box would have found the old one by name.
 
 ## Titles in place

@@ -50,7 +50,10 @@ are unchanged, byte for byte, or every title of a library would have counted as 
 | Only the publisher dies: before | 0 of 60 | 0 of 134 | 2.5 s |
 | Now, in the same edition | 0 of 58 | 0 of 133 | 3.1 s |
 
-The price is the side of a cut that has neither the publisher nor control: it now stands still.
+Later runs also had no wrong byte. Their longest waits were 12.6 and 3.6 s for the first cut, 8.4 s for the crashes and 2.6 s for the publisher. The 12.6 s was not traced; it fits control's leader being
+across the cut, since a call to it takes 6 s to fail.
+
+The price is that wait, and the side of a cut that has neither the publisher nor control: it now stands still.
 
 ## What is left
 
