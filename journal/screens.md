@@ -31,3 +31,11 @@ demo's cluster with it. From the click to the replay took 7 s on a busy 32-core 
 gives the worst thing that viewers feel, and lists other alarms below. With the origin frozen, a first version showed "0
 refused" between refusals: requests had started and none had ended. That is now a dash. The link could have opened a new tab,
 but whether a muted video plays on in a hidden one is up to the browser, so the dashboard opens in a frame beside it.
+
+**Health, not only failure.** Grants stood in for play, and a viewer is granted a run once a minute, so a healthy demo showed dashes and "Nobody is asking".
+The figures now come from bytes that homes played, over 30 s: a player near a title's end fetches nothing for 14 s, and a fetch in a shortage takes 20 s to be refused.
+That window kept the header red for 25 s after a cure, so refusals that stopped over 10 s ago are amber. A gateway's probes for the live edge were
+a third of all "refusals", and are no longer requests.
+
+**DASH on the demo's page.** The build has no DASH player, and takes nothing from npm. `mpd.js` shows an MPD to hls.js as playlists, in 130 lines,
+which also keeps one set of listeners for the page. It plays MP4 only.

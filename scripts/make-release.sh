@@ -38,6 +38,14 @@ add_runtime() {
     --output "$home/runtime" "$@" >&2
 }
 
+# Arguments: the artifact, its kind of file, and a file with its content.
+add_to_repository() {
+  local file=$home/repository/hearthcast/hearthcast-$1/$version/hearthcast-$1-$version.$2
+  mkdir -p "${file%/*}"
+  cp "$3" "$file"
+  { sha1sum <"$file" 2>/dev/null || shasum <"$file"; } | cut -d ' ' -f 1 >"$file.sha1"
+}
+
 case $kind in
   all)
     cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,prometheus} "$root"/{docs,scenarios} "$root"/*.md "$home"
@@ -57,6 +65,13 @@ case $kind in
     ;;
   library)
     cp -R "$build/library/lib" "$build/jvm/required.options" "$root/docs/library.md" "$home"
+    add_to_repository parent pom "$root/pom.xml"
+    for jar in "$home"/lib/hearthcast-*-"$version".jar; do
+      module=${jar##*/hearthcast-}
+      module=${module%-"$version".jar}
+      add_to_repository "$module" jar "$jar"
+      add_to_repository "$module" pom "$root/$module/pom.xml"
+    done
     ;;
 esac
 

@@ -26,8 +26,8 @@ groups:
       - alert: HearthcastSampledViewersRefused
         expr: |
           sum(rate(hearthcast_viewer_refusals_total{reason=~"no_capacity|no_scheduler|too_slow"}[5m]))
-            / sum(rate(hearthcast_home_requests_total[5m])) > 0.01
-          and sum(rate(hearthcast_home_requests_total[5m])) > 5
+            / sum(rate(hearthcast_viewer_requests_total[5m])) > 0.01
+          and sum(rate(hearthcast_viewer_requests_total[5m])) > 5
         for: 5m
         labels: {severity: page}
         annotations:
@@ -38,6 +38,8 @@ groups:
         expr: |
           sum by (region) (hearthcast_scheduler_boxes)
             < 0.5 * sum by (region) (hearthcast_scheduler_boxes offset 10m)
+          unless max by (region) (hearthcast_scheduler_uploads_off) > 0
+          unless max by (region) (hearthcast_scheduler_uploads_resuming) > 0
         for: 2m
         labels: {severity: page}
         annotations:
@@ -67,6 +69,7 @@ groups:
             or sum by (region) (hearthcast_scheduler_boxes) > 0
               and sum by (region) (hearthcast_scheduler_boxes_reachable + hearthcast_scheduler_recent_segments_granted) == 0
           ) unless max by (region) (hearthcast_scheduler_uploads_off) > 0
+          unless max by (region) (hearthcast_scheduler_uploads_resuming) > 0
         for: 2m
         labels: {severity: page}
         annotations:

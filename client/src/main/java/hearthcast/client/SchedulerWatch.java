@@ -69,7 +69,7 @@ final class SchedulerWatch {
         if (outcome.isDone()) {
             return;
         }
-        if (heardUs >= sinceUs) {
+        if (heardUs > sinceUs) {
             loop.after(AGAIN_US, () -> look(outcome, nowUs, 0));
             return;
         }

@@ -4,13 +4,14 @@ import hearthcast.client.RefusedException;
 import hearthcast.client.ViewerClient;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.hls.Initialization;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 
-/** Saves a title's last track. Arguments: JOIN_FILE DATA_DIR TITLE OUTPUT. */
+/** Saves a title's last track as a playable file. Arguments: JOIN_FILE DATA_DIR TITLE OUTPUT. */
 public final class SaveTrack {
     public static void main(String[] args) throws Exception {
         try (ViewerClient viewer = ViewerClient.connect(Path.of(args[0]), Path.of(args[1]), null);
@@ -20,6 +21,7 @@ public final class SaveTrack {
                 throw new IllegalArgumentException("no such title: " + args[2]);
             }
             int track = title.tracks().size() - 1;
+            out.write(Initialization.of(title, track, segment -> fetch(viewer, segment)));
             for (int sequence = 0; sequence < title.tracks().get(track).segments(); sequence++) {
                 out.write(fetch(viewer, SegmentKey.of(title.id(), track, sequence)));
             }

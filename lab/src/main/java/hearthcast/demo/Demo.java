@@ -7,6 +7,7 @@ import hearthcast.cluster.ClusterBuilder;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.DurableFiles;
 import hearthcast.cluster.Json;
+import hearthcast.cluster.Mbps;
 import hearthcast.cluster.Role;
 import hearthcast.control.ControlClient;
 import hearthcast.core.catalog.Region;
@@ -32,6 +33,9 @@ public final class Demo implements AutoCloseable {
     private static final int SCHEDULERS = 2;
     private static final Duration PREHEAT_LIMIT = Duration.ofMinutes(3);
 
+    /** The demo waits for boxes only if the cap lets the whole sample out in this time. */
+    private static final int MOST_SEEDING_S = 5;
+
     private final Consumer<String> progress;
     private final FileChannel lock;
     private final ClusterDir cluster;
@@ -51,7 +55,7 @@ public final class Demo implements AutoCloseable {
         processes = new LocalCluster(cluster);
     }
 
-    /** Returns once the sample plays from boxes, unless the operator has stopped that. */
+    /** Returns once the sample plays from boxes, unless the operator's settings stand in the way. */
     public DemoInfo start(List<String> gatewayOrigins) throws IOException, InterruptedException {
         progress.accept("Starting the servers and boxes; their logs are in "
                 + cluster.path().resolve("logs"));
@@ -61,11 +65,14 @@ public final class Demo implements AutoCloseable {
                 .toList());
         progress.accept("Publishing the sample");
         Title sample = Sample.publish(cluster);
-        if (!boxesMayLend()) {
+        Settings settings;
+        try (ControlClient control = new ControlClient(cluster)) {
+            settings = control.listing().settings();
+        }
+        if (!boxesMayLend(settings)) {
             progress.accept("No box may lend: peer uploads are off, or every scheduler is drained");
         } else if (!sample.live()) {
-            progress.accept("Waiting for boxes to hold it");
-            Preheat.await(cluster, List.of(sample.id()), PREHEAT_LIMIT, _ -> {});
+            preheat(sample, settings.cap().bytesPerS());
         }
 
         String sampleUrl = processes.gateway() + "/" + Sample.TITLE + "/" + Sample.PLAYLIST;
@@ -110,14 +117,28 @@ public final class Demo implements AutoCloseable {
         lock.close();
     }
 
-    private boolean boxesMayLend() throws IOException {
-        try (ControlClient control = new ControlClient(cluster)) {
-            Settings settings = control.listing().settings();
-            return settings.peerUpload()
-                    && settings.spec().servers().stream()
-                            .anyMatch(server -> server.role() == Role.SCHEDULER
-                                    && !settings.drained().contains(server.name()));
+    private void preheat(Title sample, long capBytesPerS) throws InterruptedException {
+        long bytes = sample.tracks().stream()
+                .mapToLong(track -> (long) track.segmentBytes() * track.segments())
+                .sum();
+        if (bytes > MOST_SEEDING_S * capBytesPerS) {
+            progress.accept("The cap is only " + Mbps.format(capBytesPerS)
+                    + " Mbps, so boxes may not hold it yet; `hearthcast set --cap-mbps` raises it");
+            return;
         }
+        progress.accept("Waiting for boxes to hold it");
+        try {
+            Preheat.await(cluster, List.of(sample.id()), PREHEAT_LIMIT, _ -> {});
+        } catch (IOException e) {
+            progress.accept("Starting all the same: " + e.getMessage());
+        }
+    }
+
+    private static boolean boxesMayLend(Settings settings) {
+        return settings.peerUpload()
+                && settings.spec().servers().stream()
+                        .anyMatch(server -> server.role() == Role.SCHEDULER
+                                && !settings.drained().contains(server.name()));
     }
 
     private static ClusterDir create(Path folder) {

@@ -27,7 +27,7 @@ final class DemoSite implements AutoCloseable {
         dashboard = new Dashboard(cluster, homes, listener, DASHBOARD);
         storms = new Storms(cluster.path().resolve("storms"));
         Assets.serve(listener, "/", "/hearthcast/demo/index.html");
-        Assets.serveByName(listener, "/hearthcast/demo/", "player.js", "storms.js");
+        Assets.serveByName(listener, "/hearthcast/demo/", "player.js", "mpd.js", "storms.js");
         Assets.serveByName(listener, "/META-INF/resources/webjars/hls.js/1.4.12/dist/", "hls.min.js");
         listener.route("GET", "/sample.json", Access.ANYONE, 0, _ -> Reply.json(Map.of("url", sampleUrl)));
         listener.route("POST", "/storm", Access.ANYONE, 0, request -> Reply.json(storms.run(request.query("name"))));

@@ -1,14 +1,17 @@
 import { $, el, number, percent, stat } from "./page.js";
-import { follow } from "./verdict.js";
+import { playlistLoader } from "./mpd.js";
+import { capWords, follow } from "./verdict.js";
 
 const ROWS = 10;
 const MOST_CELLS = 60;
 const RETRY_MS = 2000;
+const STILL_S = 8;
 const REASONS = {
   no_capacity: "no box or share of central is free",
   no_scheduler: "no scheduler answers",
   too_slow: "the sources were too slow",
   over_limit: "this home has asked too often",
+  unavailable: "no box or origin has it",
   not_published: "it is not published yet",
 };
 
@@ -19,6 +22,11 @@ const recent = [];
 
 /** Where each segment came from, by sequence number. */
 const sources = new Map();
+
+/** The dashboard's latest figures. */
+let cluster = {};
+let player;
+let retry;
 
 function drawStrip(fragments, playing) {
   const at = Math.max(0, fragments.findIndex((fragment) => fragment.sn === playing));
@@ -64,22 +72,41 @@ function watchForRefusal(playlist, url, xhr) {
   xhr.addEventListener("readystatechange", () => {
     if (xhr.readyState !== XMLHttpRequest.DONE || xhr.status !== 503) return;
     const body = typeof xhr.response === "string" ? xhr.response : new TextDecoder().decode(xhr.response);
-    const code = body.replace("not available now: ", "").trim().toLowerCase();
+    const code = body.replace("not available now: ", "").replace(/\(.*/, "").trim().toLowerCase();
     const reason = code.replaceAll("_", " ");
+    const isShort = /no_capacity|too_slow|in time/.test(code) && cluster.origin_cap_bytes_per_second >= 0;
     list(playlist, url, { reason });
-    complain(`The last request was refused: ${REASONS[code] ?? reason}. The player keeps trying.`);
+    say(`The last request was refused: ${REASONS[code] ?? reason}. ${isShort ? `Central's cap is ${capWords(cluster)}. ` : ""}` +
+      "The player keeps trying.");
   });
 }
 
-function complain(text) {
-  Object.assign($("#trouble"), { textContent: text, hidden: false });
+/** Under the picture. No text takes it away. */
+function say(text = "", tone = "bad") {
+  Object.assign($("#trouble"), { textContent: text, className: `pill ${tone}`, hidden: !text });
+}
+
+/** Returns what there is to say about a live stream, given each playlist that the player loads. */
+function liveWatcher() {
+  let newest;
+  let movedMs;
+  return ({ live, fragments, targetduration }) => {
+    if (!live) return movedMs ? ["The stream has ended.", ""] : [];
+    const last = fragments.at(-1)?.url.split("?")[0];
+    if (last !== newest) [newest, movedMs] = [last, Date.now()];
+    const stillS = Math.round((Date.now() - movedMs) / 1e3);
+    return stillS > Math.max(STILL_S, 3 * targetduration)
+      ? [`The stream has stopped: nothing new for ${stillS} s. The player waits for it.`] : [];
+  };
 }
 
 /** `startPosition` is in seconds; hls.js takes -1 for the start, or for the live edge. */
 function play(playlist, startPosition = -1) {
+  clearTimeout(retry);
+  player?.destroy();
   if (!Hls.isSupported()) {
     video.src = playlist;
-    complain("This browser plays HLS by itself, so the page cannot see where segments come from.");
+    say("This browser plays HLS by itself, so the page cannot see where segments come from.");
     return;
   }
   // Short buffers, and going round the browser's cache, keep segments arriving however often it loops.
@@ -89,16 +116,28 @@ function play(playlist, startPosition = -1) {
     xhr.open("GET", fresh);
     watchForRefusal(playlist, url, xhr);
   };
-  const hls = new Hls({ maxBufferLength: 10, maxMaxBufferLength: 10, backBufferLength: 6, startPosition, xhrSetup });
+  const cannotPlay = (why) => say(`This page cannot play it (${why}).`);
+  const pLoader = playlistLoader(cannotPlay);
+  const hls = new Hls({ maxBufferLength: 10, maxMaxBufferLength: 10, backBufferLength: 6, startPosition, xhrSetup, pLoader });
+  const watchLive = liveWatcher();
   let playing;
-  let retry;
+  let news = [];
+  player = hls;
+  video.loop = true;
   const redraw = () => drawStrip(hls.levels[hls.loadLevel]?.details?.fragments ?? [], playing);
+  hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
+    const hadNews = news.length;
+    news = watchLive(details);
+    video.loop &&= !details.live;
+    if (news.length || hadNews) say(...news);
+  });
   hls.on(Hls.Events.FRAG_LOADED, (_, { frag, networkDetails }) => {
-    const source = networkDetails.getResponseHeader("Hearthcast-Source");
+    const isOurs = new URL(networkDetails.responseURL).origin === playlist.origin;
+    const source = isOurs ? networkDetails.getResponseHeader("Hearthcast-Source") : "fallback";
     if (frag.type === "main") sources.set(frag.sn, source);
     const { loaded, loading } = frag.stats;
     list(playlist, frag.url, { source, bytes: loaded, tookMs: loading.end - loading.start });
-    $("#trouble").hidden = true;
+    say(...news);
     redraw();
   });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
@@ -107,16 +146,13 @@ function play(playlist, startPosition = -1) {
   });
   hls.on(Hls.Events.ERROR, (_, { fatal, type, details, response }) => {
     if (!fatal) return;
-    if (response?.code === 404) return complain(`Nothing is published at ${playlist.pathname}.`);
-    if (type !== Hls.ErrorTypes.NETWORK_ERROR) return complain(`This browser cannot play it (${details}).`);
-    if (response?.code !== 503) complain("The gateway does not answer. Is the demo still running? The player keeps trying.");
+    if (type !== Hls.ErrorTypes.NETWORK_ERROR || details.includes("Parsing")) return cannotPlay(details);
+    if (response?.code === 404) say(`Nothing is published at ${playlist.pathname}. The player keeps trying.`);
+    else if (response?.code !== 503) say("The gateway does not answer. Is the demo still running? The player keeps trying.");
     // Having given up, hls.js holds its errors against every rung, so a new one takes over.
-    retry ??= setTimeout(() => {
-      const live = hls.levels.some((level) => level.details?.live);
-      const position = live ? -1 : video.currentTime || startPosition;
-      hls.destroy();
-      play(playlist, position);
-    }, RETRY_MS);
+    const live = hls.levels.some((level) => level.details?.live);
+    clearTimeout(retry);
+    retry = setTimeout(() => play(playlist, live ? -1 : video.currentTime || startPosition), RETRY_MS);
   });
   // Browsers pause an `autoplay` video that is scrolled out of view. One that refuses to play still has its controls.
   hls.on(Hls.Events.MANIFEST_PARSED, () => video.play().catch(() => {}));
@@ -136,9 +172,25 @@ function locate(typed, gateway) {
   return new URL(`${gateway}/${encodeURIComponent(title)}/${path.join("/").replaceAll("#", "%23")}`);
 }
 
-follow();
-drawTotals();
+/** Plays what the page's address names, afresh. */
+function playChosen() {
+  const chosen = new URLSearchParams(location.search).get("play");
+  $("form input").value = chosen ?? "";
+  recent.length = 0;
+  sources.clear();
+  $("#arrivals tbody").replaceChildren();
+  drawStrip([]);
+  drawTotals();
+  say();
+  play(chosen ? locate(chosen, sample.origin) : sample);
+}
+
+follow(({ frames }) => { cluster = frames.at(-1).all; });
 const sample = new URL((await (await fetch("sample.json")).json()).url);
-const chosen = new URLSearchParams(location.search).get("play");
-$("form input").value = chosen ?? "";
-play(chosen ? locate(chosen, sample.origin) : sample);
+// Left to itself, a form does nothing if its address differs from the page's only by a fragment.
+$("form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  history.replaceState(null, "", `?${new URLSearchParams(new FormData(event.target))}`);
+  playChosen();
+});
+playChosen();

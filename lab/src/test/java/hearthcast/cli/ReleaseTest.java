@@ -214,7 +214,51 @@ class ReleaseTest {
                         saved.toString())
                 .output();
 
-        assertThat(saved).isNotEmptyFile();
+        assertThat(Program.run("ffmpeg", "-nostdin", "-v", "error", "-i", saved.toString(), "-f", "framecrc", "-")
+                        .output()
+                        .lines())
+                .hasSizeGreaterThan(500);
+    }
+
+    /** The application has a local repository of its own, and the build's stands in for Maven Central. */
+    @Test
+    @Order(9)
+    void theLibraryArchiveIsAMavenDependency() throws Exception {
+        Path application = root.resolve("application");
+        Files.copy(
+                Path.of("client/src/test/java/hearthcast/example/SaveTrack.java"),
+                Files.createDirectories(application.resolve("src/main/java")).resolve("SaveTrack.java"));
+        String manual = Manual.blocks(Path.of("docs/library.md")).stream()
+                .filter(block -> block.kind().equals("xml"))
+                .findFirst()
+                .orElseThrow()
+                .text()
+                .replace("file:///opt/hearthcast-library/", library.toUri().toString())
+                .replace(
+                        "VERSION",
+                        library.resolve("repository/hearthcast/hearthcast-client")
+                                .toFile()
+                                .list()[0]);
+        Files.writeString(application.resolve("pom.xml"), """
+                <project><modelVersion>4.0.0</modelVersion><groupId>a</groupId><artifactId>a</artifactId><version>1</version>
+                <properties><maven.compiler.release>25</maven.compiler.release></properties>%s</project>""".formatted(manual));
+        Files.writeString(application.resolve("settings.xml"), """
+                <settings><mirrors><mirror><id>built</id><mirrorOf>central</mirrorOf><url>%s</url></mirror></mirrors></settings>""".formatted(
+                        Path.of(System.getProperty("localRepository")).toUri()));
+        ProcessBuilder maven = new ProcessBuilder(
+                "mvn",
+                "-B",
+                "-q",
+                "-s",
+                "settings.xml",
+                "-Dmaven.repo.local=local",
+                "org.apache.maven.plugins:maven-compiler-plugin:3.16.0:compile");
+        maven.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Program built = Program.run(maven.directory(application.toFile()));
+
+        assertThat(built.status()).as(built.out()).isZero();
+        assertThat(application.resolve("target/classes/hearthcast/example/SaveTrack.class"))
+                .exists();
     }
 
     private static <T> T await(Path file, Class<T> type, Process writer, Path log) throws InterruptedException {

@@ -27,9 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What the page shows, at a phone's width, for each state of a cluster. Each test changes a healthy evening. */
 class DashboardPageTest {
-    private static final ClusterSpec SPEC = new ClusterBuilder(ClusterBuilder.portsFrom(9_000))
-            .region("north", 2, 1, Region.UNLIMITED)
-            .build();
     private static final URI HOME = URI.create("http://127.0.0.1:1/");
 
     @TempDir
@@ -40,11 +37,11 @@ class DashboardPageTest {
     /** Of each process. A key may have any number of {@code :label=value}. */
     private final Map<String, Double> rates = new HashMap<>(Map.of(
             "scheduler_asks_first", 50.0,
-            "scheduler_segments_granted", 45.0,
-            "scheduler_leases_central", 5.0,
+            "scheduler_played_bytes:source=peer", 4e6,
             "origin_egress_bytes", 250_000.0,
-            "home_requests", 2.0,
-            "viewer_bytes:source=peer", 1e6,
+            "viewer_requests", 2.0,
+            "viewer_bytes:source=peer", 9e5,
+            "viewer_bytes:source=central", 1e5,
             "viewer_refusals:reason=no_capacity", 0.0));
 
     private final Map<String, Double> levels = new HashMap<>(Map.of(
@@ -54,6 +51,8 @@ class DashboardPageTest {
             "viewer_decision_seconds:percentile=p99", 0.005));
 
     private final Set<String> dead = new HashSet<>();
+    private final ClusterBuilder cluster =
+            new ClusterBuilder(ClusterBuilder.portsFrom(9_000)).region("north", 2, 1, Region.UNLIMITED);
 
     @BeforeAll
     static void start() throws Exception {
@@ -71,8 +70,9 @@ class DashboardPageTest {
     void aHealthyEvening() throws Exception {
         show();
 
-        assertThat(header()).isEqualTo("good: Viewers are being served");
-        assertThat(tiles()).containsExactly("100", "90%", "25%", "0", "5 ms", "0 ms");
+        assertThat(header()).isEqualTo("good: Viewers are being served, from peers");
+        assertThat(tiles()).containsExactly("90%", "0", "25%", "100", "5 ms", "0 ms");
+        assertThat(toned("#savings .value")).containsExactly("24 MB", "–", "–", "0.75 MB");
         assertThat(supply()).isEqualTo("good: enough");
         assertThat(tab.text("#alarms")).isEmpty();
     }
@@ -83,7 +83,7 @@ class DashboardPageTest {
         show();
 
         assertThat(header()).isEqualTo("Nobody is asking for video");
-        assertThat(tiles()).containsExactly("0", "–", "0%", "–", "–", "0 ms");
+        assertThat(tiles()).containsExactly("–", "–", "0%", "0", "–", "0 ms");
     }
 
     @Test
@@ -92,7 +92,7 @@ class DashboardPageTest {
         dead.addAll(List.of("scheduler-north-0", "scheduler-north-1"));
         show();
 
-        assertThat(header()).isEqualTo("bad: Viewers in north cannot start: no scheduler answers");
+        assertThat(header()).isEqualTo("bad: Viewers in north cannot start: no scheduler answers (and 1 more)");
         assertThat(tiles()).containsExactly("–", "–", "0%", "–", "–", "0 ms");
         assertThat(tab.text("#alarms")).isEqualTo("2 of 9 servers need attention");
     }
@@ -102,7 +102,7 @@ class DashboardPageTest {
         dead.add("ledger-2");
         show();
 
-        assertThat(header()).isEqualTo("warn: Viewers are being served, but servers need attention");
+        assertThat(header()).isEqualTo("warn: Viewers are being served, from peers. 1 of 9 servers needs attention");
         assertThat(tiles()).endsWith("0 ms");
     }
 
@@ -111,9 +111,9 @@ class DashboardPageTest {
         dead.addAll(List.of("ledger-1", "ledger-2"));
         show();
 
-        assertThat(header()).startsWith("warn");
+        assertThat(header()).startsWith("bad").contains("The ledger has stopped");
         assertThat(tiles()).endsWith("bad: Stopped");
-        assertThat(tab.text("#alarms")).contains("The ledger has stopped");
+        assertThat(tab.text("#alarms")).isEqualTo("2 of 9 servers need attention");
     }
 
     @Test
@@ -121,13 +121,16 @@ class DashboardPageTest {
         rates.put("viewer_refusals:reason=no_capacity", 0.5);
         show();
 
-        assertThat(header()).isEqualTo("bad: 25% of sampled requests are refused");
+        assertThat(header())
+                .isEqualTo(
+                        "bad: 25% of sampled requests are refused: boxes cannot send it, and central's cap is 8 Mbps");
         assertThat(tiles()).contains("bad: 25,000");
     }
 
     @Test
     void everyRequestRefused() throws Exception {
-        rates.putAll(Map.of("viewer_refusals:reason=no_capacity", 1.5, "viewer_bytes:source=peer", 0.0));
+        playNothing();
+        rates.put("viewer_refusals:reason=no_scheduler", 2.0);
         show();
 
         assertThat(header()).isEqualTo("bad: Every sampled request is refused");
@@ -136,11 +139,13 @@ class DashboardPageTest {
 
     @Test
     void requestsThatHaveNotEnded() throws Exception {
-        rates.put("viewer_bytes:source=peer", 0.0);
+        playNothing();
+        rates.put("viewer_requests", 0.0);
+        levels.put("viewer_requests_open", 1.0);
         show();
 
         assertThat(header()).startsWith("warn: Sampled viewers are waiting");
-        assertThat(tiles()).containsSequence("25%", "–");
+        assertThat(tiles()).startsWith("–", "–", "25%");
     }
 
     @Test
@@ -149,7 +154,7 @@ class DashboardPageTest {
         show();
 
         assertThat(header()).startsWith("bad: Viewers in north have no boxes");
-        assertThat(tiles()).startsWith("100", "0%");
+        assertThat(tiles()).startsWith("0%", "0");
         assertThat(supply()).isEqualTo("bad: no boxes");
     }
 
@@ -193,8 +198,8 @@ class DashboardPageTest {
         dead.add("origin-0");
         show();
 
-        assertThat(header()).isEqualTo("bad: Viewers have no source: no box and no origin");
-        assertThat(tiles()).startsWith("100", "0%", "–");
+        assertThat(header()).isEqualTo("bad: Viewers have no source: no box and no origin (and 3 more)");
+        assertThat(tiles()).startsWith("0%", "0", "–");
     }
 
     @Test
@@ -203,8 +208,70 @@ class DashboardPageTest {
         rates.put("origin_egress_bytes", 950_000.0);
         show();
 
-        assertThat(header()).isEqualTo("warn: Some viewers in north get a lower bit rate");
+        assertThat(header()).isEqualTo("warn: Some viewers in north get a lower bit rate (and 2 more)");
         assertThat(tiles()).contains("warn: 95%", "warn: 51 ms");
+    }
+
+    @Test
+    void aGatewayRefusesWhileItsFetchIsStillTrying() throws Exception {
+        playNothing();
+        rates.putAll(Map.of("viewer_requests", 0.0, "gateway_unavailable", 0.1));
+        show();
+
+        assertThat(header()).startsWith("bad: Every sampled request is refused").contains("cap is 8 Mbps");
+        assertThat(tiles()).contains("bad: 100,000");
+    }
+
+    @Test
+    void boxesRejoinAfterUploadsWereOff() throws Exception {
+        loseBoxes();
+        levels.putAll(Map.of("scheduler_uploads_resuming", 1.0, "scheduler_recent_asks_first", 500.0));
+        show();
+
+        assertThat(header()).isEqualTo("warn: Uploads are on again, and boxes in north are rejoining");
+    }
+
+    @Test
+    void oneOfTwoRegionsLosesItsScheduler() throws Exception {
+        cluster.region("south", 1, 1, Region.UNLIMITED);
+        dead.add("scheduler-south-0");
+        show();
+
+        assertThat(header()).startsWith("warn: No scheduler answers in south: viewers there get only what other");
+    }
+
+    @Test
+    void viewersWithoutUdpAreOnTheFallback() throws Exception {
+        rates.putAll(Map.of("gateway_cut_off", 1.0, "viewer_bytes:source=fallback", 1e6));
+        show();
+
+        assertThat(header()).isEqualTo("warn: Some viewers reach no scheduler, and are sent to the fallback");
+        assertThat(tab.text("#tiles")).contains("45%", "50% fallback");
+    }
+
+    @Test
+    void aFrozenChannelStaysInViewOnAScrolledPage() throws Exception {
+        levels.put("origin_frozen_channels", 1.0);
+        show();
+
+        assertThat(header()).startsWith("bad: A live stream has stopped");
+        assertThat(tab.evaluate("""
+                scrollTo(0, 1500);
+                [scrollY, document.querySelector('#health').getBoundingClientRect().top > 0].join()""")).isEqualTo("1500,true");
+    }
+
+    @Test
+    void anAmberTileOrADrainedSchedulerReachesTheHeader() throws Exception {
+        rates.put("origin_egress_bytes", 950_000.0);
+        levels.put("scheduler_drained", 1.0);
+        show();
+
+        assertThat(header()).startsWith("warn: Viewers are being served, from peers. Drained: scheduler-north-0");
+        assertThat(tab.text("#alarms")).isEqualTo("Central is at its cap of 8 Mbps");
+    }
+
+    private void playNothing() {
+        rates.replaceAll((key, rate) -> key.contains("_bytes:") ? 0 : rate);
     }
 
     private void goQuiet() {
@@ -214,15 +281,16 @@ class DashboardPageTest {
 
     private void loseBoxes() {
         levels.put("scheduler_boxes", 0.0);
-        rates.put("scheduler_segments_granted", 0.0);
+        rates.put("viewer_bytes:source=peer", 0.0);
     }
 
     /** Also checks that every verdict and alarm is on the first screen. */
     private void show() throws Exception {
-        History history = new History(SPEC, List.of(HOME));
+        ClusterSpec spec = cluster.build();
+        History history = new History(spec, List.of(HOME));
         for (int second = 1; second <= 3; second += 2) {
-            Map<URI, ServerStatus> answers = new HashMap<>(Map.of(HOME, status("home|viewer", second, false)));
-            for (Server server : SPEC.servers()) {
+            Map<URI, ServerStatus> answers = new HashMap<>(Map.of(HOME, status("home|viewer|gateway", second, false)));
+            for (Server server : spec.servers()) {
                 if (!dead.contains(server.name())) {
                     boolean leads = server.role().isReplicated() && server.index() == 0;
                     answers.put(server.metricsUri(), status(server.role().label(), second, leads));
@@ -238,7 +306,7 @@ class DashboardPageTest {
             tab.evaluate("fetch = () => new Promise(() => {})");
         }
         assertThat(tab.evaluate("""
-                [...document.querySelectorAll('.pill, .stat')]
+                [...document.querySelectorAll('.pill, #tiles .stat')]
                   .filter((each) => each.getBoundingClientRect().right > 390 || each.getBoundingClientRect().bottom > 844)
                   .map((each) => each.innerText).join()""")).isEmpty();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.cli.Program;
 import hearthcast.cluster.Json;
+import hearthcast.hls.Ffmpeg;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,7 +62,7 @@ class MonitoringTest {
             demo.await(
                     "the dashboard",
                     () -> tab.evaluate("frames[0].document.body?.innerText ?? ''")
-                            .contains("Viewers are being served"));
+                            .contains("Viewers are being served, from peers"));
             demo.await(
                     "more video",
                     () -> tab.evaluate("String(Math.abs(document.querySelector('video').currentTime - " + pressedAt
@@ -70,6 +71,7 @@ class MonitoringTest {
             tab.evaluate("frames[0].document.querySelector('#demo').click()");
             tab.awaitText("#arrivals", "peer");
 
+            playDashThatIsPublishedLate(tab);
             tab.click("button[value=blackout]");
             tab.awaitText("main", "All five promises kept|did not run");
             tab.evaluate(
@@ -147,6 +149,7 @@ class MonitoringTest {
             tab.awaitText("#totals", "From peers\\s+0%");
         }
         demo.succeed("set", "--peer-upload", "on");
+        demo.succeed("status");
     }
 
     @Test
@@ -171,6 +174,31 @@ class MonitoringTest {
             tab.awaitText("#home-charts", "no scheduler\\s*0\\.\\d");
             tab.awaitText("#tiles", "Decision time, p99\\s+–");
         }
+    }
+
+    @Test
+    @Order(6)
+    void theDemoStartsWithATinyCapAndNoSample() throws Exception {
+        demo.succeed("purge", "--title", "sample");
+        demo.succeed("set", "--cap-mbps", "0.001");
+        demo.stop();
+        demo.startAgain();
+
+        assertThat(root.resolve("demo/demo.log")).content().contains("The cap is only 0.001 Mbps");
+    }
+
+    private void playDashThatIsPublishedLate(Tab tab) throws Exception {
+        tab.evaluate("document.querySelector('form input').value = 'dash'");
+        tab.click("form button");
+        tab.awaitText("#trouble", "Nothing is published at /dash/");
+        Path folder = scratch.resolve("dash");
+        Ffmpeg.run(folder, Ffmpeg.source(6) + Ffmpeg.CODECS + "-f dash -seg_duration 1 a.mpd");
+        demo.succeed("publish", folder.resolve("a.mpd").toString(), "--title", "dash");
+        tab.awaitText("#arrivals", "chunk-stream1-00002");
+        demo.await(
+                "a DASH picture",
+                () -> tab.evaluate("String(document.querySelector('video').currentTime > 1)")
+                        .equals("true"));
     }
 
     /** A scraped line's name and labels. A label keeps its value only if that is one of a fixed set of words. */

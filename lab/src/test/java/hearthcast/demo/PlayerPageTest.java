@@ -13,10 +13,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,7 @@ class PlayerPageTest {
     private static final List<String> ASSETS =
             List.of("/hearthcast/demo", "/hearthcast/dashboard", "/META-INF/resources/webjars/hls.js/1.4.12/dist");
 
-    private final Map<String, byte[]> sample = new HashMap<>();
+    private final Map<String, byte[]> sample = new ConcurrentHashMap<>();
     private volatile String source = REFUSE;
 
     @TempDir
@@ -80,6 +80,15 @@ class PlayerPageTest {
                 tab.visit(origin + "/index.html?play=" + URLEncoder.encode(typed.get(each), UTF_8));
                 tab.awaitText("#arrivals", each);
             }
+
+            String film = new String(sample.get("360p/index.m3u8"), UTF_8);
+            sample.put(
+                    "360p/live.m3u8",
+                    film.replaceAll("#EXT-X-(ENDLIST|PLAYLIST-TYPE).*", "").getBytes(UTF_8));
+            tab.visit(origin + "/index.html?play=sample/360p/live.m3u8");
+            tab.awaitText("#trouble", "The stream has stopped");
+            sample.put("360p/live.m3u8", film.getBytes(UTF_8));
+            tab.awaitText("#trouble", "The stream has ended");
         } finally {
             site.stop(0);
         }
@@ -88,7 +97,7 @@ class PlayerPageTest {
     private void gateway(HttpExchange exchange) throws IOException {
         String now = source;
         if (now.equals(REFUSE)) {
-            send(exchange, 503, "not available now: NO_CAPACITY\n".getBytes(UTF_8));
+            send(exchange, 503, "not available now: NO_CAPACITY (in words)\n".getBytes(UTF_8));
         } else {
             exchange.getResponseHeaders().set("Hearthcast-Source", now);
             send(

@@ -80,12 +80,17 @@ class FallbackTest {
 
     @Test
     void noRefusalLeadsToTheFallback() throws Exception {
+        assertThat(cluster.text("film/master.m3u8")).contains("cdn");
         cluster.refuses = _ -> true;
         cluster.retryAfterMs = 60_000;
         for (Refusal reason : List.of(Refusal.NO_CAPACITY, Refusal.TOO_SLOW, Refusal.OVER_LIMIT)) {
             cluster.refusal = reason;
-            assertThat(cluster.get("film/master.m3u8").statusCode()).isEqualTo(503);
+            assertThat(cluster.get("film/0.ts").statusCode()).isEqualTo(503);
         }
+        assertThat(cluster.get("film/master.m3u8").body())
+                .asString()
+                .startsWith("#EXTM3U")
+                .doesNotContain("cdn");
     }
 
     @Test
@@ -109,9 +114,13 @@ class FallbackTest {
                 #EXT-X-STREAM-INF:BANDWIDTH=8000,AUDIO="sound-fallback",CLOSED-CAPTIONS="cc"
                 https://cdn.example/f/v%201/index.m3u8?site=1&token=a
                 """);
-        assertThat(cluster.get("film/master.m3u8", "User-Agent", "Lavf/59").body())
-                .asString()
-                .doesNotContain("cdn");
+        for (String agent : List.of("Lavf/59", "Mozilla/5.0")) {
+            assertThat(cluster.get("film/master.m3u8", "User-Agent", agent, "Sec-Fetch-Dest", "video")
+                            .body())
+                    .asString()
+                    .startsWith("#EXTM3U")
+                    .doesNotContain("cdn");
+        }
     }
 
     @Test

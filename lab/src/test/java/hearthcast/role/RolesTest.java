@@ -11,9 +11,9 @@ import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.ViewerClient;
+import hearthcast.cluster.Json;
 import hearthcast.cluster.Server;
 import hearthcast.control.ControlClient;
-import hearthcast.control.Enrolment;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.directory.BusyTitles;
@@ -214,8 +214,10 @@ class RolesTest {
         control.useEpoch(1, 0);
         eventually(
                 "the viewer has its new key",
-                () -> Enrolment.credentials(cluster.dir().join(), null, folder.resolve("viewer"))
-                                .epoch()
+                () -> Json.MAPPER
+                                .readTree(folder.resolve("viewer/identity.json"))
+                                .at("/credentials/epoch")
+                                .asInt()
                         == 1);
         long retired = control.retireEpochs(false);
         for (Server server : List.of(cluster.scheduler(), cluster.origin())) {

@@ -120,3 +120,26 @@ tests:
           - {labels: '{alertname="HearthcastFleetCarriesNothing", region="walled"}', value: 1}
           - {labels: '{alertname="HearthcastConnectionsFailing", region="well", router="symmetric"}', value: 1}
           - {labels: '{alertname="HearthcastHomesOnAnotherVersion", region="well"}', value: 1}
+
+  - name: boxes that leave and rejoin at the operator's word raise nothing
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_scheduler_boxes{region="north"}', values: 1000x20 0x12 1000x10}
+      - {series: 'hearthcast_scheduler_uploads_off{region="north"}', values: 0x20 1x6 0x16}
+      - {series: 'hearthcast_scheduler_uploads_resuming{region="north"}', values: 0x27 1x5 0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 13m, exp_samples: []}
+      - {expr: ALERTS, eval_time: 16m, exp_samples: []}
+
+  - name: probes for a live edge do not hide refusals
+    interval: 30s
+    input_series:
+      - {series: hearthcast_home_requests_total, values: 0+900x40}
+      - {series: hearthcast_viewer_requests_total, values: 0+300x40}
+      - {series: 'hearthcast_viewer_refusals_total{reason="no_capacity"}', values: 0x15 6+6x25}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 7m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="HearthcastSampledViewersRefused"}', value: 1}

@@ -48,7 +48,7 @@ public record Fleet(List<ServerStatus> schedulers) {
     /** Why the boxes carry next to nothing, unless they do, or nobody has asked them to. */
     public Optional<String> problem() {
         double tried = sum(CONNECTIONS);
-        if (sum("scheduler_uploads_off") > 0) {
+        if (sum("scheduler_uploads_off") + sum("scheduler_uploads_resuming") > 0) {
             return Optional.empty();
         }
         if (tried >= ENOUGH_CONNECTIONS && sum(CONNECTIONS, CONNECTED) < LEAST_SUCCESS * tried) {

@@ -1,6 +1,7 @@
 package hearthcast.dashboard;
 
 import hearthcast.admin.ServerStatus.Sample;
+import hearthcast.directory.Played;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -8,19 +9,24 @@ import java.util.stream.Collectors;
  * How one metric of many processes becomes one number.
  *
  * @param labels those that split it into {@code metric.value.value} figures
+ * @param prefix tells apart two figures of one metric
  */
-record Figure(String metric, Kind kind, List<String> labels) {
+record Figure(String metric, Kind kind, List<String> labels, String prefix) {
     enum Kind {
         /** The sum of counters' rates a second. */
         RATE,
+        /** The same over a longer time, for what players do in bursts. */
+        SLOW_RATE,
         SUM,
-        MAX
+        MAX,
+        MIN
     }
 
     static final List<Figure> OF_SERVERS = List.of(
             rate("scheduler_asks_first"),
-            rate("scheduler_segments_granted"),
-            rate("scheduler_leases_central"),
+            new Figure(Played.BYTES, Kind.SLOW_RATE, "source"),
+            new Figure(Played.BYTES, Kind.SUM, "source").as("total_"),
+            new Figure(Played.HANDOVERS, Kind.SUM).as("total_"),
             rate("scheduler_answers_lowered"),
             rate("scheduler_asks_unmet_last_resort"),
             rate("scheduler_asks_over_limit"),
@@ -32,10 +38,13 @@ record Figure(String metric, Kind kind, List<String> labels) {
             sum("scheduler_recent_segments_granted"),
             sum("scheduler_homes_other_version"),
             max("scheduler_uploads_off"),
+            max("scheduler_uploads_resuming"),
             sum("scheduler_slots"),
             sum("scheduler_leased_slots"),
             max("scheduler_shortage"),
             rate("origin_egress_bytes"),
+            new Figure("origin_egress_bytes", Kind.SUM).as("total_"),
+            new Figure("origin_frozen_channels", Kind.MIN),
             sum("origin_cap_bytes_per_second"),
             rate("ledger_receipts_credited"),
             rate("ledger_settled"),
@@ -44,24 +53,40 @@ record Figure(String metric, Kind kind, List<String> labels) {
 
     static final List<Figure> OF_HOMES = List.of(
             sum("home_info"),
-            rate("home_requests"),
-            new Figure("viewer_bytes", Kind.RATE, "source"),
-            new Figure("viewer_refusals", Kind.RATE, "reason"),
-            new Figure("viewer_segments", Kind.RATE, "kbps"),
+            sum("viewer_requests_open"),
+            new Figure("home_sources_connected", Kind.SUM).as("total_"),
+            new Figure("home_sources_unreachable", Kind.SUM).as("total_"),
+            new Figure("viewer_requests", Kind.SLOW_RATE),
+            rate("viewer_requests").as("now_"),
+            rate("viewer_refusals").as("now_"),
+            new Figure("gateway_unavailable", Kind.SLOW_RATE),
+            new Figure("gateway_cut_off", Kind.SLOW_RATE),
+            new Figure("gateway_left_out", Kind.SLOW_RATE),
+            new Figure("viewer_bytes", Kind.SLOW_RATE, "source"),
+            new Figure("viewer_refusals", Kind.SLOW_RATE, "reason"),
+            new Figure("viewer_segments", Kind.SLOW_RATE, "kbps"),
             new Figure("viewer_decision_seconds", Kind.MAX, "percentile"));
 
     Figure(String metric, Kind kind, String... labels) {
-        this(metric, kind, List.of(labels));
+        this(metric, kind, List.of(labels), "");
     }
 
     String key(Sample sample) {
         return labels.stream()
                 .map(label -> "." + sample.labels().get(label))
-                .collect(Collectors.joining("", metric, ""));
+                .collect(Collectors.joining("", prefix + metric, ""));
     }
 
     double combine(double one, double other) {
-        return kind == Kind.MAX ? Math.max(one, other) : one + other;
+        return switch (kind) {
+            case MAX -> Math.max(one, other);
+            case MIN -> Math.min(one, other);
+            default -> one + other;
+        };
+    }
+
+    private Figure as(String otherPrefix) {
+        return new Figure(metric, kind, labels, otherPrefix);
     }
 
     private static Figure rate(String metric) {

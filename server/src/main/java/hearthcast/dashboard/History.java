@@ -25,7 +25,8 @@ final class History {
     /** The state is {@code ok}, {@code leader}, {@code drained}, {@code unhealthy} or {@code down}. */
     record ServerRow(String name, String role, String address, String state, String detail) {}
 
-    record View(List<String> regions, List<ServerRow> servers, int homes, List<Frame> frames) {}
+    /** {@code borrowers} are the regions whose viewers may use other regions' boxes. */
+    record View(List<String> regions, List<String> borrowers, List<ServerRow> servers, int homes, List<Frame> frames) {}
 
     private final ClusterSpec spec;
     private final List<String> regions;
@@ -77,6 +78,10 @@ final class History {
     synchronized View after(long atMs) {
         return new View(
                 regions,
+                spec.regions().stream()
+                        .filter(region -> region.inboundBytesPerS() > 0)
+                        .map(RegionSpec::name)
+                        .toList(),
                 servers,
                 homes.size(),
                 frames.stream().filter(frame -> frame.atMs > atMs).toList());

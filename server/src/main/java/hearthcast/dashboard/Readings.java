@@ -12,6 +12,9 @@ final class Readings {
     /** A viewer fetches one segment every few seconds, so a shorter window shows only that rhythm. */
     static final long WINDOW_NS = 10_000_000_000L;
 
+    /** A player with a full buffer, or near a title's end, asks for nothing for longer; and so long may a refusal take. */
+    static final long SLOW_WINDOW_NS = 30_000_000_000L;
+
     private record Reading(long atNs, double startedS, Map<String, Double> values) {}
 
     private final List<Figure> figures;
@@ -25,10 +28,14 @@ final class Readings {
     void add(long atNs, ServerStatus status, List<Map<String, Double>> totals) {
         Reading now = new Reading(atNs, status.sum("start_time_seconds"), new HashMap<>());
         recent.removeIf(old -> old.startedS != now.startedS);
-        while (recent.size() > 1 && atNs - recent.getFirst().atNs > WINDOW_NS) {
+        while (recent.size() > 1 && atNs - recent.getFirst().atNs > SLOW_WINDOW_NS) {
             recent.removeFirst();
         }
-        Reading then = recent.peekFirst();
+        Reading longAgo = recent.peekFirst();
+        Reading lately = recent.stream()
+                .filter(old -> atNs - old.atNs <= WINDOW_NS)
+                .findFirst()
+                .orElse(recent.peekLast());
         recent.addLast(now);
         for (Figure figure : figures) {
             Map<String, Double> values = new HashMap<>();
@@ -36,7 +43,8 @@ final class Readings {
                     .filter(sample -> sample.name().equals(figure.metric()))
                     .forEach(sample -> values.merge(figure.key(sample), sample.value(), figure::combine));
             now.values.putAll(values);
-            if (figure.kind() == Figure.Kind.RATE) {
+            if (figure.kind() == Figure.Kind.RATE || figure.kind() == Figure.Kind.SLOW_RATE) {
+                Reading then = figure.kind() == Figure.Kind.RATE ? lately : longAgo;
                 if (then == null) {
                     continue;
                 }

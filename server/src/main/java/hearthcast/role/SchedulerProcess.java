@@ -5,6 +5,7 @@ import hearthcast.admin.AdminServer;
 import hearthcast.admin.Reply;
 import hearthcast.cluster.ClusterDir;
 import hearthcast.cluster.Server;
+import hearthcast.control.Fleet;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.directory.BusyTitles;
@@ -30,6 +31,9 @@ public final class SchedulerProcess implements AutoCloseable {
     private final Resources resources;
     private final List<ShardHost> shards = new CopyOnWriteArrayList<>();
     private volatile Supplier<List<Integer>> playedFromCaches = List::of;
+
+    private volatile boolean uploadsOn = true;
+    private volatile long resumedNs = System.nanoTime() - Fleet.RECENT.toNanos();
 
     private SchedulerProcess(Resources resources, ClusterDir cluster, Server me, Path dataDir, Wiring wiring)
             throws IOException {
@@ -58,6 +62,12 @@ public final class SchedulerProcess implements AutoCloseable {
                         "scheduler_uploads_off",
                         "1 while the operator has switched peer uploads off.",
                         () -> directory.topology().peerUpload() ? 0 : 1);
+        directory.onChange(() -> onUploads(directory.topology().peerUpload()));
+        admin.metrics()
+                .gauge(
+                        "scheduler_uploads_resuming",
+                        "1 while boxes rejoin after uploads were off, and the recent counts still cover that time.",
+                        () -> uploadsOn && System.nanoTime() - resumedNs < Fleet.RECENT.toNanos() ? 1 : 0);
         admin.ready();
         admin.health("start", () -> null);
         LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
@@ -72,6 +82,11 @@ public final class SchedulerProcess implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    private void onUploads(boolean on) {
+        resumedNs = on && !uploadsOn ? System.nanoTime() : resumedNs;
+        uploadsOn = on;
     }
 
     private Reply playedTitles() {

@@ -1,9 +1,10 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
-import { connections, follow, refusedShare, supply } from "./verdict.js";
+import {
+  BUDGET_MS, capUsed, capWords, connections, decisionMs, follow, lagMs, played, refusedShare, shareFrom, strains, supply,
+} from "./verdict.js";
 
 const LEAST_SPAN_S = 120;
 const MOST_SPAN_S = 600;
-const BUDGET_MS = 30;
 const RUNG_COLOURS = ["peer", "cache", "mixed", "lowered", "central", "pink"];
 const ROUTERS = ["open", "restricted", "port_restricted", "symmetric"];
 const REASONS = {
@@ -16,7 +17,7 @@ let frames = [];
 
 const chart = (parent, title, unit, options) => new Chart($(parent), title, unit, { time: true, ...options });
 const charts = {
-  leases: chart("#server-charts", "Peers against central", "segments/s", { stacked: true }),
+  played: chart("#server-charts", "Played from", "Mbps, as all homes report", { stacked: true, least: 0.1 }),
   shortage: chart("#server-charts", "Asks not met in full", "asks/s"),
   cap: chart("#server-charts", "Central egress", "Mbps"),
   ledger: chart("#server-charts", "Ledger lag", "ms", { least: 10 }),
@@ -34,30 +35,55 @@ function chosenRegion() {
 }
 
 const figuresOf = (frame, region) => (region === null ? frame.all : frame.regions[region] ?? {});
-const peerShare = (f) => f.scheduler_segments_granted / (f.scheduler_segments_granted + f.scheduler_leases_central);
-const lagMs = (f) => (f.ledger_groups_stopped > 0 ? NaN : f.ledger_lag_seconds * 1e3);
 const commitMs = (f) => (1e3 * f.ledger_settle_seconds) / f.ledger_settled;
+const tile = (label, value, note, tone) => stat(label, value, { note, tone: tone || "", className: "card" });
 
-/** A home that has had no answer lately reports 0. */
-const decisionMs = (f, percentile) => 1e3 * f[`viewer_decision_seconds.${percentile}`] || NaN;
+/** A viewer asks a scheduler only now and then, so the latest time that one took stands until the next. */
+function decisionTile(region, isSlow) {
+  const p99 = (frame) => decisionMs(figuresOf(frame, region), "p99");
+  const isAnswering = figuresOf(frames.at(-1), region).scheduler_boxes !== undefined;
+  const latest = isAnswering ? frames.findLast(p99) : null;
+  const ageS = latest ? Math.round((frames.at(-1).atMs - latest.atMs) / 1e3) : 0;
+  const note = `${ageS ? `${ageS} s ago` : "last 10 s"}; budget ${BUDGET_MS} ms`;
+  return tile("Decision time, p99", number(latest && p99(latest), " ms"), note, isSlow && "warn");
+}
 
-function drawTiles(all, f) {
-  const capUsed = all.origin_egress_bytes / all.origin_cap_bytes_per_second;
-  const p99 = decisionMs(f, "p99");
-  const cap = all.origin_cap_bytes_per_second === undefined ? "no origin answers"
-    : `of ${number(mbps(all.origin_cap_bytes_per_second))} Mbps`;
+function drawTiles(all, f, region) {
+  const strained = strains(all, f);
+  const cap = all.origin_cap_bytes_per_second === undefined ? "no origin answers" : `of ${capWords(all)}`;
   const lending = f.scheduler_boxes === undefined ? "no scheduler answers"
     : f.scheduler_uploads_off > 0 ? "with uploads off" : `with ${number(f.scheduler_boxes)} boxes lending`;
-  const tile = (label, value, note, tone) => stat(label, value, { note, tone: tone || "", className: "card" });
+  const rest = ["central", "fallback"].filter((source) => played(f, source) > 0)
+    .map((source) => `; ${percent(shareFrom(f, source))} ${source}`).join("");
   $("#tiles").replaceChildren(
+    tile("Played from peers", percent(shareFrom(f, "peer")), `last 30 s${rest}`),
+    tile("Refused per 100,000", number(refusedShare(f) * 1e5), "last 30 s, sampled", refusedShare(f) > 0 && "bad"),
+    tile("Cap in use", percent(capUsed(all)), cap, strained.cap && "warn"),
     tile("Asks a second", number(f.scheduler_asks_first), lending),
-    tile("Granted on peers", percent(peerShare(f)), "the rest are on central"),
-    tile("Cap in use", percent(capUsed), cap, capUsed > 0.9 && "warn"),
-    tile("Refused per 100,000", number(refusedShare(f) * 1e5), "in the sampled homes", refusedShare(f) > 0 && "bad"),
-    tile("Decision time, p99", number(p99, " ms"), `last 10 s; budget ${BUDGET_MS} ms`, p99 > BUDGET_MS && "warn"),
+    decisionTile(region, strained.decision),
     all.ledger_groups_stopped > 0
       ? tile("Ledger lag", "Stopped", "too few replicas to commit", "bad")
-      : tile("Ledger lag", number(lagMs(all), " ms"), `${number(all.ledger_receipts_credited)} receipts/s`, lagMs(all) > 1e3 && "warn"));
+      : tile("Ledger lag", number(lagMs(all), " ms"), `${number(all.ledger_receipts_credited)} receipts/s`, strained.ledger && "warn"));
+}
+
+function drawSavings(all, f) {
+  const bytes = (source) => f[`total_scheduler_played_bytes.${source}`];
+  const size = (amount) => (amount >= 1e9 ? number(amount / 1e9, " GB") : number(amount / 1e6, " MB"));
+  const share = (source) => `${percent(bytes(source) / (bytes("peer") + bytes("central") + bytes("fallback")))} of the three`;
+  const handovers = f.total_scheduler_fallback_handovers;
+  $("#savings").replaceChildren(
+    tile("From peers", size(bytes("peer")), share("peer")),
+    tile("From central", size(bytes("central")), share("central")),
+    tile("From the fallback", size(bytes("fallback")),
+      handovers > 0 ? `and whatever followed ${number(handovers)} manifests sent there` : share("fallback")),
+    tile("All that origins sent", size(all.total_origin_egress_bytes), "with filling caches, since they started"));
+}
+
+/** Schedulers hear of a good connection late, or never. Until they do, the sampled homes' own counts stand in. */
+function connected(f) {
+  const told = connections(f);
+  const tried = f.total_home_sources_connected + f.total_home_sources_unreachable;
+  return told.tried > 0 ? told : { tried, success: f.total_home_sources_connected / tried };
 }
 
 function regionRow(region, f) {
@@ -72,20 +98,25 @@ function regionRow(region, f) {
     el("th", { scope: "row" }, link),
     el("td", {}, el("span", { className: `pill ${tone}` }, words)),
     el("td", {}, number(f.scheduler_asks_first)),
-    el("td", {}, percent(peerShare(f))),
+    el("td", {}, percent(shareFrom(f, "peer"))),
     alarm(f.scheduler_answers_lowered, "warn"),
     alarm(f.scheduler_asks_unmet_last_resort, "bad"),
     el("td", {}, number(f.scheduler_boxes)),
     el("td", {}, percent(f.scheduler_boxes_reachable / f.scheduler_boxes)),
-    el("td", {}, percent(connections(f).success)),
+    el("td", {}, percent(connected(f).success)),
     el("td", {}, el("span", { className: "meter" }, bar), el("span", {}, percent(used))));
 }
 
-function routerRow(router, f) {
-  const boxes = f[`scheduler_router_boxes.${router}`];
-  const { tried, success } = connections(f, router);
-  return el("tr", {}, el("th", { scope: "row" }, router.replace("_", "-")),
-    ...[number(boxes), percent(boxes / f.scheduler_boxes), number(tried), percent(success)].map((text) => el("td", {}, text)));
+/** One for each kind of router that there is, and one for all. */
+function routerRows(f) {
+  const row = (name, boxes, { tried, success }) => el("tr", {}, el("th", { scope: "row" }, name),
+    ...[number(boxes), percent(boxes / f.scheduler_boxes)].map((text) => el("td", {}, text)),
+    ...(tried > 0 ? [el("td", {}, number(tried)), el("td", {}, percent(success))]
+      : [el("td", { colSpan: 2, className: "note" }, "none reported")]));
+  const kinds = ROUTERS.map((router) => [router.replace("_", "-"), f[`scheduler_router_boxes.${router}`], connections(f, router)])
+    .filter(([, boxes, { tried }]) => boxes > 0 || tried > 0);
+  return kinds.length === 1 ? [row(kinds[0][0], kinds[0][1], connected(f))]
+    : [...kinds.map((kind) => row(...kind)), row("all", f.scheduler_boxes, connected(f))];
 }
 
 function drawCharts(region) {
@@ -96,9 +127,8 @@ function drawCharts(region) {
   const line = (label, colour, rows, value, dashed) => ({ label, colour, dashed, values: rows.map(value) });
   const draw = (name, lines) => charts[name].draw(times, lines, range);
 
-  draw("leases", [
-    line("peers", "peer", local, (f) => f.scheduler_segments_granted),
-    line("central", "central", local, (f) => f.scheduler_leases_central)]);
+  draw("played", ["peer", "central", "fallback"].map((source) =>
+    line(source, source, local, (f) => mbps(f[`scheduler_played_bytes.${source}`]))));
   draw("shortage", [
     line("lowered", "lowered", local, (f) => f.scheduler_answers_lowered),
     line("no source", "bad", local, (f) => f.scheduler_asks_unmet_last_resort),
@@ -110,7 +140,7 @@ function drawCharts(region) {
     line("oldest uncommitted", "cache", whole, lagMs),
     { ...line("mean commit", "mixed", whole, commitMs), sparse: true }]);
 
-  draw("sources", ["peer", "central", "cache"].map((source) =>
+  draw("sources", ["peer", "central", "fallback", "cache"].map((source) =>
     line(source, source, local, (f) => mbps(f[`viewer_bytes.${source}`]))));
   const met = Object.keys(REASONS).filter((reason, at) => at < 3 || local.some((f) => f[`viewer_refusals.${reason}`] > 0));
   draw("refusals", met.map((reason) =>
@@ -155,12 +185,13 @@ function draw() {
   if (!now) return;
   const region = chosenRegion();
   const figures = figuresOf(now, region);
-  drawTiles(now.all, figures);
+  drawTiles(now.all, figures, region);
+  drawSavings(now.all, figures);
   const rows = view.regions.length > 1 ? [null, ...view.regions] : view.regions;
   const focused = [...$("#regions").querySelectorAll("a")].indexOf(document.activeElement);
   $("#regions tbody").replaceChildren(...rows.map((name) => regionRow(name, figuresOf(now, name))));
   $("#regions").querySelectorAll("a")[focused]?.focus({ preventScroll: true });
-  $("#routers tbody").replaceChildren(...ROUTERS.map((router) => routerRow(router, figures)));
+  $("#routers tbody").replaceChildren(...routerRows(figures));
   drawCharts(region);
   drawServers();
 
@@ -184,6 +215,11 @@ function onView(latest, alarms) {
 
 // The demo's page shows this one in a frame, so that its video plays on.
 $("#demo").hidden = location.pathname.endsWith("/");
-if (frameElement) Object.assign($("#demo"), { target: "_top", href: `./${top.location.search}#` });
+if (frameElement) {
+  $("#demo").addEventListener("click", (event) => {
+    event.preventDefault();
+    top.location.hash = "";
+  });
+}
 addEventListener("hashchange", draw);
 follow(onView);

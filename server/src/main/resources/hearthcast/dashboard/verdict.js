@@ -1,20 +1,44 @@
 // What a round of figures means for viewers. Both pages put it in their header.
 
-import { $, number, percent } from "./page.js";
+import { $, mbps, number, percent } from "./page.js";
 
 const POLL_MS = 2000;
+const SOURCES = { peer: "peers", central: "central", fallback: "the fallback" };
+const REFUSALS_WITHOUT_SHORTAGE = ["no_scheduler", "unknown_title", "not_published", "unavailable", "over_limit"];
+export const BUDGET_MS = 30;
 
 const total = (f, metric) =>
   Object.keys(f).filter((key) => key.startsWith(`${metric}.`)).reduce((sum, key) => sum + f[key], 0);
 
-/** Of the sampled homes' requests. A request is counted when it starts and a refusal when it ends, so the two can differ. */
+/** Of the sampled homes' requests that have ended. In a shortage a gateway refuses its player long before its own fetch ends. */
 export function refusedShare(f) {
-  const refused = total(f, "viewer_refusals");
-  if (total(f, "viewer_bytes") === 0) return refused > 0 ? 1 : NaN;
-  return Math.min(1, refused / f.home_requests);
+  const served = Math.max(0, f.viewer_requests - total(f, "viewer_refusals"));
+  const refused = Math.max(total(f, "viewer_refusals"), f.gateway_unavailable ?? 0);
+  return refused > 0 ? refused / (refused + served) : served > 0 || total(f, "viewer_bytes") > 0 ? 0 : NaN;
 }
 
-/** To boxes behind one kind of router, or to all. */
+/** The bytes a second played from one source. The sample is prompter than all homes' reports, which may be minutes apart. */
+export const played = (f, source) => f[`${total(f, "viewer_bytes") > 0 ? "viewer_bytes" : "scheduler_played_bytes"}.${source}`] ?? 0;
+
+/** Of what had to come from outside the home. */
+export const shareFrom = (f, source) => played(f, source) / (played(f, "peer") + played(f, "central") + played(f, "fallback"));
+
+export const capUsed = (all) => (all.origin_cap_bytes_per_second === 0 ? 1 : all.origin_egress_bytes / all.origin_cap_bytes_per_second);
+export const capWords = (all) => `${number(mbps(all.origin_cap_bytes_per_second))} Mbps`;
+export const lagMs = (f) => (f.ledger_groups_stopped > 0 ? NaN : f.ledger_lag_seconds * 1e3);
+
+/** A home that has had no answer lately reports 0. */
+export const decisionMs = (f, percentile) => 1e3 * f[`viewer_decision_seconds.${percentile}`] || NaN;
+
+/** What makes a tile amber, and so the header. */
+export const strains = (all, f) => ({
+  cap: capUsed(all) > 0.9,
+  // Under a hundred asks in its 10 s, a p99 is one answer's time, and a process's first is always slow.
+  decision: decisionMs(f, "p99") > (f.scheduler_asks_first >= 10 ? 1 : 10) * BUDGET_MS,
+  ledger: lagMs(all) > 1e3,
+});
+
+/** To boxes behind one kind of router, or to all, as schedulers were told. */
 export function connections(f, router) {
   const count = (outcome) => {
     const key = `scheduler_recent_connections.${outcome}`;
@@ -37,40 +61,58 @@ function carriesNothing(f) {
 export function supply(f) {
   if (f.scheduler_boxes === undefined) return ["bad", "no scheduler"];
   if (f.scheduler_uploads_off > 0) return ["warn", "uploads off"];
-  if (f.scheduler_boxes === 0) return ["bad", "no boxes"];
-  if (carriesNothing(f)) return ["bad", "carries nothing"];
+  if (f.scheduler_boxes === 0) return f.scheduler_uploads_resuming > 0 ? ["warn", "rejoining"] : ["bad", "no boxes"];
+  if (carriesNothing(f) && !(f.scheduler_uploads_resuming > 0)) return ["bad", "carries nothing"];
   return f.scheduler_shortage > 0 ? ["warn", "short"] : ["good", "enough"];
 }
 
 /** Each is a tone and a sentence. Those that viewers feel come first, the worst at the top. */
 function alarms(view, { all, regions }) {
-  const where = (test) => view.regions.filter((name) => test(regions[name] ?? {})).join(", ");
+  const where = (test) => view.regions.filter((name) => test(regions[name] ?? {}, name)).join(", ");
   const supplied = (words) => where((f) => supply(f)[1] === words);
-  const [unscheduled, boxless, idle] = ["no scheduler", "no boxes", "carries nothing"].map(supplied);
+  const [rejoining, boxless, idle] = ["rejoining", "no boxes", "carries nothing"].map(supplied);
+  const mayBorrow = (name) => view.borrowers.includes(name) && all.scheduler_boxes > 0;
+  const unscheduled = where((f, name) => f.scheduler_boxes === undefined && !mayBorrow(name));
+  const borrowing = where((f, name) => f.scheduler_boxes === undefined && mayBorrow(name));
+  const isFallingBack = all.gateway_cut_off > 0;
   const strangers = all.scheduler_homes_other_version;
   const unmet = where((f) => f.scheduler_asks_unmet_last_resort > 0);
   const lowered = where((f) => f.scheduler_answers_lowered > 0 || f.scheduler_shortage > 0);
   const refused = refusedShare(all);
   const noOrigin = all.origin_cap_bytes_per_second === undefined;
+  const isShort = !unscheduled && !REFUSALS_WITHOUT_SHORTAGE.some((reason) => all[`viewer_refusals.${reason}`] > 0);
+  const isOver = all.now_viewer_requests > 0 && all.now_viewer_refusals === 0;
+  const cap = noOrigin ? "" : `: boxes cannot send it, and central's cap is ${capWords(all)}`;
+  const strained = strains(all, all);
+  const drained = view.servers.filter(({ state }) => state === "drained").map(({ name }) => name).join(", ");
   const unwell = view.servers.filter(({ state }) => state === "down" || state === "unhealthy").length;
   const raised = (...rows) => rows.filter(([when]) => when).map(([, ...alarm]) => alarm);
   return {
     felt: raised(
-      [refused === 1, "bad", "Every sampled request is refused"],
-      [refused > 0 && refused < 1, "bad", `${percent(refused)} of sampled requests are refused`],
-      [unscheduled, "bad", `Viewers in ${unscheduled} cannot start: no scheduler answers`],
+      [refused > 0.999, "bad", `Every sampled request is refused${isShort ? cap : ""}`],
+      [refused > 0 && refused <= 0.999 && !isOver, "bad", `${percent(refused)} of sampled requests are refused${isShort ? cap : ""}`],
+      [unscheduled, "bad", `Viewers in ${unscheduled} ${isFallingBack ? "are sent to the fallback" : "cannot start"}: no scheduler answers`],
+      [all.origin_frozen_channels > 0, "bad", "A live stream has stopped; the status command names it"],
       [noOrigin && all.scheduler_boxes === 0, "bad", "Viewers have no source: no box and no origin"],
-      [unmet, "bad", `Some viewers in ${unmet} find no source`],
+      [unmet, "bad", `Some viewers in ${unmet} find no source${cap}`],
       [boxless, "bad", `Viewers in ${boxless} have no boxes, and depend on central or other regions`],
       [idle, "bad", `Boxes in ${idle} carry next to nothing: viewers cannot reach them, or what they hold`],
+      [refused > 0 && isOver, "warn", `${percent(refused)} of sampled requests were refused in the last 30 s`],
+      [borrowing, "warn", `No scheduler answers in ${borrowing}: viewers there get only what other regions' boxes can send`],
+      [isFallingBack && !unscheduled, "warn", "Some viewers reach no scheduler, and are sent to the fallback"],
+      [rejoining, "warn", `Uploads are on again, and boxes in ${rejoining} are rejoining`],
       [strangers > 0, "warn", `Up to ${number(strangers)} homes speak another version of the protocol, and get no service`],
       [all.scheduler_uploads_off > 0, "warn", "Uploads are off: viewers get only what central can send"],
-      [all.home_requests > 0 && Number.isNaN(refused), "warn", "Sampled viewers are waiting, and have got nothing yet"],
+      [all.viewer_requests_open > 0 && Number.isNaN(refused) && !isFallingBack, "warn", "Sampled viewers are waiting, and have got nothing yet"],
       [lowered, "warn", `Some viewers in ${lowered} get a lower bit rate`]),
     unfelt: raised(
       [all.ledger_groups_stopped > 0, "bad", "The ledger has stopped: boxes are not being credited"],
       [noOrigin, "bad", "No origin answers: only what boxes hold can play"],
-      [unwell, "warn", `${unwell} of ${view.servers.length} servers need${unwell === 1 ? "s" : ""} attention`]),
+      [unwell, "warn", `${unwell} of ${view.servers.length} servers need${unwell === 1 ? "s" : ""} attention`],
+      [drained, "warn", `Drained: ${drained}`],
+      [strained.cap, "warn", `Central is at its cap of ${capWords(all)}`],
+      [strained.decision, "warn", `Schedulers take up to ${number(decisionMs(all, "p99"), " ms")} to answer`],
+      [strained.ledger, "warn", `The ledger lags by ${number(all.ledger_lag_seconds, " s")}`]),
   };
 }
 
@@ -79,18 +121,29 @@ function showHealth(tone, text) {
   if ($("#health").textContent !== text) $("#health").textContent = text;
 }
 
+function serving(all) {
+  const [[source, words]] = Object.entries(SOURCES).sort(([a], [b]) => played(all, b) - played(all, a));
+  const share = shareFrom(all, source);
+  if (share > 0) return `Viewers are being served, ${share < 0.9 ? "mostly " : ""}from ${words}`;
+  if (all.gateway_left_out > 0) return "Viewers outside the pilot are sent to the fallback";
+  if (played(all, "cache") > 0) return "Viewers are being served, from their own caches";
+  return all.scheduler_asks_first > 0 ? "Viewers are being served" : "";
+}
+
 /** Says in the header what viewers get, never in green while anything is wrong. Returns the alarms that it leaves out. */
 function judge(view, frame) {
   const { felt, unfelt } = alarms(view, frame);
-  if (felt.length) {
-    showHealth(...felt.shift());
+  const served = serving(frame.all);
+  const calm = served || (frame.all.scheduler_asks_first === 0 ? "Nobody is asking for video" : "Measuring");
+  const [worst, ...others] = [...felt, ...unfelt];
+  if (worst) {
+    const more = others.length ? ` (and ${others.length} more)` : "";
+    const isBad = [worst, ...others].some(([tone]) => tone === "bad");
+    showHealth(isBad ? "bad" : "warn", `${felt.length ? "" : `${calm}. `}${worst[1]}${more}`);
   } else {
-    const { all } = frame;
-    const busy = all.scheduler_asks_first > 0 || total(all, "viewer_bytes") > 0;
-    const text = busy ? "Viewers are being served" : all.scheduler_asks_first === 0 ? "Nobody is asking for video" : "Measuring";
-    showHealth(unfelt.length ? "warn" : busy ? "good" : "", text + (unfelt.length ? ", but servers need attention" : ""));
+    showHealth(served ? "good" : "", calm);
   }
-  return [...felt, ...unfelt];
+  return others;
 }
 
 /** Keeps the header true, and hands each answer with new frames to `onView`, with the other alarms. */

@@ -24,40 +24,40 @@ class HistoryTest {
     private static final URI NORTH = SPEC.server(Role.SCHEDULER, "north", 0).metricsUri();
     private static final URI SOUTH = SPEC.server(Role.SCHEDULER, "south", 0).metricsUri();
     private static final URI HOME = URI.create("http://127.0.0.1:1/");
-    private static final String LEASES = "scheduler_leases_central";
+    private static final String ASKS = "scheduler_asks_first";
 
     private final History history = new History(SPEC, List.of(HOME));
 
     @Test
     void ratesAddUpOverShardsAndRegions() {
-        Frame first = round(1, Map.of(NORTH, leases(0, 100, 200), SOUTH, leases(0, 50)));
-        Frame second = round(3, Map.of(NORTH, leases(0, 110, 230), SOUTH, leases(0, 52)));
+        Frame first = round(1, Map.of(NORTH, asks(0, 100, 200), SOUTH, asks(0, 50)));
+        Frame second = round(3, Map.of(NORTH, asks(0, 110, 230), SOUTH, asks(0, 52)));
 
-        assertThat(first.all()).doesNotContainKey(LEASES);
-        assertThat(second.all()).containsEntry(LEASES, 21.0);
-        assertThat(second.regions().get("north")).containsEntry(LEASES, 20.0);
-        assertThat(second.regions().get("south")).containsEntry(LEASES, 1.0);
+        assertThat(first.all()).doesNotContainKey(ASKS);
+        assertThat(second.all()).containsEntry(ASKS, 21.0);
+        assertThat(second.regions().get("north")).containsEntry(ASKS, 20.0);
+        assertThat(second.regions().get("south")).containsEntry(ASKS, 1.0);
     }
 
     @Test
     void aServerThatDiesLeavesAGapAndItsRestartNoSpike() {
-        round(1, Map.of(SOUTH, leases(0, 5_000)));
+        round(1, Map.of(SOUTH, asks(0, 5_000)));
 
         assertThat(round(3, Map.of()).regions()).isEmpty();
         assertThat(history.after(0).servers()).extracting(ServerRow::state).containsOnly("down");
-        assertThat(round(5, Map.of(SOUTH, leases(4, 9_000))).all()).doesNotContainKey(LEASES);
-        assertThat(round(7, Map.of(SOUTH, leases(4, 9_010))).all()).containsEntry(LEASES, 5.0);
+        assertThat(round(5, Map.of(SOUTH, asks(4, 9_000))).all()).doesNotContainKey(ASKS);
+        assertThat(round(7, Map.of(SOUTH, asks(4, 9_010))).all()).containsEntry(ASKS, 5.0);
     }
 
     @Test
     void aBurstLeavesTheRateOnceItIsOlderThanTheWindow() {
-        round(1, Map.of(SOUTH, leases(0, 0)));
+        round(1, Map.of(SOUTH, asks(0, 0)));
         for (int second = 3; second < 11; second += 2) {
-            round(second, Map.of(SOUTH, leases(0, 100)));
+            round(second, Map.of(SOUTH, asks(0, 100)));
         }
 
-        assertThat(round(11, Map.of(SOUTH, leases(0, 100))).all()).containsEntry(LEASES, 10.0);
-        assertThat(round(13, Map.of(SOUTH, leases(0, 100))).all()).containsEntry(LEASES, 0.0);
+        assertThat(round(11, Map.of(SOUTH, asks(0, 100))).all()).containsEntry(ASKS, 10.0);
+        assertThat(round(13, Map.of(SOUTH, asks(0, 100))).all()).containsEntry(ASKS, 0.0);
     }
 
     @Test
@@ -86,10 +86,10 @@ class HistoryTest {
         return history.after(0).frames().getLast();
     }
 
-    private static ServerStatus leases(double startedS, double... byShard) {
+    private static ServerStatus asks(double startedS, double... byShard) {
         List<Sample> samples = new ArrayList<>(List.of(new Sample("start_time_seconds", Map.of(), startedS)));
         for (int shard = 0; shard < byShard.length; shard++) {
-            samples.add(new Sample(LEASES, Map.of("shard", Integer.toString(shard)), byShard[shard]));
+            samples.add(new Sample(ASKS, Map.of("shard", Integer.toString(shard)), byShard[shard]));
         }
         return new ServerStatus(List.of(), samples);
     }

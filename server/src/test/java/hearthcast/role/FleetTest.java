@@ -80,6 +80,10 @@ class FleetTest {
 
         metrics.gauge("scheduler_uploads_off", "", () -> 1);
         assertThat(fleet().problem()).isEmpty();
+
+        metrics.gauge("scheduler_uploads_off", "", () -> 0);
+        metrics.gauge("scheduler_uploads_resuming", "", () -> 1);
+        assertThat(fleet().problem()).isEmpty();
     }
 
     @Test

@@ -23,7 +23,7 @@ final class Backups {
     static Document addTo(Document document, FallbackUrl fallback, Request request) {
         Target target = request.target();
         String folder = Uris.encodePath(target.path().substring(0, target.path().lastIndexOf('/') + 1));
-        if (!request.player().keepsBackupsForFailure()) {
+        if (!keepsBackupsForFailure(request)) {
             return document;
         }
         if (document.listsPlaylists()) {
@@ -50,6 +50,12 @@ final class Backups {
             }
         }
         return document;
+    }
+
+    /** Chromium's own player takes a second choice at once, and desktop players take it for one more rung. */
+    private static boolean keepsBackupsForFailure(Request request) {
+        return request.player() != Player.MEDIA_ELEMENT
+                && !String.valueOf(request.header("User-Agent")).matches(".*(Lavf|mpv|GStreamer|souphttpsrc|VLC).*");
     }
 
     private static String baseUrl(String prefix, String name, String url, String escapedRest) {

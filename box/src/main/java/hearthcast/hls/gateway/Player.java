@@ -28,11 +28,6 @@ enum Player {
         return this == SCRIPT || this == MEDIA_ELEMENT;
     }
 
-    /** Whether it leaves a manifest's second choice alone until the first fails. ffmpeg reads from all of them. */
-    boolean keepsBackupsForFailure() {
-        return this != FFMPEG;
-    }
-
     /** How long it is better for it to wait than to be refused. */
     Duration patience() {
         return switch (this) {

@@ -111,7 +111,10 @@ final class Responder {
                 // Waiting for room would itself keep the text in memory.
                 try (var _ = forDocuments.take(document, document.heapBytes(), Duration.ZERO)) {
                     count(GatewayCounter.PLAYLISTS, 1);
-                    Document sent = fallback == null ? document : Backups.addTo(document, fallback, request);
+                    // A player takes a long refusal for a dead box, so one that joins a shortage gets no second choice.
+                    Document sent = fallback == null || titles.isShortage()
+                            ? document
+                            : Backups.addTo(document, fallback, request);
                     DocumentSender.send(sent, query, request, reply);
                 }
             }

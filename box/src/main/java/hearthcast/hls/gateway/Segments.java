@@ -88,7 +88,9 @@ final class Segments {
                 return fetched;
             } catch (TimeoutException _) {
                 RefusedException last = lastRefusal;
-                throw last != null && isShortage() ? Unavailable.of(last) : Patience.exhausted();
+                throw isShortage()
+                        ? Unavailable.of(last != null ? last : new RefusedException(Refusal.TOO_SLOW, 0))
+                        : Patience.exhausted();
             } catch (RefusedException refused) {
                 lastRefusal = refused;
                 if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
@@ -127,7 +129,7 @@ final class Segments {
         }
     }
 
-    private boolean isShortage() {
+    boolean isShortage() {
         return System.nanoTime() - shortUntilNs < 0;
     }
 

@@ -79,6 +79,10 @@ final class Titles {
         return new Found.Nothing("the title has no such file");
     }
 
+    boolean isShortage() {
+        return segments.isShortage();
+    }
+
     /** A file's size, if the index that is at hand has it, or else -1. Fetches nothing. */
     synchronized long knownSize(Title title, Target target) {
         OpenTitle opened = open.get(title.id());
