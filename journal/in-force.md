@@ -20,7 +20,7 @@ took up the backup's keys, dropping the epoch that homes were in and letting ret
 | **The leader reads the servers before it resumes; settings, keys and purges are theirs, the catalogue is the backup's** | Chosen |
 
 Waiting for most servers would hold control up in the very disaster that it is restored for, so one server with a directory is enough, after
-3 s for the rest. The price: if that one is stale too, what it missed is lost. A server or home that turns up later with a higher version is
+3 s for the rest. The price: if that one is stale too, what it missed is lost, as [it later was](recovery.md). A server or home that turns up later with a higher version is
 outranked, and a server's keys are merged. That path also covers `recover`.
 
 To tell two directories of one version apart, a digest was considered. Replicas of different releases may sign different bytes for one version,

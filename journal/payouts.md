@@ -38,8 +38,7 @@ the next close would be too late. Now `close` also saves a backup, from which `r
 balances. Replicas must start from equal bytes, so this is not done with `--index`, where another host may lack the file. There the
 operator must restore that newer backup itself.
 
-Still imperfect: if a backup is taken while a restore is unsettled, and is restored in turn, its open period counts as paid or unpaid
-as a whole. That can lose credit, but pays nothing twice.
+That still paid a replay twice after `--index`, and lost credit if a backup of an unsettled restore was restored in turn. [Both are cured](recovery.md).
 
 ## Viewers and copies
 

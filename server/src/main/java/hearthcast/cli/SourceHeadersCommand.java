@@ -48,7 +48,7 @@ final class SourceHeadersCommand extends OperatorCommand {
                 try {
                     changed = Math.max(changed, origins.replaceHeaders(origin, titles, parsed));
                 } catch (IOException e) {
-                    warn("not changed on " + e.getMessage() + "; it asks the other origins once the old headers fail");
+                    warn("not changed on " + e.getMessage() + "; it takes them from the other origins when it is back");
                     status = INCOMPLETE;
                 }
             }
