@@ -208,6 +208,19 @@ class LedgerClusterTest {
         assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",2,2000");
         assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",2,2000");
         assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
+
+        String third = dir.resolve("third").toString();
+        ledger("backup", third);
+        credit(ANN, 4);
+        ledger("close", "2027-03");
+        Files.move(cluster.payoutsDir(), elsewhere);
+        restoreOnEachHost(third);
+        ledger("reconcile", "--paid", "2027-03");
+        credit(ANN, 4);
+        credit(ANN, 5);
+        Files.move(elsewhere, cluster.payoutsDir());
+        ledger("close", "2027-04");
+        assertThat(ledger("export", "--period", "2027-04")).containsExactly(HEADER, ANN + ",1,1000");
     }
 
     @Test

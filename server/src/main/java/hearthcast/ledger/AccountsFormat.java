@@ -65,9 +65,10 @@ final class AccountsFormat {
         });
     }
 
-    /** Hands on the records for as long as they are wanted, if they know a period that {@code known} lacks. */
-    static Periods readIfLater(InputStream stream, Periods known, Predicate<Records> chunks) throws IOException {
-        return read(stream, (later, chunk) -> later.periods().hasMoreThan(known) && chunks.test(chunk))
+    /** Hands on the records for as long as they are wanted, if their periods are. Returns those. */
+    static Periods readIf(InputStream stream, Predicate<Periods> isWanted, Predicate<Records> chunks)
+            throws IOException {
+        return read(stream, (later, chunk) -> isWanted.test(later.periods()) && chunks.test(chunk))
                 .periods();
     }
 

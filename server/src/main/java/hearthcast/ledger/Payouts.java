@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,6 +56,10 @@ public final class Payouts {
                                 + saved
                                 + "` counts all of it as paid. If its restore was reconciled already, move that file away instead");
             }
+        }
+        for (int group = 0; group < groups.size(); group++) {
+            // It may have been reconciled from a folder without the saved periods.
+            passOnLeases(group, groups.get(group), groups.get(group).forgotten());
         }
         for (String kept : groups.stream().flatMap(Payouts::kept).distinct().toList()) {
             finish(kept);
@@ -103,8 +108,9 @@ public final class Payouts {
                         .forEach(forgotten::add);
             }
             if (periods.inDoubt() || forgotten.stream().anyMatch(paid::contains)) {
-                if (!ledger.reconcile(group, forgotten, passOnLeases(group, periods, forgotten))
-                        && !ledger.reconcile(group, forgotten, carried)) {
+                Doubt.Carried known =
+                        periods.inDoubt() ? passOnLeases(group, periods, forgotten) : Doubt.Carried.UNKNOWN;
+                if (!ledger.reconcile(group, forgotten, known) && !ledger.reconcile(group, forgotten, carried)) {
                     throw new BadInput(TWICE_RESTORED);
                 }
                 learned.addAll(forgotten);
@@ -139,15 +145,18 @@ public final class Payouts {
                 || (unclosed(groups, name).isEmpty() && source(groups, name).isPresent());
     }
 
-    /** Tells a restored group which leases the latest close had paid, if that is one of those that it has forgotten. */
+    /** Tells a restored group which leases the latest close had paid. One that has no use for that stops it at once. */
     private Doubt.Carried passOnLeases(int group, Periods periods, List<String> forgotten) {
-        if (!periods.inDoubt() || forgotten.isEmpty() || !files.hasBackupOf(group)) {
+        if (forgotten.isEmpty() || !files.hasBackupOf(group)) {
             return Doubt.Carried.UNKNOWN;
         }
+        Predicate<Periods> isLater = periods.inDoubt()
+                ? theirs -> theirs.hasMoreThan(periods)
+                : theirs -> forgotten.stream().allMatch(theirs::knows);
         Periods latest = Archive.BACKUP.read(
                 files.backup(),
                 group,
-                entry -> AccountsFormat.readIfLater(entry, periods, chunk -> {
+                entry -> AccountsFormat.readIf(entry, isLater, chunk -> {
                     try {
                         return ledger.rememberPaid(group, chunk);
                     } catch (IOException e) {

@@ -60,10 +60,11 @@ public final class Restore {
                 Archive.BACKUP.read(
                         latest,
                         group,
-                        later -> AccountsFormat.readIfLater(later, accounts.periods(), chunk -> {
-                            accounts.rememberPaid(chunk);
-                            return true;
-                        }));
+                        later -> AccountsFormat.readIf(
+                                later, theirs -> theirs.hasMoreThan(accounts.periods()), chunk -> {
+                                    accounts.rememberPaid(chunk);
+                                    return true;
+                                }));
             }
             return new SharedAccounts(accounts);
         });

@@ -58,7 +58,7 @@ public final class Accounts {
     }
 
     /**
-     * While in doubt, takes the memory of leases from the accounts as a forgotten close left them. What that close paid is
+     * While it takes notes, adopts the memory of leases from the accounts as a forgotten close left them. What that close paid is
      * not credited again, and if it has been already, it leaves the open period.
      */
     public void rememberPaid(Records closed) {
@@ -90,7 +90,9 @@ public final class Accounts {
         entry.read(committed);
         scans.removeIf(Scan::hasPassedAll);
         if (entry.closing != null) {
+            int open = periods.open();
             periods = periods.close(entry.closing);
+            doubt = periods.open() == open ? doubt : Doubt.none();
         }
         if (entry.paid != null) {
             reconcile(entry.paid, entry.carried);
@@ -112,7 +114,7 @@ public final class Accounts {
             int slot = table.find(entry.recalled[recall]);
             long highest =
                     slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm();
-            highestTerms.putLong(highest + (periods.inDoubt() ? TermIds.RESTORE_LEAP : 0));
+            highestTerms.putLong(highest + (doubt.takesNotes() ? TermIds.RESTORE_LEAP : 0));
         }
         return result;
     }
@@ -192,19 +194,22 @@ public final class Accounts {
      */
     private void reconcile(List<String> paid, Doubt.Carried carried) {
         if (!paid.stream().allMatch(periods::knows)) {
-            if (!periods.inDoubt()) {
+            boolean wasRestored = periods.inDoubt();
+            if (!wasRestored) {
                 doubted(false);
             }
             if (!doubt.isSettledBy(carried)) {
                 return;
             }
             doubt.open().forEach(this::markPaid);
-            doubt.notes().stream()
-                    .filter(note -> note.isCarried() && carried == Doubt.Carried.PAID)
-                    .forEach(note -> markPaid(note.credit()));
+            if (carried == Doubt.Carried.PAID) {
+                doubt.takeCarried().forEach(this::markPaid);
+            }
+            doubt = wasRestored && carried != Doubt.Carried.CHECKED ? doubt.afterWord() : Doubt.none();
+        } else if (periods.inDoubt()) {
+            doubt = Doubt.none();
         }
         periods = periods.reconciled(paid);
-        doubt = Doubt.none();
     }
 
     private void markPaid(Earned credit) {

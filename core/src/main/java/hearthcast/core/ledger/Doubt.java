@@ -7,8 +7,8 @@ import java.util.Map;
 
 /**
  * What a restored group may have paid already, in periods that it has forgotten. Any such period paid all that the backup
- * held open. Credit given since was paid just if the accounts saved at that close remember its lease, so until the group
- * is reconciled it notes each lease.
+ * held open. Credit given since was paid just if the accounts saved at that close remember its lease, so the group notes
+ * each lease until it has seen those, or closes a period.
  */
 public final class Doubt {
     /** About 100 MB. */
@@ -18,7 +18,7 @@ public final class Doubt {
     public enum Limit {
         /** Receipts wait on their boxes. */
         WAIT,
-        /** The restore itself read which leases were paid, so the notes are only a second check, and can go. */
+        /** The notes go. They were a second check: the restore read which leases were paid, or the operator has spoken. */
         FORGET,
         /** There are no notes, and none are taken. */
         FORGOTTEN
@@ -126,6 +126,23 @@ public final class Doubt {
         since.values().stream()
                 .filter(earned -> earned.receipts() > 0)
                 .forEach(earned -> carried.put(new Note(earned, Note.NO_TERM, 0, 0, false, true)));
+        return carried;
+    }
+
+    /** What is left once the operator has named the forgotten periods: their accounts may yet turn up. */
+    Doubt afterWord() {
+        return takesNotes() && notes().stream().noneMatch(note -> note.term == Note.NO_TERM)
+                ? new Doubt(List.of(), Limit.FORGET, notes())
+                : none();
+    }
+
+    /** Gives up the notes of carried credit, and returns that credit. */
+    List<Earned> takeCarried() {
+        List<Earned> carried =
+                notes().stream().filter(Note::isCarried).map(Note::credit).toList();
+        for (long key : List.copyOf(notes.keySet())) {
+            keepOnly(key, of(key).stream().filter(note -> !note.isCarried).toList());
+        }
         return carried;
     }
 
