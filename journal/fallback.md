@@ -27,6 +27,9 @@ and unverified bytes would come from the gateway. So it redirects, and a play wh
 | Stalls when the box is killed, s | 0 | 0 | 0 | 0 | 0 | stops |
 | Leaves by itself after the cap falls to 0, s | 66 | 60 | 28 | 21 | 55 | never |
 
+On a live stream none of the six stalled when the schedulers froze. The three script players of HLS outlived the box, and those of DASH did not, since
+a live MPD has segment names of the gateway's own.
+
 **Wrong guesses.**
 
 - Redundant streams were taken to be harmless. Chromium's own player chose them at once, with a healthy gateway, so it is no longer given them.

@@ -4,7 +4,7 @@ import { $, mbps, number, percent } from "./page.js";
 
 const POLL_MS = 2000;
 const SOURCES = { peer: "peers", central: "central", fallback: "the fallback" };
-const REFUSALS_WITHOUT_SHORTAGE = ["no_scheduler", "unknown_title", "not_published", "unavailable", "over_limit"];
+const REFUSALS_WITHOUT_SHORTAGE = ["no_scheduler", "unknown_title", "not_published", "over_limit"];
 export const BUDGET_MS = 30;
 
 const total = (f, metric) =>
