@@ -40,6 +40,13 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.81</version>
+      <!-- It names the next two by ranges, so an application could get other versions than were tested. -->
+      <exclusions><exclusion><groupId>org.bouncycastle</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcutil-jdk18on</artifactId>
+      <version>1.81.1</version>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>
