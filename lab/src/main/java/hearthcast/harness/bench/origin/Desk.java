@@ -14,8 +14,8 @@ import hearthcast.net.Loop;
 import hearthcast.net.LoopEnv;
 import hearthcast.wire.CapacityDecoder;
 import hearthcast.wire.PollEncoder;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 
 /** Stands in for the region's shard. It notes what the origin says it can send, and makes tickets regardless. Thread-safe. */
@@ -29,8 +29,7 @@ final class Desk implements AutoCloseable {
     private final DatagramSocket socket;
     private final ServerLink link;
     private final AtomicLong passes = new AtomicLong();
-    private LongSummaryStatistics lent = new LongSummaryStatistics();
-
+    private final Histogram lent = new Histogram(3);
     private volatile boolean lending;
 
     Desk(Keyring keys, long shard, long origin) {
@@ -48,12 +47,12 @@ final class Desk implements AutoCloseable {
         return lending;
     }
 
-    /** The mean since the last call. */
+    /** The median since the last call. */
     double lentBytesPerS() {
         return loop.call(() -> {
-            double mean = lent.getAverage();
-            lent = new LongSummaryStatistics();
-            return mean;
+            double median = (double) lent.getValueAtPercentile(50);
+            lent.reset();
+            return median;
         });
     }
 
@@ -86,8 +85,7 @@ final class Desk implements AutoCloseable {
     private void onDatagram(DirectBuffer datagram, int length, long from) {
         if (link.open(datagram, length, from) && link.inbound().type() == CapacityDecoder.TEMPLATE_ID) {
             CapacityDecoder share = link.inbound().read(new CapacityDecoder());
-
-            lent.accept(share.bytesPerS());
+            lent.recordValue(share.bytesPerS());
             lending = share.bytesPerS() > 0;
         }
     }
