@@ -202,7 +202,7 @@ if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - un
                     free &= ~Chunks.head(unasked, Chunks.COUNT);
                 }
             } else if (box != null) {
-                int most = home.jam.isOn(nowUs) && rung == 0 ? Chunks.COUNT : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
+                int most = home.jam.delays(nowUs) && rung == 0 ? Chunks.COUNT : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
                 int taken = dialBox(box, free, most, nowUs);
                 free &= ~taken;
                 Link rival = pressed ? choose(taken, nowUs) : null;
@@ -458,7 +458,7 @@ originMisses++;
     }
 
     private boolean hedges(long nowUs) {
-        return home.link.tuning().hedging() && !home.jam.isOn(nowUs);
+        return home.link.tuning().hedging() && !home.jam.delays(nowUs);
     }
 
     private int leftUs(long nowUs) {

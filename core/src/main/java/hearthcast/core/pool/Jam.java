@@ -21,14 +21,18 @@ public final class Jam {
 
     private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 3);
 
-    private static final int SLOW_TRIPS = (int) K.d("jamTrips", 4);
+    private static final int AGAIN = (int) K.d("jamAgain", 2);
+private static final int SLOW_TRIPS = (int) K.d("jamTrips", 4);
     private static final long QUEUE_US = (long) K.d("jamQueue", 210_000);
 
     /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */
     private static final long HOLD_US = (long) K.d("jamHold", 16_000_000);
 
-    private final RandomGenerator random;
+    private static final int PROMPT_RANGES = (int) K.d("jamPrompt", 2);
+
+private final RandomGenerator random;
     private int falseAlarms;
+private int promptRanges;
     private int slowTrips;
     private long leastUs = Times.NEVER;
     private long untilUs = Times.LONG_AGO;
@@ -41,9 +45,14 @@ public final class Jam {
         return nowUs < untilUs;
     }
 
+    /** Whether the queue still stands. Once it has drained, a source that is silent has failed, and is left at once again. */
+    public boolean delays(long nowUs) {
+        return isOn(nowUs) && promptRanges < PROMPT_RANGES;
+    }
+
     /** A box whose range was given up as silent has answered a greeting. */
     void onFalseAlarm(long nowUs) {
-        if (++falseAlarms >= FALSE_ALARMS && !isOn(nowUs)) {
+        if (++falseAlarms >= (isOn(nowUs) ? AGAIN : FALSE_ALARMS) && !delays(nowUs)) {
             hold(nowUs);
         }
     }
@@ -61,12 +70,14 @@ public final class Jam {
     void onRangeEnd(boolean stalled, long nowUs) {
         if (!stalled) {
             falseAlarms = 0;
+promptRanges++;
         } else if (isOn(nowUs)) {
             hold(nowUs);
         }
     }
 
     private void hold(long nowUs) {
+promptRanges = 0;
         untilUs = Math.max(untilUs, nowUs + Backoff.spread(HOLD_US, random));
     }
 }

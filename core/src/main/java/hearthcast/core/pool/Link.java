@@ -190,7 +190,7 @@ final class Link {
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
     void onSilent(boolean leased, long untilUs) {
-        if (leased && !home.jam.isOn(home.nowUs())) {
+        if (leased && !home.jam.delays(home.nowUs())) {
 review(Outcome.SILENT);
             stalled = true;
         }
@@ -347,7 +347,7 @@ review(Outcome.SILENT);
 
     private void greet() {
         send(pool.stage());
-        long waitUs = (home.jam.isOn(sentUs) ? Jam.PATIENCE_US : 0) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
+        long waitUs = (home.jam.delays(sentUs) ? Jam.PATIENCE_US : 0) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
         greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
     }
 

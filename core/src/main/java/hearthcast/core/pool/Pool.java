@@ -244,7 +244,7 @@ Stage stage() {
                     : count >= 3 * ENOUGH
                             || (count >= ENOUGH * (home.isBlind() ? 2 : 1)
                                     && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
-            lacking |= enough || (home.jam.isOn(nowUs) && count >= Jam.BOXES - 1) ? 0 : part(part) & stripe;
+            lacking |= enough || (home.jam.delays(nowUs) && count >= Jam.BOXES - 1) ? 0 : part(part) & stripe;
         }
         return lacking;
     }

@@ -66,6 +66,7 @@ private static final double PLENTIFUL = 0.7;
     public Pool open(Reel reel, int stripe) {
         Pool pool = new Pool(this, reel, stripe);
         pools.add(pool);
+if (K.WHY && isScored()) { K.count("m.open" + (forCopy ? "C" : "V")); }
         return pool;
     }
 
@@ -78,6 +79,7 @@ private static final double PLENTIFUL = 0.7;
     /** Tends the pools, reads the downloads' progress, and drops sources that have gone silent. */
     public void review(List<? extends Download> downloads) {
         long now = nowUs();
+if (K.WHY && isScored()) { K.count("m.wake" + (forCopy ? "C" : "V")); }
         if (now - line.sampledUs() >= Line.SAMPLE_US) {
             downloads.forEach(download -> download.sample(now));
 line.onSampled(!forCopy, now);
@@ -93,6 +95,7 @@ line.onSampled(!forCopy, now);
     /** Takes a framed punch or have whose seal has not been checked, and returns whether it was for one of these pools. */
     public boolean onPeerMessage(Inbound inbound, long from) {
         boolean isPunch = inbound.type() == PunchDecoder.TEMPLATE_ID;
+if (K.WHY && isScored()) { K.count("m." + (isPunch ? "punch" : "have") + (forCopy ? "C" : "V")); }
         // A have begins as a punch does.
         PunchDecoder head = inbound.read(new PunchDecoder());
         for (Pool pool : pools) {
@@ -172,6 +175,7 @@ public String describe() {
 
     void onAsked() {
         link.witness().askSent(forCopy);
+if (K.WHY && isScored()) { K.count("m.ask" + (forCopy ? "C" : "V")); }
         asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
     }
 
@@ -187,7 +191,7 @@ public String describe() {
         long now = nowUs();
         box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
-        if (!jam.isOn(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
+        if (!jam.delays(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
             doubtedUs = now;
             origins.onTrouble();
             pools.forEach(each -> each.doubtAll(!hadBegun));

@@ -152,7 +152,7 @@ final class Range implements Transfer.Listener {
                 ? 3 * roundTripUs + ORIGIN_QUEUE_US
                 : leased ? Math.max(SILENCE_US, 2 * roundTripUs) : firstByteUs() + roundTripUs / 2 + SILENCE_US;
         stalled |= sampledUs - progressUs >= patienceUs;
-        patienceUs = home.jam.isOn(nowUs) ? Math.max(patienceUs, Jam.PATIENCE_US) : patienceUs;
+        patienceUs = home.jam.delays(nowUs) ? Math.max(patienceUs, Jam.PATIENCE_US) : patienceUs;
         boolean hedges = home.link.tuning().hedging();
         return sampledUs - progressUs
                 >= (hedges

@@ -229,7 +229,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         askedUs = nowUs;
         overdueUs = nowUs
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
-        overdueUs += home.jam.isOn(nowUs) ? Jam.PATIENCE_US : 0;
+        overdueUs += home.jam.delays(nowUs) ? Jam.PATIENCE_US : 0;
         asks++;
         unanswered++;
     }
@@ -242,7 +242,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
     private int count(boolean lacking) {
         if (pool.reel.isOfKeys()) {
             return 0;
-        } else if (home.jam.isOn(home.nowUs())) {
+        } else if (home.jam.delays(home.nowUs())) {
             return Jam.BOXES;
         } else if (home.forCopy) {
             return FOR_COPY;

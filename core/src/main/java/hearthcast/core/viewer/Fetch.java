@@ -138,7 +138,8 @@ private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
     @Override
     protected boolean isPressed(long nowUs) {
         double spareUs = (double) (dueUs - nowUs) - 1e6 * home.line.seconds(missingBytes());
-        return must && misses() > 0 && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
+        // Two sources share the line, so it must have room for both.
+        return must && misses() > 0 && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown() || !ROOM) && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
     }
 
     @Override
@@ -146,7 +147,8 @@ private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
         return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs() && LATE;
     }
 
-    private static final boolean LATE = K.on("late");
+    private static final boolean ROOM = K.on("room");
+private static final boolean LATE = K.on("late");
 
     @Override
     protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
