@@ -45,6 +45,7 @@ private static final double PLENTIFUL = 0.7;
     private long asksPaidUs = Times.LONG_AGO;
     private long silentUs = Times.LONG_AGO;
     private long doubtedUs = Times.LONG_AGO;
+    private long thinUs = Times.LONG_AGO;
     private long youngUs = Times.LONG_AGO;
     private double plenty = PLENTIFUL;
     private boolean blind;
@@ -65,6 +66,7 @@ private static final double PLENTIFUL = 0.7;
     public Pool open(Reel reel, int stripe) {
         Pool pool = new Pool(this, reel, stripe);
         pools.add(pool);
+if (K.WHY && isScored()) { K.count("m.open" + (forCopy ? "C" : "V")); }
         return pool;
     }
 
@@ -77,6 +79,7 @@ private static final double PLENTIFUL = 0.7;
     /** Tends the pools, reads the downloads' progress, and drops sources that have gone silent. */
     public void review(List<? extends Download> downloads) {
         long now = nowUs();
+if (K.WHY && isScored()) { K.count("m.wake" + (forCopy ? "C" : "V")); }
         if (now - line.sampledUs() >= Line.SAMPLE_US) {
             downloads.forEach(download -> download.sample(now));
 line.onSampled(!forCopy, now);
@@ -92,6 +95,7 @@ line.onSampled(!forCopy, now);
     /** Takes a framed punch or have whose seal has not been checked, and returns whether it was for one of these pools. */
     public boolean onPeerMessage(Inbound inbound, long from) {
         boolean isPunch = inbound.type() == PunchDecoder.TEMPLATE_ID;
+if (K.WHY && isScored()) { K.count("m." + (isPunch ? "punch" : "have") + (forCopy ? "C" : "V")); }
         // A have begins as a punch does.
         PunchDecoder head = inbound.read(new PunchDecoder());
         for (Pool pool : pools) {
@@ -171,11 +175,15 @@ public String describe() {
 
     void onAsked() {
         link.witness().askSent(forCopy);
+if (K.WHY && isScored()) { K.count("m.ask" + (forCopy ? "C" : "V")); }
         asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
     }
 
     void onFirstList(boolean enough) {
+        // Lists are rare, so an outage must not be remembered for several of them.
+        plenty = nowUs() - thinUs > SHAKEN_US ? Math.max(plenty, PLENTIFUL) : plenty;
         plenty = enough ? (1 + plenty) / 2 : plenty / 4;
+        thinUs = enough ? thinUs : nowUs();
     }
 
     /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
@@ -183,7 +191,7 @@ public String describe() {
         long now = nowUs();
         box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
-        if (!jam.isOn(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
+        if (!jam.delays(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
             doubtedUs = now;
             origins.onTrouble();
             pools.forEach(each -> each.doubtAll(!hadBegun));
