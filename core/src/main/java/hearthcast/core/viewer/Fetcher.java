@@ -158,7 +158,8 @@ public final class Fetcher implements Viewer {
         public void onPlayed(long segment, Segment content, int centralBytes) {
             link.counters().increment(segment == asked ? HomeCounter.PLAYED : HomeCounter.DOWNGRADED);
             // A pool lasts for many segments without an answer.
-            if (link.directory().catalog().title(SegmentKey.title(segment)) instanceof Title title && title.live()) {
+            Title title = link.directory().catalog().title(SegmentKey.title(segment));
+            if (title != null && title.live()) {
                 asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment));
             }
             requester.onPlayed(segment, content, centralBytes);
