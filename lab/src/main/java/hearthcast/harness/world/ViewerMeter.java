@@ -8,6 +8,7 @@ import hearthcast.core.transfer.Transfer;
 import hearthcast.core.transfer.Transport;
 import hearthcast.harness.record.Measure;
 import hearthcast.harness.record.Recorder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
@@ -35,7 +36,13 @@ final class ViewerMeter {
     /** Bytes received for each of the segments that follow the last request, by sequence number. */
     private final long[] ahead;
 
+    /** Requests whose deadlines may not have passed. Several seeks can fall within one. */
+    private final ArrayDeque<Request> recent = new ArrayDeque<>(2);
+
+    private final long deadlineUs;
     private boolean finished;
+
+    private record Request(long segment, long untilUs) {}
 
     ViewerMeter(World world, int region, Recorder recorder, ViewerDriver.Stage stage) {
         this.recorder = recorder;
@@ -44,6 +51,7 @@ final class ViewerMeter {
         segmentsAhead = world.scenario().viewers().readAheadUs()
                 / world.scenario().catalog().segmentUs();
         ahead = new long[segmentsAhead];
+        deadlineUs = world.scenario().viewers().deadlineUs();
     }
 
     Transport watch(Transport real) {
@@ -53,6 +61,8 @@ final class ViewerMeter {
     /** Call it before the viewer hears of the request. */
     void onAsk(long segment, long dueUs) {
         askedUs = dueUs;
+        recent.removeIf(request -> request.untilUs < stage.nowUs());
+        recent.add(new Request(segment, stage.nowUs() + deadlineUs));
         if (segment == asked + 1 && asked != NONE && segmentsAhead > 0) {
             waste(ahead[place(segment)]);
             ahead[place(segment)] = 0;
@@ -78,7 +88,14 @@ final class ViewerMeter {
     private boolean mayFetch(long segment) {
         return isWithinReach(segment, asked)
                 || isWithinReach(segment, left)
-                || (left != NONE && isOfNeither(segment) && stage.nowUs() - leftUs <= LINGER_US);
+                || (left != NONE && isOfNeither(segment) && stage.nowUs() - leftUs <= LINGER_US)
+                || recent.stream().anyMatch(request -> isOpenFor(segment, request));
+    }
+
+    private boolean isOpenFor(long segment, Request request) {
+        return stage.nowUs() <= request.untilUs
+                && SegmentKey.title(segment) == SegmentKey.title(request.segment)
+                && SegmentKey.sequence(segment) == SegmentKey.sequence(request.segment);
     }
 
     private boolean isOfNeither(long segment) {
