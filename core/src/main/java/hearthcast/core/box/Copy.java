@@ -118,6 +118,15 @@ abstract sealed class Copy permits RunCopy, Relay {
         return coming.getLast();
     }
 
+    protected final boolean hasArrivals() {
+        for (Copying download : coming) {
+            if (download.isDone()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Hands each download that is whole to the store, and returns whether there was one. */
     protected final boolean collect(BiConsumer<Copying, Segment> store, long nowUs) {
         boolean any = false;

@@ -1,5 +1,7 @@
 package hearthcast.core.box;
 
+import hearthcast.core.K;
+
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
@@ -24,15 +26,21 @@ final class RunCopy extends Copy {
 
     private static final long NEWS_EVERY_US = 400_000;
 
-    private final Store store;
+/** A box wakes for every datagram, and a plan looks at the whole run. */
+private static final long PLAN_EVERY_US = 150_000;
+
+    private static final boolean AWAIT = K.on("await");
+private final Store store;
     private int from;
     private long neededUs;
     private boolean pressing;
+private boolean crowded;
     private boolean whole = true;
     private boolean untold;
     private int saved;
     private long storedUs;
     private long toldUs;
+private long planUs;
 
     /** Where copies keep their segments. */
     interface Store {
@@ -84,9 +92,11 @@ final class RunCopy extends Copy {
             storedUs = nowUs;
             fedUs = nowUs;
         }
-        pressing |= (root && reel.isCheap()) || order.pressing() != 0;
+        crowded |= order.pressing() != 0;
+pressing |= crowded || (root && reel.isCheap());
         rungs |= 1 << rung;
         whole = false;
+        planUs = 0;
     }
 
     @Override
@@ -99,7 +109,11 @@ final class RunCopy extends Copy {
     boolean tend(long nowUs) {
         if (whole) {
             return false;
+        } else if (nowUs < planUs && !hasArrivals()) {
+            copier.home.alarm.wakeAt(planUs);
+            return false;
         }
+        planUs = nowUs + PLAN_EVERY_US;
         if (collect((download, content) -> store.put(download.segment, content), nowUs)) {
             storedUs = nowUs;
             untold = true;
@@ -140,6 +154,7 @@ final class RunCopy extends Copy {
         int offered = 0;
         int unoffered = 0;
         for (int rung = 0; rung <= reel.top(); rung++) {
+            int atHand = pool.offered(rung);
             for (int nth = 0; nth < count && (rungs >>> rung & 1) != 0; nth++) {
                 int sequence = first + (from - first + nth) % count;
                 Copying download = coming(rung, sequence);
@@ -148,7 +163,7 @@ final class RunCopy extends Copy {
                 }
                 long originUs = root ? 0 : storedUs + (rung == 0 ? LOW_PATIENCE_US : PATIENCE_US);
                 boolean begins =
-                        pool.holders(rung, sequence, -1) > 0 ? offered++ < 2 : unoffered++ < 1 && nowUs >= originUs;
+                        (atHand >>> (sequence - first) & 1) != 0 ? offered++ < 2 : unoffered++ < 1 && nowUs >= originUs;
                 download = download == null && begins && !store.isBusy() ? start(rung, sequence) : download;
                 if (download != null) {
                     time(download, nth, originUs, nowUs);
@@ -169,7 +184,9 @@ final class RunCopy extends Copy {
         Rank rank = pressing && leftUs <= PRESSING_US
                 ? (lowest ? Rank.RESCUE : Rank.COPY)
                 : lowest ? Rank.SOON : Rank.AHEAD;
-        download.plan(unwanted ? Rank.BACKGROUND : rank, nowUs + leftUs + nth, originUs);
+        // A crowd is spread over the whole run, and turns to the origin for every segment that no box has yet.
+        boolean awaited = crowded && lowest && download.holders() == 0 && AWAIT;
+        download.plan(awaited ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank, nowUs + leftUs + nth, originUs);
     }
 
     private void save(int rung, boolean kept) {

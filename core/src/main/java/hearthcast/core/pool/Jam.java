@@ -19,10 +19,10 @@ public final class Jam {
     /** A pool in a jam makes do with so many, since each costs greetings. */
     static final int BOXES = (int) K.d("jamBoxes", 2);
 
-    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 3);
+    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 4);
 
     private static final int AGAIN = (int) K.d("jamAgain", 2);
-private static final int SLOW_TRIPS = (int) K.d("jamTrips", 4);
+private static final int SLOW_TRIPS = (int) K.d("jamTrips", 5);
     private static final long QUEUE_US = (long) K.d("jamQueue", 210_000);
 
     /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */

@@ -131,6 +131,10 @@ final class Link {
         return place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
     }
 
+    int held(int rung) {
+        return held[rung];
+    }
+
     /** As measured, or else as its like have been. */
     double bytesPerS() {
         return measuredUs != Times.LONG_AGO

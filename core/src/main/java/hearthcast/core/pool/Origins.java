@@ -1,5 +1,7 @@
 package hearthcast.core.pool;
 
+import hearthcast.core.K;
+
 import hearthcast.core.Backoff;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Key;
@@ -21,7 +23,7 @@ public final class Origins {
     private static final long WARY_US = 25_000_000;
 
     /** The origin stands in for boxes only while it has this many times a rung's rate to spare. */
-    private static final double SPARE_TIMES = 3;
+    private static final double SPARE_TIMES = K.d("spare", 8);
 
     private static final long FIRST_REST_US = 150_000;
 

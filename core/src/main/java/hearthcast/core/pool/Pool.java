@@ -31,7 +31,8 @@ public final class Pool {
     /** Another region's box is drawn this much less often, and for what can wait only if it gives this share of the rung. */
     private static final double FAR_WEIGHT = 0.05;
 
-    private static final double FILLS = K.d("fills", 4);
+    private static final int STARVED = (int) K.d("starved", 8);
+private static final double FILLS = K.d("fills", 4);
 private static final double FAR_LEAST_SHARE = 0.15;
 
     public final Reel reel;
@@ -137,6 +138,15 @@ if (search.onShort(rung)) {
         return fewest;
     }
 
+    /** The segments of a run that some box has on this rung. Bit n stands for the nth. */
+    public int offered(int rung) {
+        int segments = 0;
+        for (Link link : links) {
+            segments |= link.isConnected() ? link.held(rung) : 0;
+        }
+        return segments;
+    }
+
     /**
      * How fast the segment could come, by its worst stripe.
      *
@@ -185,8 +195,9 @@ Stage stage() {
         return neededUs;
     }
 
-    boolean isStarved() {
-        return starved;
+    /** More boxes help a starving copy only up to a point: what none of these has, few others will. */
+boolean isStarved() {
+        return starved && connected() < STARVED;
     }
 
     /** Whether the home will have a use for it after then. */

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** The pools of one of a home's two consumers, its player or its box's copies, and what they share. */
 public final class Pools {
     /** A home earns an ask this often, and may be a few ahead for what is urgent. */
-    private static final long ASK_EVERY_US = (long) K.d("askEvery", 2_000_000);
+    private static final long ASK_EVERY_US = (long) K.d("askEvery", 3_000_000);
 
-    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 4);
+    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 2);
 
     /** Two boxes that fall silent this close together cast doubt on all. */
     private static final long TOGETHER_US = 2_000_000;

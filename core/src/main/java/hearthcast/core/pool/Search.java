@@ -170,7 +170,7 @@ lowShortUs = rung == 0 ? now : lowShortUs;
 
     private static final boolean RETRY_HOME = K.on("retryHome");
 private static final boolean UPPER = K.on("upper");
-private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
+private static final int FREE_ASKS = (int) K.d("freeAsks", 3);
 
     void abandon() {
         if (undecidedUs != Times.NEVER) {

@@ -87,12 +87,16 @@ final class Crowd {
 
     /** Those that are here, and those that are about to be. */
     double viewers(long nowUs) {
+        return present(nowUs) + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US;
+    }
+
+    int present(long nowUs) {
         turn(nowUs);
         int sum = 0;
         for (int count : joined) {
             sum += count;
         }
-        return sum + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US;
+        return sum;
     }
 
     /** @param stripe one of the reel's, or all chunks */

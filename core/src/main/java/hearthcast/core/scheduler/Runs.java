@@ -85,7 +85,8 @@ final class Runs {
     private void order(Question ask, Crowd crowd, int rung, Shortlist list) {
         Reel reel = crowd.reel;
         boolean cold = isCold();
-        double viewers = crowd.viewers(ask.nowUs);
+        // In a cold fleet every copy waits for the origin, so none is of use sooner for being ordered early.
+double viewers = cold && K.on("coldPresent") ? crowd.present(ask.nowUs) : crowd.viewers(ask.nowUs);
         Crowd.Carriers copies = crowd.carriers(-1);
         crowds.recount(crowd, false, ask.nowUs);
         for (int nth = 0; nth < MOST_ORDERS; nth++) {

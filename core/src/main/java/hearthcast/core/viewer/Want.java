@@ -117,7 +117,7 @@ String why = "";
     }
 
     private static final long RESERVE_US = (long) K.d("reserve", 600_000);
-    private static final long STEADY_US = (long) K.d("steady", 300_000);
+    private static final long STEADY_US = (long) K.d("steady", 220_000);
 
     /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
     void insure(Fetch upper, boolean readsAhead, long nowUs) {

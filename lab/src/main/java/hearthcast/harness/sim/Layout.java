@@ -11,6 +11,7 @@ import hearthcast.harness.world.World;
 record Layout(int homeLanes, int shardLanes, long windowUs) {
     private static final int BOXES_PER_SHARD = 50_000;
     private static final int HOMES_PER_LANE = 4_000;
+    private static final int LEAST_HOME_LANES = 7;
     private static final int MOST_HOME_LANES = 64;
     private static final int MOST_SHARD_LANES = 32;
 
@@ -21,7 +22,8 @@ record Layout(int homeLanes, int shardLanes, long windowUs) {
     private static final int HOMES_PER_RUN = 16;
 
     static Layout of(World world) {
-        return of(world, Math.min(world.homes() / HOMES_PER_LANE, MOST_HOME_LANES));
+        int lanes = world.homes() / HOMES_PER_LANE;
+        return of(world, lanes == 0 ? 1 : Math.clamp(lanes, LEAST_HOME_LANES, MOST_HOME_LANES));
     }
 
     static Layout of(World world, int homeLanes) {
