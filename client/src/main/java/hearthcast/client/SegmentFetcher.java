@@ -19,7 +19,7 @@ public interface SegmentFetcher {
      */
     CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade);
 
-    /** The track, at or below this segment's, that supply can sustain now, whatever has been read ahead. */
+    /** The track, at or below this segment's, to ask for it on. For the next segment, that track is then prepared. */
     default CompletableFuture<Integer> outlook(long segment) {
         return CompletableFuture.completedFuture(SegmentKey.track(segment));
     }

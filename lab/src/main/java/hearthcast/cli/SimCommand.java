@@ -58,7 +58,7 @@ final class SimCommand implements Callable<Integer> {
     @Option(
             names = "--tune",
             paramLabel = "NAME=VALUE",
-            description = "Changes a protocol setting for an experiment, such as runSegments=8. Repeatable.")
+            description = "Changes a protocol setting for an experiment, such as hedging=false. Repeatable.")
     Map<String, String> tune = new LinkedHashMap<>();
 
     @Option(names = "--counters", description = "Log the cores' counters for every 10 simulated seconds.")

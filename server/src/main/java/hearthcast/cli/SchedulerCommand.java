@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "scheduler", description = "Runs one of a region's schedulers, which lease boxes' slots to viewers.")
+@Command(name = "scheduler", description = "Runs one of a region's schedulers, which introduce viewers to boxes.")
 final class SchedulerCommand implements Callable<Integer> {
     @Mixin
     ServerOptions options;

@@ -1,4 +1,4 @@
-/** A shard: leasing the slots that boxes lend, directing copies, and admitting requests to central. */
+/** A shard: granting viewers boxes and passes for an origin, and ordering copies and relays. */
 @NullMarked
 package hearthcast.core.scheduler;
 
