@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A region and its scheduler processes.
  *
- * @param inboundBytesPerS the most that it may receive from other regions' boxes, or {@link Region#UNLIMITED}
+ * @param inboundBytesPerS its budget for upper rungs from other regions' boxes, or {@link Region#UNLIMITED}
  */
 public record RegionSpec(String name, long inboundBytesPerS, int shardsPerScheduler, List<Server> schedulers) {
     public RegionSpec {
