@@ -77,7 +77,9 @@ final class Needs {
         Viewer viewer = ask.viewer;
         boolean awaited = viewer.awaited == ask.number;
         ask.number = 0;
-        viewer.roundTrip.sample(wire.nowUs() - ask.sentUs);
+        if (wire.window.isWarm(ask.sentUs)) {
+            viewer.roundTrip.sample(wire.nowUs() - ask.sentUs);
+        }
         viewer.onAnswer(ask.shard, answer.down(), wire.nowUs());
         boolean isOpen = ask.dueUs == viewer.dueUs && viewer.open;
         boolean live = fleet.library().isLive(ask.segment);

@@ -59,6 +59,14 @@ record Window(long startUs, long fromUs, long toUs, long periodUs, long killUs, 
         return ((fromUs(span) - 1 - dueUs) & (dueUs - toUs(span))) >>> 63;
     }
 
+    /**
+     * Whether a quarter of the warm-up has passed. A viewer here has had one or two answers, where a real one has had
+     * dozens, so one from code that was not yet compiled would set its patience for the whole trial.
+     */
+    boolean isWarm(long atUs) {
+        return atUs - startUs >= (fromUs - startUs) / 4;
+    }
+
     long endUs() {
         return toUs + SETTLE_US;
     }
