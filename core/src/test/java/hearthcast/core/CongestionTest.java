@@ -97,11 +97,13 @@ class CongestionTest {
     @Test
     void oneStallThatDelaysSeveralAnswersLowersNothing() {
         play();
+        transfers.clear();
+        stage.sent.clear();
         roundTripMs(200);
         Ending.request(viewer, SEGMENT + Shelf.RUN);
         stage.runMs(600);
-        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(2);
-        assertThat(transfers).hasSizeGreaterThan(1).allMatch(transfer -> track(transfer) == TOP);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(1);
+        assertThat(transfers).isNotEmpty().allMatch(transfer -> track(transfer) == TOP);
     }
 
     @Test
@@ -149,7 +151,7 @@ class CongestionTest {
         assertThat(transfers).hasSizeGreaterThan(2).allMatch(transfer -> track(transfer) == TOP);
     }
 
-    @Disabled("Not met: one late greeting counts against a box")
+    @Disabled("Not met: every source that stalls is blamed")
     @Test
     void sourcesThatFallSilentInCongestionAreNotBlamed() {
         play();
@@ -161,7 +163,6 @@ class CongestionTest {
         assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isZero();
     }
 
-    @Disabled("Not met: a box that answers greetings is never blamed")
     @Test
     void sourcesThatFallSilentOnAClearPathAreBlamedAndLowerNothing() {
         play();

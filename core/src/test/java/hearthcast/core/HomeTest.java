@@ -6,16 +6,24 @@ import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.Stage.Datagram;
 import hearthcast.core.auth.Receipt;
 import hearthcast.core.auth.Ticket;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.viewer.Fetcher;
+import hearthcast.core.wire.Outbound;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.AskDecoder;
+import hearthcast.wire.EnvelopeEncoder;
+import hearthcast.wire.MessageHeaderEncoder;
 import hearthcast.wire.RecallDecoder;
 import hearthcast.wire.RecalledEncoder;
+import hearthcast.wire.SettledDecoder;
+import hearthcast.wire.SubmitEncoder;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +82,29 @@ class HomeTest {
                 ledger.begin(new RecalledEncoder()).batch(id).term(highest));
         stage.runMs(15_000);
         assertThat(lease().term()).isGreaterThan(highest);
+    }
+
+    @Test
+    void theLongestBatchOfAReleasedBoxIsStillSettled() {
+        stage.ledger();
+        int receipts = 29;
+        UnsafeBuffer datagram = new UnsafeBuffer(new byte[1_400]);
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        SubmitEncoder submit = new SubmitEncoder().wrapAndApplyHeader(datagram, EnvelopeEncoder.BLOCK_LENGTH, header);
+        SubmitEncoder.ReceiptsEncoder group = submit.batch(1).receiptsCount(receipts);
+        IntStream.range(0, receipts).forEach(number -> group.next().term(1).number(number));
+        new EnvelopeEncoder().wrap(datagram, 0).home(Stage.id(1)).sealedBytes(submit.limit());
+        datagram.putLong(submit.limit(), stage.link(1).mac().of(datagram, submit.limit()));
+        assertThat(submit.limit()).isGreaterThan(Outbound.MAX_BYTES);
+
+        stage.deliver(new Datagram(Stage.address(1), Stage.LEDGER, datagram.byteArray()));
+        stage.runMs(1_000);
+        assertThat(stage.sent(SettledDecoder.TEMPLATE_ID)
+                        .getLast()
+                        .read(new SettledDecoder())
+                        .verdicts()
+                        .count())
+                .isEqualTo(receipts);
     }
 
     @Test
@@ -158,7 +189,6 @@ class HomeTest {
         }
     }
 
-    @Disabled("Not met: it ticks with no source in sight")
     @Test
     void aLongRequestThatCanOnlyWaitSleeps() {
         Ending ending = new Ending();
@@ -195,7 +225,7 @@ class HomeTest {
         assertThat(viewer.counters().get(HomeCounter.SOURCES_BROKEN)).isZero();
     }
 
-    @Disabled("Not met: it backs off as for a live segment")
+    @Disabled("Not met: an empty answer is given time to settle")
     @Test
     void aSegmentThatNoOriginHasEndsQuicklyAsUnavailable() {
         stage.shard(SHARD_A);

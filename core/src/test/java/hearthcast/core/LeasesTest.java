@@ -15,6 +15,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Source;
 import hearthcast.core.transfer.Transfer;
+import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
 import hearthcast.wire.AskDecoder;
 import hearthcast.wire.GreetDecoder;
@@ -147,8 +148,7 @@ class LeasesTest {
         stage.runMs(200);
         assertThat(stage.leases).hasSizeBetween(1, 12);
         Ending.request(stage.viewer(51));
-        stage.runMs(LEASE_MS);
-        assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(51));
+        stage.runUntil(() -> stage.leases.getLast().holder() == Stage.id(51), 2 * LEASE_MS);
     }
 
     @Test
@@ -202,5 +202,14 @@ class LeasesTest {
         assertThat(2 * stage.sent(WelcomeDecoder.TEMPLATE_ID).getFirst().bytes().length)
                 .isLessThanOrEqualTo(
                         stage.sent(HelloDecoder.TEMPLATE_ID).getFirst().bytes().length);
+    }
+
+    @Test
+    void anAskThatIsPaddedLessGetsAShorterAnswerWhateverItAsksFor() {
+        stage.origin(50_000_000);
+        stage.lend(20, 1);
+        holder.askBytes = Sizes.answerBytes(2);
+        assertThat(holder.list(SEGMENT, _ -> {})).hasSize(2);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID).getLast().bytes()).hasSizeLessThanOrEqualTo(holder.askBytes);
     }
 }

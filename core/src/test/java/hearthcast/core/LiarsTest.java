@@ -139,7 +139,6 @@ class LiarsTest {
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }
 
-    @Disabled("Not met: any home may claim to copy")
     @Test
     void aHomeThatIsNoBoxGetsNoMoreGrantsByClaimingToCopy() {
         givingGrantsUpWhileUsingThemDoesNotLiftTheLimit(Claim.COPY);
@@ -178,7 +177,6 @@ class LiarsTest {
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }
 
-    @Disabled("Not met: copies have no allowance at an origin")
     @Test
     void oneBoxCannotTakeAllOfTheCapByClaimingToCopy() {
         oneHomeCannotTakeAllOfTheCapWhateverItSaysItWantsItFor(Claim.COPY);
@@ -198,6 +196,8 @@ class LiarsTest {
         stage.runMs(10);
         stage.runMs(5_000);
         assertThat(honestRequest(SEGMENT).played).isEqualTo(SEGMENT);
+        assertThat(stage.leases).anyMatch(lease -> lease.holder() == Stage.id(501));
+        assertThat(liar.list(LIVE + 100, _ -> {})).isNotEmpty();
     }
 
     @Test

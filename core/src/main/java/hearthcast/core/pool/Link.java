@@ -60,7 +60,8 @@ final class Link {
     private boolean everConnected;
     private boolean proven;
     private boolean reviewed;
-private boolean stalled;
+    private boolean fellSilent;
+    private boolean stalled;
     private int greetings;
     private long greetUs;
     private long greetedUs = Times.LONG_AGO;
@@ -121,9 +122,13 @@ private boolean stalled;
 
     /** The chunks of this segment that it can be asked for. */
     int offers(int rung, int sequence) {
+        return connected && has(rung, sequence) ? pool.reel.chunks(rung, stripe) : 0;
+    }
+
+    /** By its own word, or until then by the shard's. */
+    boolean has(int rung, int sequence) {
         int place = sequence - first;
-        boolean has = connected && place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
-        return has ? pool.reel.chunks(rung, stripe) : 0;
+        return place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
     }
 
     /** As measured, or else as its like have been. */
@@ -184,14 +189,15 @@ private boolean stalled;
     }
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
-void onSilent(boolean leased, long untilUs) {
-if (leased) {
+    void onSilent(boolean leased, long untilUs) {
+        if (leased && !home.jam.isOn(home.nowUs())) {
 review(Outcome.SILENT);
-stalled = true;
-}
+            stalled = true;
+        }
 
         restsUntilUs = untilUs;
         bytesPerS *= 0.7;
+        fellSilent = true;
     }
 
     /** It must answer before it is used again. */
@@ -278,11 +284,16 @@ stalled = true;
         heardSerial = have.serial();
         boolean isAnswer = have.stampUs() > echoedUs;
         if (isAnswer) {
+            if (fellSilent) {
+                fellSilent = false;
+                home.jam.onFalseAlarm(now);
+            }
             echoedUs = have.stampUs();
             greetUs = Times.NEVER;
             greetings = 0;
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
+                home.jam.onRoundTrip(now - echoedUs, now);
             }
         }
         way.onHeard(from, isAnswer);
@@ -321,10 +332,10 @@ stalled = true;
             home.count(HomeCounter.SOURCES_CONNECTED);
         }
         if (!connected && reviewed && !stalled && faults == 0) {
-reviewed = !home.asker.withdraw(grant);
-}
-connected = true;
-everConnected = true;
+            reviewed = !home.asker.withdraw(grant);
+        }
+        connected = true;
+        everConnected = true;
     }
 
     private void review(Outcome outcome) {
@@ -336,7 +347,7 @@ everConnected = true;
 
     private void greet() {
         send(pool.stage());
-        long waitUs = home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
+        long waitUs = (home.jam.isOn(sentUs) ? Jam.PATIENCE_US : 0) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
         greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
     }
 

@@ -90,8 +90,8 @@ private static final double FAR_LEAST_SHARE = 0.15;
     }
 
     /** A download that matters has waited too long for a source. */
-    public void onShort() {
-        if (search.onShort()) {
+    public void onShort(int rung) {
+if (search.onShort(rung)) {
             while (links.size() >= MOST_LINKS && forgetWorst()) {}
             poke();
         }
@@ -244,10 +244,25 @@ Stage stage() {
                     : count >= 3 * ENOUGH
                             || (count >= ENOUGH * (home.isBlind() ? 2 : 1)
                                     && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
-            lacking |= enough ? 0 : part(part) & stripe;
+            lacking |= enough || (home.jam.isOn(nowUs) && count >= Jam.BOXES - 1) ? 0 : part(part) & stripe;
         }
         return lacking;
     }
+
+    /** Whether few of a viewer's boxes for a run, connected or not, have the rung that it would like. */
+    boolean lacksBest() {
+        int count = 0;
+        for (Link link : links) {
+            count += link.has(bestRung(), reel.end() - 1) && (link.isConnected() || link.isConnecting()) ? 1 : 0;
+        }
+        return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0 && BEST;
+    }
+
+    boolean borrows() {
+        return links.stream().anyMatch(link -> link.far && link.isConnected());
+    }
+
+    private static final boolean BEST = K.on("best");
 
     /** Whether it has so few boxes that the shard should make more. */
     boolean isThin() {

@@ -32,6 +32,7 @@ private static final double PLENTIFUL = 0.7;
     public final Line line = new Line();
     public final Origins origins;
     public final Alarm alarm;
+    public final Jam jam;
 
     final HomeLink link;
     final Transport transport;
@@ -44,6 +45,7 @@ private static final double PLENTIFUL = 0.7;
     private long asksPaidUs = Times.LONG_AGO;
     private long silentUs = Times.LONG_AGO;
     private long doubtedUs = Times.LONG_AGO;
+    private long thinUs = Times.LONG_AGO;
     private long youngUs = Times.LONG_AGO;
     private double plenty = PLENTIFUL;
     private boolean blind;
@@ -56,6 +58,7 @@ private static final double PLENTIFUL = 0.7;
         this.forCopy = ownShard != null;
         this.ownShard = ownShard != null ? ownShard : () -> 0;
         origins = new Origins(link);
+        jam = new Jam(link.env().random());
         alarm = new Alarm(link.env());
     }
 
@@ -173,7 +176,10 @@ public String describe() {
     }
 
     void onFirstList(boolean enough) {
+        // Lists are rare, so an outage must not be remembered for several of them.
+        plenty = nowUs() - thinUs > SHAKEN_US ? Math.max(plenty, PLENTIFUL) : plenty;
         plenty = enough ? (1 + plenty) / 2 : plenty / 4;
+        thinUs = enough ? thinUs : nowUs();
     }
 
     /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
@@ -181,7 +187,7 @@ public String describe() {
         long now = nowUs();
         box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
-        if (now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
+        if (!jam.isOn(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
             doubtedUs = now;
             origins.onTrouble();
             pools.forEach(each -> each.doubtAll(!hadBegun));

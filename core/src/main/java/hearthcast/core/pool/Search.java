@@ -37,6 +37,10 @@ final class Search {
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
+
+    /** A pool that makes do with another region's lowest rung looks at home again this often. */
+    private static final long HOMESICK_US = 15_000_000;
+
     private static final long GAP_US = (long) K.d("gap", 0);
 
     /** A shard counts a viewer again after this long, when it comes back for new grants. */
@@ -58,6 +62,7 @@ final class Search {
     private long grantedUs = Times.LONG_AGO;
     private long againUs;
     private long shortUs = Times.LONG_AGO;
+private long lowShortUs = Times.LONG_AGO;
     private long undecidedUs = Times.NEVER;
     private boolean isShort;
     private boolean crowd;
@@ -97,8 +102,9 @@ boolean isOverLimit() {
     }
 
     /** Returns whether this is news. It is heeded ever less often while it goes on. */
-    boolean onShort() {
-        long now = home.nowUs();
+    boolean onShort(int rung) {
+long now = home.nowUs();
+lowShortUs = rung == 0 ? now : lowShortUs;
         if (now - shortUs <= 500_000L << Math.min(4, shorts)) {
             return false;
         }
@@ -130,6 +136,12 @@ boolean isOverLimit() {
         long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
         // A copy that has tried the nearest shards makes do, until it starves.
         boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
+        // Boxes with the lowest rung alone make a pool safe, and the other shard may have those with the best.
+        wanting |= asks < near && !congested && pool.lacksBest();
+        if (!wanting && nowUs - askedUs > HOMESICK_US && pool.borrows() && pool.lacksBest()) {
+            wanting = true;
+            place = 0;
+        }
         if (asks > 0
                 && !wanting
                 && !isShort
@@ -157,6 +169,7 @@ boolean isOverLimit() {
     }
 
     private static final boolean RETRY_HOME = K.on("retryHome");
+private static final boolean UPPER = K.on("upper");
 private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
 
     void abandon() {
@@ -170,7 +183,7 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
     private void judge(int lacking, long nowUs) {
         if (!judged && asks > 0) {
             boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
-            judged = enough || ((asks >= near || lacking == 0) && nowUs >= againUs);
+            judged = enough || ((asks >= near || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
 if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
                 home.onFirstList(enough);
@@ -201,7 +214,8 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
                 .fresh(fresh)
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
                 .thin(asks >= near && pool.isThin())
-                .crowd(crowd);
+                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US && UPPER)
+.crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
         if (home.origins.failedPlace() >= 0) {
             avoid.add((long) ~home.origins.failedPlace());
@@ -215,6 +229,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         askedUs = nowUs;
         overdueUs = nowUs
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
+        overdueUs += home.jam.isOn(nowUs) ? Jam.PATIENCE_US : 0;
         asks++;
         unanswered++;
     }
@@ -227,6 +242,8 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
     private int count(boolean lacking) {
         if (pool.reel.isOfKeys()) {
             return 0;
+        } else if (home.jam.isOn(home.nowUs())) {
+            return Jam.BOXES;
         } else if (home.forCopy) {
             return FOR_COPY;
         } else if (pool.reel.isLive()) {
@@ -290,7 +307,7 @@ heardAtHome |= !home.asker.isAbroad(shard);
             if (!heardAtHome && granted > 0) {
 place = 0;
 againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
-} else if (!flags.more() || home.forCopy) {
+} else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
                 moveOn(Math.max(now, againUs));
             }
         }
