@@ -4,7 +4,7 @@ import time
 import household
 from network import SERVER_IPV4, Router
 from product import SHARD_PORTS, wait_for
-from trials import LINE_MBPS, MEASURE_S, SEGMENT_S, crowd, goodput_percent, hosts, routers, sources, stock, watch
+from trials import LINE_MBPS, SEGMENT_S, crowd, hosts, percent_of_line, routers, sources, stock, watch
 
 
 def short_queues(cluster):
@@ -17,30 +17,29 @@ def short_queues(cluster):
         router.shape(buffer_ms and LINE_MBPS, buffer_ms)
         router.change(codel_mbps=0 if buffer_ms else LINE_MBPS)
 
-    alone = {}
+    box, _ = crowd(cluster, router, [Router("port-restricted", 10) for _ in range(2)])
+    beside = {}
     for name, buffer_ms in queues.items():
         use(buffer_ms)
-        alone[name] = household.upload_mbps(laptop, 10, "cubic")
-    _, players = crowd(cluster, router, [Router("port-restricted", 10) for _ in range(2)])
+        time.sleep(10)
+        yield from sending(box, 70, f"{name}, alone: ")
+        beside[name] = household.upload_mbps(laptop, 20, "cubic")
+    box.process.kill()
     for name, buffer_ms in queues.items():
         use(buffer_ms)
-        began = time.monotonic()
-        time.sleep(MEASURE_S)
-        yield f"{name}: the box alone, % of the line", goodput_percent(players, began + MEASURE_S / 3), 70, None
-        yield f"{name}: the household keeps, %", 100 * household.upload_mbps(laptop, 20, "cubic") / alone[name], 80, None
+        alone = household.upload_mbps(laptop, 20, "cubic")
+        yield f"{name}: the household keeps, % of {alone:.1f} Mbps", 100 * beside[name] / alone, 80, None
 
 
 def longer_route(cluster):
     """The way out of a busy box's home becomes 15 ms longer, and later 60 ms."""
     (router,) = routers("cone")
-    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
+    box, _ = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
     time.sleep(10)
     for detour_ms in 15, 60:
         router.change(detour_ms=detour_ms)
         time.sleep(20)
-        began = time.monotonic()
-        time.sleep(15)
-        yield f"goodput from 20 s after {detour_ms} ms, % of the line", goodput_percent(players, began), 80, None
+        yield from sending(box, 80, f"from 20 s after {detour_ms} ms: ")
 
 
 def narrow(cluster):
@@ -85,6 +84,14 @@ def carrier_nat(cluster):
     _, viewers = stock(cluster, hosts(boxes), hosts(neighbours[2:]))
     yield from sources(watch(viewers, 30), 95)
     yield from connections(viewers)
+
+
+def sending(box, least_percent, label):
+    began, cpu_s, sent = time.monotonic(), box.cpu_s(), box.metric("box_uploaded_bytes_total")
+    time.sleep(20)
+    sent, took_s = box.metric("box_uploaded_bytes_total") - sent, time.monotonic() - began
+    yield f"{label}sent, % of the line", percent_of_line(sent, took_s), least_percent, None
+    yield f"{label}cores", (box.cpu_s() - cpu_s) / took_s, None, None
 
 
 def connections(viewers):
