@@ -61,8 +61,14 @@ class Cluster:
             return subprocess.Popen([*prefix, *self.program, *map(str, args)], env=environment, stdout=log, stderr=log)
 
     def run(self, *args):
-        if self.start("commands", [*args, "--cluster", self.path]).wait():
-            raise RuntimeError((self.folder / "commands.log").read_text())
+        def done():
+            failed = self.start("commands", [*args, "--cluster", self.path]).wait()
+            log = (self.folder / "commands.log").read_text()
+            if failed and not log.rstrip().endswith("is starting)"):
+                raise RuntimeError(log)
+            return not failed
+
+        wait_for("the servers to start", done)
 
     def publish(self, title, segments, segment_bytes, segment_s):
         package = self.folder / title

@@ -16,6 +16,9 @@ final class Detour {
     /** Delays this close are the same, on a route without jitter. */
     private static final int SAME_US = 1_000;
 
+    /** By how much a busy host may delay every probe. */
+    private static final int MOST_ERROR_US = 4_000;
+
     /** A probe costs a busy line about 10 ms, so it waits until the queue has not been seen empty for this long. */
     private static final int SUSPECT_AFTER_US = 4_000_000;
 
@@ -31,6 +34,7 @@ final class Detour {
 
     private final long[] probesUs = new long[PROBES];
     private int probes;
+    private long agreedUs;
     private long lengthUs;
     private long emptyUs;
     private long probedUs;
@@ -74,7 +78,7 @@ final class Detour {
                 onProbe(delayUs, sameUs);
             }
         }
-        lengthUs = delayUs < lengthUs - sameUs ? 0 : Math.min(lengthUs, delayUs);
+        lengthUs = delayUs < agreedUs - sameUs - MOST_ERROR_US ? 0 : Math.min(lengthUs, delayUs);
         if (delayUs - lengthUs <= SAME_US) {
             probes = 0;
             emptyUs = sentUs;
@@ -95,7 +99,8 @@ final class Detour {
         probesUs[Math.floorMod(probes++, PROBES)] = delayUs;
         long[] sorted = Arrays.stream(probesUs).sorted().toArray();
         if (probes >= PROBES && sorted[AGREEING - 1] - sorted[0] <= sameUs) {
-            lengthUs = sorted[0];
+            agreedUs = sorted[0];
+            lengthUs = agreedUs;
         }
     }
 }

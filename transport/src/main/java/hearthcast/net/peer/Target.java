@@ -27,7 +27,14 @@ final class Target {
 
     private static final int JITTER_PEAK = 4;
 
-    private static final int EXCUSED_LOSSES = 24;
+    /** Room for jitter grows with its square in the end: a little must not hide a short buffer, and much must not stop the box. */
+    private static final int JITTER_SCALE_US = 550;
+
+    /** On a noisy host some losses at a full buffer look random. So it takes several, and one at a queue cancels more. */
+    private static final int ENOUGH_EVIDENCE = 3;
+
+    private static final int EVIDENCE_OF_A_QUEUE = 2;
+    private static final int EXCUSED_LOSSES = 96;
 
     /** Without losses the target grows e-fold in this time. */
     private static final double RELAXING_US = 30e6;
@@ -35,13 +42,15 @@ final class Target {
     private double queueUs = MOST_US;
     private long relaxedUs;
     private long nextLossUs;
+    private int evidence;
     private int excused;
 
     /** Jitter looks like queue, and would leave a low target no room. */
     double us(long jitterUs, long nowUs) {
         queueUs = Math.min(MOST_US, queueUs * (1 + (double) (nowUs - relaxedUs) / RELAXING_US));
         relaxedUs = nowUs;
-        return Math.min(MOST_US, queueUs + 1.5 * (double) jitterUs);
+        double excessUs = excessUs(jitterUs);
+        return Math.min(MOST_US, queueUs + excessUs * Math.max(2, excessUs / JITTER_SCALE_US));
     }
 
     /**
@@ -54,14 +63,23 @@ final class Target {
             return;
         }
         nextLossUs = nowUs + (long) route.roundTripUs();
-        double atUs = route.peakQueueUs() - (double) (JITTER_PEAK * Math.max(0, route.jitterUs() - BUSY_JITTER_US));
-        if (atUs >= SHORTEST_BUFFER_US && excused > 0) {
+        double atUs = route.peakQueueUs() - JITTER_PEAK * excessUs(route.jitterUs());
+        if (queueUs < SHORTEST_BUFFER_US && atUs < SHORTEST_BUFFER_US) {
+            evidence += heldBack ? 0 : 1;
+        } else if (excused > 0) {
             excused--;
-        } else if (atUs >= SHORTEST_BUFFER_US) {
+        } else if (route.peakQueueUs() >= SHORTEST_BUFFER_US) {
+            evidence = Math.max(0, evidence - EVIDENCE_OF_A_QUEUE);
             queueUs = Math.max(LEAST_US, Math.clamp(SHARE_OF_BUFFER * atUs, STEP * queueUs, queueUs));
-        } else if (queueUs < SHORTEST_BUFFER_US && !heldBack) {
+        }
+        if (evidence >= ENOUGH_EVIDENCE) {
             queueUs = MOST_US;
             excused = EXCUSED_LOSSES;
+            evidence = 0;
         }
+    }
+
+    private static double excessUs(long jitterUs) {
+        return (double) Math.max(0, jitterUs - BUSY_JITTER_US);
     }
 }

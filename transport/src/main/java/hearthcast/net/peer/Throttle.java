@@ -18,7 +18,7 @@ final class Throttle {
     /** Pacing runs a little ahead, so that it is acknowledgements that set the pace. */
     private static final double PACING_GAIN = 1.1;
 
-    /** How late a burst may be without loss of rate. */
+    /** How late a burst may be without loss of rate. Catching up makes a queue, so less at a lower target. */
     private static final int SLACK_US = 4_000;
 
     /** A sender with a quarter of the line must cut four times as deep to shorten the queue as much. Deeper did no good. */
@@ -82,7 +82,8 @@ final class Throttle {
     }
 
     void onSent(int bytes, long nowUs) {
-        nextBurstUs = Math.max(nextBurstUs, nowUs - SLACK_US) + (long) (bytes * 1e6 / (PACING_GAIN * bytesPerS));
+        long slackUs = (long) Math.min(SLACK_US, targetUs);
+        nextBurstUs = Math.max(nextBurstUs, nowUs - slackUs) + (long) (bytes * 1e6 / (PACING_GAIN * bytesPerS));
     }
 
     void holdUntil(long atUs) {

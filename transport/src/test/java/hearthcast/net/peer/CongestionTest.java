@@ -63,6 +63,19 @@ class CongestionTest {
         assertThat(shareOfLine(4)).isGreaterThan(0.8);
     }
 
+    /** Some of its losses seem to come at no queue. A box that believed the first of them left the household 13%. */
+    @Test
+    void aNoisyHostBehindAShortBufferStillLeavesTheHouseholdMostOfTheLine() {
+        Street quiet = new Street(LINE, LINE);
+        quiet.uplink.bufferUs = 6_000;
+        street.uplink.bufferUs = 6_000;
+        street.turnsEveryUs = 2_000;
+        street.box.meanLateUs = 2_000;
+        playTwo();
+        street.run(10 * SECOND);
+        assertThat((double) cubic(street, 20) / cubic(quiet, 20)).isGreaterThan(0.7);
+    }
+
     @ParameterizedTest
     @CsvSource({"0.001, 0", "0.01, 0", "0.01, 2000", "0.01, 5000"})
     void randomLossIsNotTakenForAShortBufferAndCostsFewWakeUps(double loss, int turnsEveryUs) {

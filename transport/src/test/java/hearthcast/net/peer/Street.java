@@ -220,6 +220,7 @@ final class Street implements Source {
         Line downlink = new Line(1_000 * MBPS);
         long address;
         double clockRate = 1;
+        int meanLateUs;
         long playedBytes;
 
         private final long id;
@@ -296,7 +297,8 @@ final class Street implements Source {
         public void wakeAt(long atUs) {
             if (atUs < wakeUs) {
                 wakeUs = atUs;
-                after((long) Math.ceil((atUs - nowUs()) / clockRate), () -> {
+                long lateUs = meanLateUs == 0 ? 0 : (long) (meanLateUs * random.nextExponential());
+                after(Math.max(0, (long) Math.ceil((atUs - nowUs()) / clockRate)) + lateUs, () -> {
                     if (wakeUs == atUs) {
                         wakeUs = Long.MAX_VALUE;
                         path.onWake();
