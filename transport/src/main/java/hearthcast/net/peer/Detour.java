@@ -30,11 +30,15 @@ final class Detour {
     /** An upload with a fixed window holds a queue as steady as distance. It loses a little each time that it is tried. */
     private static final int DISTRUST_US = 10_000_000;
 
+    /** By then the box has tried the line. A later queue, or a further detour, says nothing about this one. */
+    private static final int ON_TRIAL_US = 10_000_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final long[] probesUs = new long[PROBES];
     private int probes;
     private long agreedUs;
+    private long agreedAtUs;
     private long lengthUs;
     private long emptyUs;
     private long probedUs;
@@ -88,7 +92,7 @@ final class Detour {
 
     /** The line is full at a rate far below what it carried before. */
     void onCrowded(long nowUs) {
-        if (lengthUs > SAME_US) {
+        if (lengthUs > SAME_US && nowUs - agreedAtUs < ON_TRIAL_US) {
             lengthUs = 0;
             probes = 0;
             probedUs = nowUs + DISTRUST_US;
@@ -100,6 +104,7 @@ final class Detour {
         long[] sorted = Arrays.stream(probesUs).sorted().toArray();
         if (probes >= PROBES && sorted[AGREEING - 1] - sorted[0] <= sameUs) {
             agreedUs = sorted[0];
+            agreedAtUs = probedUs;
             lengthUs = agreedUs;
         }
     }

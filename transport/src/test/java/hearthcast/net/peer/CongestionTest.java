@@ -104,6 +104,17 @@ class CongestionTest {
     }
 
     @Test
+    void aSecondDetourIsAcceptedAsSoonAsTheFirst() {
+        playTwo();
+        street.run(3 * SECOND);
+        street.detourUs = 15_000;
+        street.run(15 * SECOND);
+        street.detourUs = 60_000;
+        street.run(8 * SECOND);
+        assertThat(shareOfLine(4)).isGreaterThan(0.8);
+    }
+
+    @Test
     void theSteadyQueueOfAnUploadWithAFixedWindowIsNotTakenForALongerRoute() {
         playTwo();
         street.run(3 * SECOND);
