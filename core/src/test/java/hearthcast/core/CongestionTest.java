@@ -50,10 +50,14 @@ class CongestionTest {
     }
 
     @Test
-    void slowAnswersLowerNothing() {
+    void aStandingQueueLowersTheRungUntilItHasGone() {
         play();
         roundTripMs(350);
-        assertThat(List.of(play(), play())).containsOnly(TOP);
+        play();
+        assertThat(play()).isEqualTo(LOWEST);
+        roundTripMs(2);
+        stage.runMs(30_000);
+        assertThat(play()).isEqualTo(TOP);
     }
 
     @Test
@@ -66,7 +70,6 @@ class CongestionTest {
         assertThat(List.of(request(), playNarrowly(), playNarrowly())).containsExactly(TOP, LOWEST, LOWEST);
     }
 
-    @Disabled("Not met: the top rung is tried for every segment")
     @Test
     void afterTwoSegmentsThatTheLineDidNotCarryTheTopRungIsNotTried() {
         play();
@@ -151,7 +154,6 @@ class CongestionTest {
         assertThat(transfers).hasSizeGreaterThan(2).allMatch(transfer -> track(transfer) == TOP);
     }
 
-    @Disabled("Not met: every source that stalls is blamed")
     @Test
     void sourcesThatFallSilentInCongestionAreNotBlamed() {
         play();
@@ -164,15 +166,15 @@ class CongestionTest {
     }
 
     @Test
-    void sourcesThatFallSilentOnAClearPathAreBlamedAndLowerNothing() {
+    void sourcesThatFallSilentOnAClearPathAreBlamedAndLowerNothingForLong() {
         play();
         Ending.request(viewer);
         stage.runMs(4_000);
         assertThat(shard.counters().get(ShardCounter.REVIEWS_BAD)).isPositive();
+        stage.runMs(30_000);
         assertThat(play()).isEqualTo(TOP);
     }
 
-    @Disabled("Not met: lost asks use up the allowance")
     @Test
     void asksThatNobodyAnswersComeEverMoreSlowly() {
         stage.lost = _ -> true;

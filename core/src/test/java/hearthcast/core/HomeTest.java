@@ -24,7 +24,6 @@ import hearthcast.wire.SubmitEncoder;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,7 +129,6 @@ class HomeTest {
         assertThat(ending.ends).containsExactly("PLAYED");
     }
 
-    @Disabled("Not met: lost asks use up the allowance")
     @Test
     void oneVeryLateAnswerDoesNotStopLostAsksFromBeingRepeated() {
         stage.shard(SHARD_A);
@@ -225,7 +223,6 @@ class HomeTest {
         assertThat(viewer.counters().get(HomeCounter.SOURCES_BROKEN)).isZero();
     }
 
-    @Disabled("Not met: an empty answer is given time to settle")
     @Test
     void aSegmentThatNoOriginHasEndsQuicklyAsUnavailable() {
         stage.shard(SHARD_A);

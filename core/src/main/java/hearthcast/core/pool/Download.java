@@ -321,7 +321,10 @@ box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
             pool.edge.onSeen(sequence, nowUs);
             return;
         }
-        boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
+        if (rung == 0) {
+home.origins.onLowestFailed();
+}
+boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
         if (how == Transfer.End.MISSING) {
             // A live segment may be a moment late, or the stream may have ended.
             originRestsUntilUs = nowUs + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
@@ -355,6 +358,7 @@ originMisses++;
             home.onSilent(pool, range.link, range.isLeased());
         } else {
             home.origins.onTrouble();
+            home.origins.onLowestFailed();
             if (home.origins.onFailed(Objects.requireNonNull(range.access))) {
                 pool.onShort(rung);
             }
@@ -409,7 +413,7 @@ originMisses++;
 
     private int dialBox(Link box, int free, int most, long nowUs) {
         int chunks = Chunks.head(free & box.offers(rung, sequence), most);
-        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs), isLate());
+        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), home.isLiar() ? 0 : leftUs(nowUs), isLate() || home.isLiar());
         dials++;
         ranges.add(new Range(home, this, box, null, ticket, chunks));
         return chunks;
@@ -435,7 +439,7 @@ originMisses++;
             return false;
         }
         int chunks = Chunks.head(free, Chunks.COUNT);
-        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs));
+        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), home.isLiar() ? 0 : leftUs(nowUs));
         dials++;
         ranges.add(new Range(home, this, null, access, ticket, chunks));
         return true;

@@ -34,7 +34,8 @@ private final RandomGenerator random;
     private int falseAlarms;
 private int promptRanges;
     private int slowTrips;
-    private long leastUs = Times.NEVER;
+    private long latestUs;
+private long leastUs = Times.NEVER;
     private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random) {
@@ -50,6 +51,11 @@ private int promptRanges;
         return isOn(nowUs) && promptRanges < PROMPT_RANGES;
     }
 
+    /** Whether a source's silence might be the fault of a queue, even one too short to be a jam. */
+    boolean excuses(long nowUs) {
+        return delays(nowUs) || latestUs - leastUs > QUEUE_US / 2;
+    }
+
     /** A box whose range was given up as silent has answered a greeting. */
     void onFalseAlarm(long nowUs) {
         if (++falseAlarms >= (isOn(nowUs) ? AGAIN : FALSE_ALARMS) && !delays(nowUs)) {
@@ -59,7 +65,8 @@ private int promptRanges;
 
     /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
     void onRoundTrip(long tookUs, long nowUs) {
-        leastUs = Math.min(leastUs, tookUs);
+        latestUs = tookUs;
+leastUs = Math.min(leastUs, tookUs);
         slowTrips = tookUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
         if (slowTrips >= SLOW_TRIPS) {
             hold(nowUs);

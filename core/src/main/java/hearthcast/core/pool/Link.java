@@ -194,7 +194,7 @@ final class Link {
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
     void onSilent(boolean leased, long untilUs) {
-        if (leased && !home.jam.delays(home.nowUs())) {
+        if (leased && !home.jam.excuses(home.nowUs())) {
 review(Outcome.SILENT);
             stalled = true;
         }
@@ -298,6 +298,7 @@ review(Outcome.SILENT);
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
                 home.jam.onRoundTrip(now - echoedUs, now);
+stalled &= !home.jam.excuses(now);
             }
         }
         way.onHeard(from, isAnswer);

@@ -37,6 +37,7 @@ public final class Origins {
     private int failedPlace = -1;
     private double spareBytesPerS;
     private long restsUntilUs;
+private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
 
     Origins(HomeLink link) {
@@ -96,6 +97,15 @@ public final class Origins {
     /** The origin has failed a fetch that mattered, or everyone is about to turn to it. */
     void onTrouble() {
         troubledUs = link.nowUs();
+    }
+
+    /** It has lately not given a lowest rung, so that boxes are all there is. */
+    boolean isFailing() {
+        return link.nowUs() - failedUs < WARY_US / 4;
+    }
+
+    void onLowestFailed() {
+        failedUs = link.nowUs();
     }
 
     /** It is silent, or lacks a segment. Returns whether there is another to ask for. */

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** The pools of one of a home's two consumers, its player or its box's copies, and what they share. */
 public final class Pools {
     /** A home earns an ask this often, and may be a few ahead for what is urgent. */
-    private static final long ASK_EVERY_US = (long) K.d("askEvery", 3_000_000);
+    private static final long ASK_EVERY_US = (long) K.d("askEvery", 2_000_000);
 
-    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 2);
+    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 4);
 
     /** Two boxes that fall silent this close together cast doubt on all. */
     private static final long TOGETHER_US = 2_000_000;
@@ -150,11 +150,14 @@ return plenty < PLENTIFUL;
         alarm.wakeAt(nowUs() + 500);
     }
 
-    public boolean isScored() { return link.env().wallMs() - 1_799_096_400_000L > 1000 * K.d("from", 30); }
+    private static final double LIARS = K.d("liars", 0);
+public boolean isLiar() { return !forCopy && (link.me().id() & 0xffffff) % 100 < LIARS; }
+
+public boolean isScored() { return link.env().wallMs() - 1_799_096_400_000L > 1000 * K.d("from", 30); }
 
 public String describe() {
         return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v"
-                + (link.me().id() & 0xffffff) + " r" + link.region() + " " + asker.router();
+                + (link.me().id() & 0xffffff) + (isLiar() ? " LIAR" : "") + " r" + link.region() + " " + asker.router();
     }
 
     boolean has(Pool pool) {
@@ -173,10 +176,12 @@ public String describe() {
         return asksPaidUs - (urgent ? URGENT_ASKS : 1) * ASK_EVERY_US;
     }
 
-    void onAsked() {
+    void onAsked(boolean charged) {
         link.witness().askSent(forCopy);
 if (K.WHY && isScored()) { K.count("m.ask" + (forCopy ? "C" : "V")); }
-        asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
+        if (charged) {
+asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
+}
     }
 
     void onFirstList(boolean enough) {

@@ -37,6 +37,7 @@ final class Search {
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
+private static final long REPEAT_US = 30_000;
 
     /** A pool that makes do with another region's lowest rung looks at home again this often. */
     private static final long HOMESICK_US = 15_000_000;
@@ -69,6 +70,7 @@ private long lowShortUs = Times.LONG_AGO;
     private boolean judged;
 private boolean congested;
 private boolean hasMore;
+private boolean named;
 private boolean heardAtHome;
     private boolean overLimit;
 
@@ -83,7 +85,7 @@ private boolean heardAtHome;
     }
 
     boolean isBeginning() {
-        boolean settling = home.nowUs() - answeredUs < home.neighbours.overdueUs(false);
+        boolean settling = named && home.nowUs() - answeredUs < home.neighbours.overdueUs(false);
         return asks == 0 || (asks <= near && (overdueUs != Times.NEVER || settling));
     }
 
@@ -155,12 +157,15 @@ lowShortUs = rung == 0 ? now : lowShortUs;
                     judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
-        boolean free = asks < (urgent ? FREE_ASKS : 1) * (isNew() ? 2 : 1);
+        boolean dire = urgent && (pool.connected() < DIRE || home.origins.isFailing());
+
+        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : 1) * (isNew() ? 2 : 1)
+                || isRepeat(urgent);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
             againUs = nowUs + (urgent || home.mayAskUs(false) < nowUs - 1_000_000 ? 0 : home.random().nextLong((pool.neededUs() - nowUs) / 2));
         }
-        long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(urgent));
+        long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(dire));
         if (nowUs < dueUs) {
             return dueUs;
         }
@@ -169,8 +174,14 @@ lowShortUs = rung == 0 ? now : lowShortUs;
     }
 
     private static final boolean RETRY_HOME = K.on("retryHome");
+/** A viewer that has no box repeats a lost ask whatever its allowance. The pauses bound those. */
+private boolean isRepeat(boolean urgent) {
+return urgent && unanswered > 0 && !home.forCopy && pool.connected() == 0;
+}
+
+private static final int DIRE = (int) K.d("dire", 1);
 private static final boolean UPPER = K.on("upper");
-private static final int FREE_ASKS = (int) K.d("freeAsks", 3);
+private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
 
     void abandon() {
         if (undecidedUs != Times.NEVER) {
@@ -224,7 +235,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
                 Sizes.MAX_GRANTS,
                 live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
         home.asker.send(shards.get(place), ask, segment, grants, avoid, this::onAnswer);
-        home.onAsked();
+        home.onAsked(!isRepeat(urgent));
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
         overdueUs = nowUs
@@ -289,6 +300,8 @@ hasMore |= flags.more();
 heardAtHome |= !home.asker.isAbroad(shard);
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
+        named |= granted > 0;
+        rounds = unanswered > near ? 0 : rounds;
         unanswered = 0;
         answeredUs = now;
         grantedUs = now;
@@ -359,6 +372,8 @@ boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && poo
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));
+            // Silence says less than an answer without boxes does, so its pauses grow more slowly.
+            pauseUs = isRepeat(desperate) ? Math.min(pauseUs, REPEAT_US * rounds * shards.size()) : pauseUs;
             againUs = fromUs + Backoff.spread(pauseUs, home.random());
         }
     }

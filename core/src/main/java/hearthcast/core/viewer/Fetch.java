@@ -92,7 +92,8 @@ return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     @Override
     protected Rank rank(long nowUs) {
         long leftUs = dueUs - nowUs;
-        boolean lowered = rung == 0 && pool.reel.top() > 0;
+        if (home.isLiar()) { return Rank.RESCUE; }
+boolean lowered = rung == 0 && pool.reel.top() > 0;
         // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
         if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
             return Rank.SOON;

@@ -27,7 +27,7 @@ final class Steering {
     /** And this home's part of its boxes, among their other viewers, must be this many times the rung. */
     private static final double FAIR_TIMES = K.d("fair", 1.5);
 
-    private static final double FAIR_LIVE = K.d("fairLive", 0.75);
+    private static final double FAIR_LIVE = K.d("fairLive", 0.15);
 private static final int SAFE_HOLDERS = 3;
 
     /** The shares of busy tries at which a blind player stops climbing and steps down, over about so many tries. */
@@ -44,6 +44,9 @@ private static final int SAFE_HOLDERS = 3;
 
     private final Pools home;
     private double rate;
+private boolean fellShort;
+private long learnedUs;
+private static final double AGAIN = K.d("again", 10);
     private double ceiling = Double.POSITIVE_INFINITY;
     private double doublingUs = 1;
     private long loweredUs;
@@ -115,8 +118,8 @@ private static final int SAFE_HOLDERS = 3;
 
     /** Whether so many bytes are worth a try in this time, when the lowest rung can still stand in. */
     boolean fits(double bytes, long timeUs) {
-        return rate == 0
-                || bytes
+        return rate == 0 || home.nowUs() - learnedUs > 2 * CALM_US
+ || bytes
                         < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : OPTIMISM)) * (double) timeUs / 1e6;
     }
 
@@ -205,7 +208,8 @@ return false;
         if (reel.top() == 0 || fetch.activeUs == 0) {
             return;
         }
-        double got = fetch.heldBytes() * 1e6 / (double) Math.max(20_000, fetch.activeUs - home.roundTripUs());
+        learnedUs = home.nowUs();
+double got = fetch.heldBytes() * 1e6 / (double) Math.max(20_000, fetch.activeUs - home.roundTripUs());
         if (fetch.isDone()) {
             home.line.onCarried(0.95e6 * fetch.heldBytes() / (double) Math.max(1_000, fetch.activeUs));
         }
@@ -213,9 +217,11 @@ return false;
         if (planned) {
             rate = Math.max(got, rate * (fetch.rung == reel.top() ? 1.5 : CLIMB));
         } else if (fetch.isDone() || fetch.activeUs > fetch.plannedUs) {
-            rate = Math.max(got, rate / 3);
+            // One slow fetch may be chance. A second in a row is the supply.
+rate = Math.max(got, rate / (fellShort ? AGAIN : 3));
         }
-        if (!planned && fetch.isDone() && fetch.must) {
+        fellShort = fetch.rung > 0 ? !planned : fellShort;
+if (!planned && fetch.isDone() && fetch.must) {
             onTrouble();
         }
         rate = Math.min(Math.max(rate, reel.bytesPerS(0) / 2), home.line.bytesPerS());
