@@ -19,10 +19,10 @@ public final class Jam {
     /** A pool in a jam makes do with so many, since each costs greetings. */
     static final int BOXES = (int) K.d("jamBoxes", 2);
 
-    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 3);
+    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 4);
 
     private static final int AGAIN = (int) K.d("jamAgain", 2);
-private static final int SLOW_TRIPS = (int) K.d("jamTrips", 4);
+private static final int SLOW_TRIPS = (int) K.d("jamTrips", 5);
     private static final long QUEUE_US = (long) K.d("jamQueue", 210_000);
 
     /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */
@@ -34,7 +34,8 @@ private final RandomGenerator random;
     private int falseAlarms;
 private int promptRanges;
     private int slowTrips;
-    private long leastUs = Times.NEVER;
+    private long latestUs;
+private long leastUs = Times.NEVER;
     private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random) {
@@ -50,6 +51,11 @@ private int promptRanges;
         return isOn(nowUs) && promptRanges < PROMPT_RANGES;
     }
 
+    /** Whether a source's silence might be the fault of a queue, even one too short to be a jam. */
+    boolean excuses(long nowUs) {
+        return delays(nowUs) || latestUs - leastUs > QUEUE_US / 2;
+    }
+
     /** A box whose range was given up as silent has answered a greeting. */
     void onFalseAlarm(long nowUs) {
         if (++falseAlarms >= (isOn(nowUs) ? AGAIN : FALSE_ALARMS) && !delays(nowUs)) {
@@ -59,7 +65,8 @@ private int promptRanges;
 
     /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
     void onRoundTrip(long tookUs, long nowUs) {
-        leastUs = Math.min(leastUs, tookUs);
+        latestUs = tookUs;
+leastUs = Math.min(leastUs, tookUs);
         slowTrips = tookUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
         if (slowTrips >= SLOW_TRIPS) {
             hold(nowUs);

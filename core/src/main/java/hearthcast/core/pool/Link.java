@@ -131,6 +131,10 @@ final class Link {
         return place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
     }
 
+    int held(int rung) {
+        return held[rung];
+    }
+
     /** As measured, or else as its like have been. */
     double bytesPerS() {
         return measuredUs != Times.LONG_AGO
@@ -190,7 +194,7 @@ final class Link {
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
     void onSilent(boolean leased, long untilUs) {
-        if (leased && !home.jam.delays(home.nowUs())) {
+        if (leased && !home.jam.excuses(home.nowUs())) {
 review(Outcome.SILENT);
             stalled = true;
         }
@@ -294,6 +298,7 @@ review(Outcome.SILENT);
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
                 home.jam.onRoundTrip(now - echoedUs, now);
+stalled &= !home.jam.excuses(now);
             }
         }
         way.onHeard(from, isAnswer);

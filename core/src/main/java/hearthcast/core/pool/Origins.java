@@ -1,5 +1,7 @@
 package hearthcast.core.pool;
 
+import hearthcast.core.K;
+
 import hearthcast.core.Backoff;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Key;
@@ -21,7 +23,7 @@ public final class Origins {
     private static final long WARY_US = 25_000_000;
 
     /** The origin stands in for boxes only while it has this many times a rung's rate to spare. */
-    private static final double SPARE_TIMES = 3;
+    private static final double SPARE_TIMES = K.d("spare", 8);
 
     private static final long FIRST_REST_US = 150_000;
 
@@ -35,6 +37,7 @@ public final class Origins {
     private int failedPlace = -1;
     private double spareBytesPerS;
     private long restsUntilUs;
+private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
 
     Origins(HomeLink link) {
@@ -94,6 +97,15 @@ public final class Origins {
     /** The origin has failed a fetch that mattered, or everyone is about to turn to it. */
     void onTrouble() {
         troubledUs = link.nowUs();
+    }
+
+    /** It has lately not given a lowest rung, so that boxes are all there is. */
+    boolean isFailing() {
+        return link.nowUs() - failedUs < WARY_US / 4;
+    }
+
+    void onLowestFailed() {
+        failedUs = link.nowUs();
     }
 
     /** It is silent, or lacks a segment. Returns whether there is another to ask for. */

@@ -16,6 +16,9 @@ final class Detour {
     /** Delays this close are the same, on a route without jitter. */
     private static final int SAME_US = 1_000;
 
+    /** By how much a busy host may delay every probe. */
+    private static final int MOST_ERROR_US = 4_000;
+
     /** A probe costs a busy line about 10 ms, so it waits until the queue has not been seen empty for this long. */
     private static final int SUSPECT_AFTER_US = 4_000_000;
 
@@ -27,10 +30,15 @@ final class Detour {
     /** An upload with a fixed window holds a queue as steady as distance. It loses a little each time that it is tried. */
     private static final int DISTRUST_US = 10_000_000;
 
+    /** By then the box has tried the line. A later queue, or a further detour, says nothing about this one. */
+    private static final int ON_TRIAL_US = 10_000_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final long[] probesUs = new long[PROBES];
     private int probes;
+    private long agreedUs;
+    private long agreedAtUs;
     private long lengthUs;
     private long emptyUs;
     private long probedUs;
@@ -74,7 +82,7 @@ final class Detour {
                 onProbe(delayUs, sameUs);
             }
         }
-        lengthUs = delayUs < lengthUs - sameUs ? 0 : Math.min(lengthUs, delayUs);
+        lengthUs = delayUs < agreedUs - sameUs - MOST_ERROR_US ? 0 : Math.min(lengthUs, delayUs);
         if (delayUs - lengthUs <= SAME_US) {
             probes = 0;
             emptyUs = sentUs;
@@ -84,7 +92,7 @@ final class Detour {
 
     /** The line is full at a rate far below what it carried before. */
     void onCrowded(long nowUs) {
-        if (lengthUs > SAME_US) {
+        if (lengthUs > SAME_US && nowUs - agreedAtUs < ON_TRIAL_US) {
             lengthUs = 0;
             probes = 0;
             probedUs = nowUs + DISTRUST_US;
@@ -95,7 +103,9 @@ final class Detour {
         probesUs[Math.floorMod(probes++, PROBES)] = delayUs;
         long[] sorted = Arrays.stream(probesUs).sorted().toArray();
         if (probes >= PROBES && sorted[AGREEING - 1] - sorted[0] <= sameUs) {
-            lengthUs = sorted[0];
+            agreedUs = sorted[0];
+            agreedAtUs = probedUs;
+            lengthUs = agreedUs;
         }
     }
 }
