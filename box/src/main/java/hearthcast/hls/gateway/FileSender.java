@@ -2,6 +2,7 @@ package hearthcast.hls.gateway;
 
 import hearthcast.client.Fetched.From;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.gateway.Guide;
 import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
 import io.netty.handler.codec.http.HttpMethod;
@@ -32,6 +33,9 @@ final class FileSender {
 
     /** A paced segment goes in at least this many slices, so that the player sees a steady rate. */
     private static final int LEAST_SLICES = 32;
+
+    /** Each review waits for the viewer's thread, so one for every slice would hold the answer far past its time. */
+    private static final Duration REVIEW = Duration.ofNanos(Guide.REVIEW_US * 1_000L);
 
     private final Request request;
     private final Reply reply;
@@ -140,11 +144,15 @@ final class FileSender {
                 ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES)
                 : Reply.SLICE_BYTES;
         long waitedNs = 0;
+        long reviewNs = System.nanoTime() + REVIEW.toNanos();
         for (int at = first; at < end; ) {
             int length = Math.min(end - at, sliceBytes);
             if (at > first && paced != null) {
                 // A shortage may end in mid-segment, and the sooner the player sees that, the sooner it climbs.
-                pace = pace.isShort() ? pace(paced, end - first) : pace;
+                if (pace.isShort() && System.nanoTime() - reviewNs >= 0) {
+                    pace = pace(paced, end - first);
+                    reviewNs = System.nanoTime() + REVIEW.toNanos();
+                }
                 long leftNs = request.patience().startNs()
                         + pace.time().minus(request.target().waited()).toNanos()
                         - System.nanoTime();

@@ -9,7 +9,8 @@ import java.util.function.LongToIntFunction;
 /**
  * Steers one player along one ladder. The gateway and the harness's HLS viewer both run it, and neither asks the viewer
  * for advice in any other way. Each segment goes through {@link #moveTo}, the request to the viewer, {@link #onRequested}
- * and, unless a person is waiting for it, {@link #pace}. Thread-safe.
+ * and, unless a person is waiting for it, {@link #pace}. Thread-safe, and no request waits for the viewer's
+ * answer to another.
  */
 public final class Guide {
     /** Between requests, the viewer is asked no more often than this. */
@@ -37,14 +38,14 @@ public final class Guide {
     private final int top;
     private final LongToIntFunction outlook;
     private final LongSupplier clockUs;
-    private Reading latest = NONE;
+    private volatile Reading latest = NONE;
     private Reading warning = NONE;
-    private int advised = Track.NONE;
+    private volatile int advised = Track.NONE;
     private int position = -1;
     private long askedUs;
 
     /** What the player had to play at {@link #askedUs}, with that segment, had it never paused. */
-    private long bufferUs;
+    private volatile long bufferUs;
 
     /** {@code outlook} is the viewer's {@link hearthcast.core.viewer.Viewer#outlook}. */
     public Guide(int top, LongToIntFunction outlook, LongSupplier clockUs) {
@@ -54,7 +55,15 @@ public final class Guide {
     }
 
     /** The player wants this segment. Returns whether that is a start or a seek, for which a person is waiting. */
-    public synchronized boolean moveTo(Title title, int sequence) {
+    public boolean moveTo(Title title, int sequence) {
+        boolean isAwaited = step(title, sequence);
+        if (isAwaited) {
+            advised = advise(title, Track.NONE, sequence);
+        }
+        return isAwaited;
+    }
+
+    private synchronized boolean step(Title title, int sequence) {
         long nowUs = clockUs.getAsLong();
         long segmentUs = segmentUs(title, top);
         boolean isAwaited = position < 0 || Math.abs((long) sequence - position) > MOST_STEP;
@@ -63,24 +72,21 @@ public final class Guide {
         position = sequence;
         askedUs = nowUs;
         latest = NONE;
-        if (isAwaited) {
-            advised = advise(title, Track.NONE, sequence);
-        }
         return isAwaited;
     }
 
     /** The viewer has just been given the request, on this track. */
-    public synchronized void onRequested(Title title, int track, int sequence) {
+    public void onRequested(Title title, int track, int sequence) {
         advised = advise(title, track, sequence + 1);
     }
 
     /** The track that a player which followed at once would ask on now: as advised at its last request, or at its start. */
-    public synchronized int advised() {
+    public int advised() {
         return advised;
     }
 
     /** How long after the request this segment's last byte is due, for the player to take the advised rung by itself. */
-    public synchronized Pace pace(Title title, int track, int sequence, int bytes, boolean isBrowser) {
+    public Pace pace(Title title, int track, int sequence, int bytes, boolean isBrowser) {
         if (title.rungsBelow(top) == 0) {
             return new Pace(0, false);
         }
@@ -103,12 +109,18 @@ public final class Guide {
             return top;
         }
         long nowUs = clockUs.getAsLong();
-        if (latest.sequence != sequence || nowUs - latest.atUs >= REVIEW_US) {
-            latest = new Reading(sequence, outlook.applyAsInt(SegmentKey.of(title.id(), top, sequence)), nowUs);
+        Reading reading = latest;
+        if (reading.sequence != sequence || nowUs - reading.atUs >= REVIEW_US) {
+            reading = new Reading(sequence, outlook.applyAsInt(SegmentKey.of(title.id(), top, sequence)), nowUs);
         }
-        warning = track != top ? NONE : latest.track == top ? warning : latest;
+        return heed(reading, track, nowUs);
+    }
+
+    private synchronized int heed(Reading reading, int track, long nowUs) {
+        latest = reading;
+        warning = track != top ? NONE : reading.track == top ? warning : reading;
         boolean isWarned = warning.track != Track.NONE && nowUs - warning.atUs < WARNING_LASTS_US;
-        return isWarned ? warning.track : latest.track;
+        return isWarned ? warning.track : reading.track;
     }
 
     private static long segmentUs(Title title, int track) {

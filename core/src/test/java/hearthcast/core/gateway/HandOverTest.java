@@ -2,10 +2,14 @@ package hearthcast.core.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
 
 class HandOverTest {
@@ -58,6 +62,27 @@ class HandOverTest {
             }
             assertThat(advice).containsExactly(LOWEST, track == TOP ? LOWEST : TOP, TOP);
         }
+    }
+
+    @Test
+    void aRequestDoesNotWaitForTheAdviceThatAnotherIsWaitingFor() {
+        CompletableFuture<Integer> second = new CompletableFuture<>();
+        Guide[] guide = new Guide[1];
+        LongToIntFunction outlook = segment -> {
+            if (SegmentKey.sequence(segment) == 1) {
+                second.completeAsync(() -> {
+                    guide[0].moveTo(FILM, 1);
+                    guide[0].onRequested(FILM, TOP, 1);
+                    return guide[0].advised();
+                });
+                assertThat(second).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(TOP);
+            }
+            return TOP;
+        };
+        guide[0] = new Guide(TOP, outlook, () -> 0);
+        guide[0].moveTo(FILM, 0);
+        guide[0].onRequested(FILM, TOP, 0);
+        assertThat(second).isCompleted();
     }
 
     private static int delayUs(int track, int advised) {
