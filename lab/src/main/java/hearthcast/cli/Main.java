@@ -45,7 +45,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        Runtime.getRuntime().addShutdownHook(new Thread(hearthcast.core.K::printCounts));
         System.exit(CommandTree.run(COMMANDS, args));
     }
 

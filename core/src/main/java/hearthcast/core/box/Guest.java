@@ -1,6 +1,5 @@
 package hearthcast.core.box;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.auth.Key;
@@ -25,7 +24,7 @@ final class Guest {
     /** A rank above {@link Rank#COPY} is believed for so many segments at once, and then at this share of the rung's rate. */
     private static final double URGENT_SEGMENTS = 2;
 
-    private static final double URGENT_RATE = K.d("urgentRate", 1);
+    private static final double URGENT_RATE = 1;
 
     final Grant grant;
     final Key key;

@@ -1,6 +1,5 @@
 package hearthcast.core.box;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
@@ -26,7 +25,7 @@ final class Relay extends Copy {
     private static final long DUE_US = 2_500_000;
 
     /** It waits about this long after a segment is published before it asks an origin: half as long for the lowest rung. */
-    private static final long PATIENCE_US = (long) K.d("relayPatience", 2_000_000);
+    private static final long PATIENCE_US = 2_000_000;
 
     /** A root is told of each segment. Failing that, it asks this long after one should have come. */
     private static final long GRACE_US = 200_000;
@@ -43,7 +42,7 @@ final class Relay extends Copy {
 
     private int next = -1;
     /** After so many segments without a viewer, it makes way for those who watch something else. */
-    private static final int DESERTED_PERIODS = (int) K.d("deserted", 2);
+    private static final int DESERTED_PERIODS = 2;
 
     private long watchedUs;
 

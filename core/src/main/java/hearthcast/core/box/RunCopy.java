@@ -1,6 +1,5 @@
 package hearthcast.core.box;
 
-import hearthcast.core.K;
 
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
@@ -29,7 +28,6 @@ final class RunCopy extends Copy {
 /** A box wakes for every datagram, and a plan looks at the whole run. */
 private static final long PLAN_EVERY_US = 150_000;
 
-    private static final boolean AWAIT = K.on("await");
 private final Store store;
     private int from;
     private long neededUs;
@@ -185,7 +183,7 @@ pressing |= crowded || (root && reel.isCheap());
                 ? (lowest ? Rank.RESCUE : Rank.COPY)
                 : lowest ? Rank.SOON : Rank.AHEAD;
         // A crowd is spread over the whole run, and turns to the origin for every segment that no box has yet.
-        boolean awaited = crowded && lowest && download.holders() == 0 && AWAIT;
+        boolean awaited = crowded && lowest && download.holders() == 0;
         download.plan(awaited ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank, nowUs + leftUs + nth, originUs);
     }
 

@@ -1,7 +1,6 @@
 package hearthcast.core.box;
 
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Receipt;
@@ -85,14 +84,7 @@ final class Uploads implements Source {
         }
         host.onUsed(guest, rung);
         Lease lease = new Lease(guest, ticket, rung, now, cutOff);
-        if (K.WHY) {
-            K.count("try." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v") + lease.rank.ordinal());
-        }
         if (!host.isLending() || !makeRoom(lease, now)) {
-            if (K.WHY) {
-                K.count("busy." + (guest.reel.isLive() ? "L" : "") + (guest.isForCopy() ? "c" : "v")
-                        + lease.rank.ordinal());
-            }
             return turnAway(HomeCounter.LEASES_OVER_SLOTS);
         }
         slots.take(now);
@@ -122,7 +114,7 @@ final class Uploads implements Source {
             // The holder's close may be behind its next ticket, and a grant has one lease at a time.
             if (other.guest.equals(next.guest) || nowUs >= other.expiresUs) {
                 cutOff(other);
-            } else if (next.outranks(other, nowUs) && (victim == null || victim.rank.isAbove(other.rank)) && PREEMPT) {
+            } else if (next.outranks(other, nowUs) && (victim == null || victim.rank.isAbove(other.rank))) {
                 victim = other;
             }
         }
@@ -140,7 +132,6 @@ final class Uploads implements Source {
         return free;
     }
 
-    private static final boolean PREEMPT = K.on("preempt");
 
     private void cutOff(Lease lease) {
         if (lease.cutOff()) {

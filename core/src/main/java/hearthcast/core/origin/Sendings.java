@@ -1,7 +1,6 @@
 package hearthcast.core.origin;
 
 import hearthcast.core.Counters;
-import hearthcast.core.K;
 import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
 import java.util.ArrayDeque;
@@ -16,7 +15,7 @@ import java.util.SequencedSet;
  */
 final class Sendings {
     /** The highest level waits this long at most, and each lower one a step less. Its holder can then still try elsewhere. */
-    private static final double LONGEST_WAIT_S = K.d("originWait", 0.4);
+    private static final double LONGEST_WAIT_S = 0.4;
 
     /** No transfer holds a connection for longer. */
     private static final long LONGEST_US = 15_000_000;

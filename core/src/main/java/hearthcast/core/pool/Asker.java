@@ -1,7 +1,6 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.reach.Reach;
@@ -97,7 +96,7 @@ public final class Asker {
     /** @param hurried whether a second ask is worth more than the load that it would add */
     public long overdueUs(long shard, boolean hurried) {
         RoundTrip roundTrip = isAbroad(shard) ? abroad : atHome;
-return hurried && link.nowUs() >= congestedUntilUs ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
+return hurried && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
     }
 
     public void suspect(long shard) {
@@ -133,9 +132,9 @@ return hurried && link.nowUs() >= congestedUntilUs ? roundTrip.promptUs() : roun
         return true;
     }
 
-    String router() {
-        return reach.router().name().substring(0, 3)
-                + (link.env().ownAddresses().size() > 1 ? "+6" : "");
+    /** Whether a shard has lately said that it is behind. */
+    boolean isCongested() {
+        return link.nowUs() < congestedUntilUs;
     }
 
     boolean isAbroad(long shard) {

@@ -2,7 +2,6 @@ package hearthcast.core.pool;
 
 import hearthcast.core.Backoff;
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Ticket;
@@ -99,7 +98,7 @@ public abstract class Download {
     }
 
     /** A box has delivered a range, or was full. */
-    protected void onTried(Rank rank, boolean busy) {}
+    protected void onTried(boolean busy) {}
 
     public final long dueUs() {
         return dueUs;
@@ -299,7 +298,7 @@ int next = range.reached();
             onOriginEnd(range, how, now);
         } else if (how == Transfer.End.COMPLETE) {
             box.busy = 0;
-            onTried(range.rank, false);
+            onTried(false);
         } else if (how == Transfer.End.CORRUPT) {
             home.count(HomeCounter.SOURCES_CORRUPT);
             box.onCorrupt(now + restUs(now));
@@ -308,10 +307,10 @@ int next = range.reached();
             boolean turnedAway = how == Transfer.End.TURNED_AWAY;
             home.count(turnedAway ? HomeCounter.SOURCES_TURNED_AWAY : HomeCounter.SOURCES_BROKEN);
             misses++;
-            // What can wait comes back ever less often to a box that stays full.
-int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, BACKOFF);
+            // What can wait comes back less often to a box that stays full.
+int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, 1);
 box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
-            onTried(rank(now), true);
+            onTried(true);
         }
     }
 
@@ -413,7 +412,7 @@ originMisses++;
 
     private int dialBox(Link box, int free, int most, long nowUs) {
         int chunks = Chunks.head(free & box.offers(rung, sequence), most);
-        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), home.isLiar() ? 0 : leftUs(nowUs), isLate() || home.isLiar());
+        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs), isLate());
         dials++;
         ranges.add(new Range(home, this, box, null, ticket, chunks));
         return chunks;
@@ -439,7 +438,7 @@ originMisses++;
             return false;
         }
         int chunks = Chunks.head(free, Chunks.COUNT);
-        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), home.isLiar() ? 0 : leftUs(nowUs));
+        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs));
         dials++;
         ranges.add(new Range(home, this, null, access, ticket, chunks));
         return true;
@@ -471,21 +470,7 @@ originMisses++;
 
     /** How long a source that failed is left alone: a tenth of the time that remains. */
     private long restUs(long nowUs) {
-        return Backoff.spread(Math.clamp((dueUs - nowUs) / REST_DIV, REST_LEAST, 2_000_000), home.random());
+        return Backoff.spread(Math.clamp((dueUs - nowUs) / 10, 100_000, 2_000_000), home.random());
     }
 
-    private static final int BACKOFF = (int) K.d("backoff", 1);
-private static final long REST_DIV = (long) K.d("restDiv", 10);
-    private static final long REST_LEAST = (long) K.d("restLeast", 100_000);
-
-    @Override
-    public String toString() {
-        return SegmentKey.format(segment) + " got " + Integer.bitCount(verified) + " holders " + holders() + " conn "
-                + pool.connected() + " dials " + dials + " misses " + misses + " originRef " + originRefusals
-                + " central " + (int) (centralBytes / chunkBytes) + " ranges "
-                + ranges.stream()
-                        .map(r -> (r.link == null ? "o" : r.link.far ? "f" : "b") + r.reached() + "-" + r.end() + "@"
-                                + (int) (r.rate() / 125))
-                        .toList();
-    }
 }

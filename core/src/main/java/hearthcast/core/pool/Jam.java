@@ -1,7 +1,6 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.Backoff;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import java.util.random.RandomGenerator;
 
@@ -14,21 +13,26 @@ import java.util.random.RandomGenerator;
  */
 public final class Jam {
     /** How long a source may be silent in a jam. */
-    static final long PATIENCE_US = (long) K.d("jamPatience", 4_000_000);
+    static final long PATIENCE_US = 4_000_000;
 
     /** A pool in a jam makes do with so many, since each costs greetings. */
-    static final int BOXES = (int) K.d("jamBoxes", 2);
+    static final int BOXES = 2;
 
-    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 4);
+    /** So many false alarms in a row start a jam, or bring back the queue of one that is on. */
+    private static final int FALSE_ALARMS = 4;
 
-    private static final int AGAIN = (int) K.d("jamAgain", 2);
-private static final int SLOW_TRIPS = (int) K.d("jamTrips", 5);
-    private static final long QUEUE_US = (long) K.d("jamQueue", 210_000);
+    private static final int FURTHER_ALARMS = 2;
+
+    /** So do so many greetings in a row that take this much longer than the quickest did. */
+    private static final int SLOW_TRIPS = 5;
+
+    private static final long QUEUE_US = 210_000;
 
     /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */
-    private static final long HOLD_US = (long) K.d("jamHold", 16_000_000);
+    private static final long HOLD_US = 16_000_000;
 
-    private static final int PROMPT_RANGES = (int) K.d("jamPrompt", 2);
+    /** The queue has drained once so many ranges in a row have not stalled. */
+    private static final int PROMPT_RANGES = 2;
 
 private final RandomGenerator random;
     private int falseAlarms;
@@ -58,7 +62,7 @@ private long leastUs = Times.NEVER;
 
     /** A box whose range was given up as silent has answered a greeting. */
     void onFalseAlarm(long nowUs) {
-        if (++falseAlarms >= (isOn(nowUs) ? AGAIN : FALSE_ALARMS) && !delays(nowUs)) {
+        if (++falseAlarms >= (isOn(nowUs) ? FURTHER_ALARMS : FALSE_ALARMS) && !delays(nowUs)) {
             hold(nowUs);
         }
     }

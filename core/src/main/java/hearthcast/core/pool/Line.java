@@ -1,12 +1,14 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.K;
 
 /**
  * What a home has learned about its own downlink, so that it neither blames sources for it nor asks more of it than it
  * can carry. Until something is measured, the line counts as 0 and is never full.
  */
 public final class Line {
+/** The share of its best reading that the estimate keeps at each download. */
+private static final double KEPT = 0.997;
+
     /** A flow measured over less is mostly noise. */
     static final long SAMPLE_US = 40_000;
 
@@ -42,10 +44,9 @@ private int sending;
 
     /** A whole download has come this fast. A line may become slower, so each also forgets a little of the best. */
     public void onCarried(double meanBytesPerS) {
-        bytesPerS = Math.max(bytesPerS * FORGET, meanBytesPerS);
+        bytesPerS = Math.max(bytesPerS * KEPT, meanBytesPerS);
     }
 
-    private static final double FORGET = K.d("forget", 0.997);
 
     public long sampledUs() {
         return sampledUs;

@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.K;
 
 import hearthcast.core.Backoff;
 import hearthcast.core.Times;
@@ -23,7 +22,7 @@ public final class Origins {
     private static final long WARY_US = 25_000_000;
 
     /** The origin stands in for boxes only while it has this many times a rung's rate to spare. */
-    private static final double SPARE_TIMES = K.d("spare", 8);
+    private static final double SPARE_TIMES = 8;
 
     private static final long FIRST_REST_US = 150_000;
 
@@ -49,7 +48,6 @@ private long failedUs = Times.LONG_AGO;
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
     }
 
-    public String describe() { return (spareBytesPerS > 1.5e6 ? "spare" : "nospare") + (link.nowUs() - troubledUs > WARY_US ? "" : "T"); }
 
 /** Until when whatever can wait should leave the origin alone. */
     public long restsUntilUs() {

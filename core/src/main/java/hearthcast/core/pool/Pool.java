@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Grant;
 import hearthcast.core.auth.Rank;
@@ -18,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** The boxes that a home has grants on for one reel, and what they have between them. */
 public final class Pool {
     /** So many boxes carry a run through a failure or two. Whoever cannot read ahead needs twice as many. */
-    static final int ENOUGH = (int) K.d("enough", 4);
+    static final int ENOUGH = 4;
 
     /** And so many relays of each stripe, or sources of a copy. */
-    private static final int ENOUGH_RELAYS = (int) K.d("enoughRelays", 2);
+    private static final int ENOUGH_RELAYS = 2;
 
-    private static final int MOST_LINKS = (int) K.d("mostLinks", 40);
+    private static final int MOST_LINKS = 40;
 
     /** Grants are replaced between one and two times this long before they end, so that a crowd's asks spread out. */
     private static final long RENEW_US = 10_000_000;
@@ -31,9 +30,10 @@ public final class Pool {
     /** Another region's box is drawn this much less often, and for what can wait only if it gives this share of the rung. */
     private static final double FAR_WEIGHT = 0.05;
 
-    private static final int STARVED = (int) K.d("starved", 8);
-private static final double FILLS = K.d("fills", 4);
 private static final double FAR_LEAST_SHARE = 0.15;
+
+/** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
+private static final double AMPLE_WEIGHT = 4;
 
     public final Reel reel;
     public final Edge edge;
@@ -172,7 +172,6 @@ if (search.onShort(rung)) {
         return least;
     }
 
-    public String describe(int rung, int number) { return links.stream().filter(Link::isConnected).sorted(Comparator.comparingInt(l -> Chunks.first(l.stripe))).map(l -> " s" + Chunks.first(l.stripe) / 8 + (l.far ? "f" : "") + (l.offers(rung, number) != 0 ? "+" : l.offers(0, number) != 0 ? "l" : "-") + "v" + l.viewers + "@" + (int) (l.capacity() / 125000)).reduce("", String::concat); }
 
 Stage stage() {
         return stage;
@@ -197,7 +196,7 @@ Stage stage() {
 
     /** More boxes help a starving copy only up to a point: what none of these has, few others will. */
 boolean isStarved() {
-        return starved && connected() < STARVED;
+        return starved && connected() < 2 * ENOUGH;
     }
 
     /** Whether the home will have a use for it after then. */
@@ -266,14 +265,13 @@ boolean isStarved() {
         for (Link link : links) {
             count += link.has(bestRung(), reel.end() - 1) && (link.isConnected() || link.isConnecting()) ? 1 : 0;
         }
-        return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0 && BEST;
+        return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0;
     }
 
     boolean borrows() {
         return links.stream().anyMatch(link -> link.far && link.isConnected());
     }
 
-    private static final boolean BEST = K.on("best");
 
     /** Whether it has so few boxes that the shard should make more. */
     boolean isThin() {
@@ -347,8 +345,7 @@ boolean isStarved() {
             if ((link.offers(rung, number) & chunks) != 0
                     && link.isReady(rank, leastBytesPerS, nowUs)
                     && (farWillDo || !link.far)) {
-                // A box that fills the line alone spares the others' slots.
-double weight = link.bytesPerS() * (link.bytesPerS() >= home.line.bytesPerS() ? FILLS : 1) * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
+double weight = link.bytesPerS() * (link.bytesPerS() >= home.line.bytesPerS() ? AMPLE_WEIGHT : 1) * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
                 if (draw > bestDraw) {
                     best = link;

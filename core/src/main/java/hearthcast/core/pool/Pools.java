@@ -1,7 +1,6 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.transfer.Transport;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** The pools of one of a home's two consumers, its player or its box's copies, and what they share. */
 public final class Pools {
     /** A home earns an ask this often, and may be a few ahead for what is urgent. */
-    private static final long ASK_EVERY_US = (long) K.d("askEvery", 2_000_000);
+    private static final long ASK_EVERY_US = 2_000_000;
 
-    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 4);
+    private static final int URGENT_ASKS = 4;
 
     /** Two boxes that fall silent this close together cast doubt on all. */
     private static final long TOGETHER_US = 2_000_000;
@@ -66,7 +65,6 @@ private static final double PLENTIFUL = 0.7;
     public Pool open(Reel reel, int stripe) {
         Pool pool = new Pool(this, reel, stripe);
         pools.add(pool);
-if (K.WHY && isScored()) { K.count("m.open" + (forCopy ? "C" : "V")); }
         return pool;
     }
 
@@ -79,7 +77,6 @@ if (K.WHY && isScored()) { K.count("m.open" + (forCopy ? "C" : "V")); }
     /** Tends the pools, reads the downloads' progress, and drops sources that have gone silent. */
     public void review(List<? extends Download> downloads) {
         long now = nowUs();
-if (K.WHY && isScored()) { K.count("m.wake" + (forCopy ? "C" : "V")); }
         if (now - line.sampledUs() >= Line.SAMPLE_US) {
             downloads.forEach(download -> download.sample(now));
 line.onSampled(!forCopy, now);
@@ -95,7 +92,6 @@ line.onSampled(!forCopy, now);
     /** Takes a framed punch or have whose seal has not been checked, and returns whether it was for one of these pools. */
     public boolean onPeerMessage(Inbound inbound, long from) {
         boolean isPunch = inbound.type() == PunchDecoder.TEMPLATE_ID;
-if (K.WHY && isScored()) { K.count("m." + (isPunch ? "punch" : "have") + (forCopy ? "C" : "V")); }
         // A have begins as a punch does.
         PunchDecoder head = inbound.read(new PunchDecoder());
         for (Pool pool : pools) {
@@ -150,15 +146,6 @@ return plenty < PLENTIFUL;
         alarm.wakeAt(nowUs() + 500);
     }
 
-    private static final double LIARS = K.d("liars", 0);
-public boolean isLiar() { return !forCopy && (link.me().id() & 0xffffff) % 100 < LIARS; }
-
-public boolean isScored() { return link.env().wallMs() - 1_799_096_400_000L > 1000 * K.d("from", 30); }
-
-public String describe() {
-        return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v"
-                + (link.me().id() & 0xffffff) + (isLiar() ? " LIAR" : "") + " r" + link.region() + " " + asker.router();
-    }
 
     boolean has(Pool pool) {
         return pools.contains(pool);
@@ -178,7 +165,6 @@ public String describe() {
 
     void onAsked(boolean charged) {
         link.witness().askSent(forCopy);
-if (K.WHY && isScored()) { K.count("m.ask" + (forCopy ? "C" : "V")); }
         if (charged) {
 asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
 }
@@ -206,13 +192,12 @@ asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_U
 
     /** Boxes would notice a restarted shard only at their next beat, unless their viewers told them. */
     void onYoungShard() {
-        if (nowUs() - youngUs > YOUNG_US && NUDGE) {
+        if (nowUs() - youngUs > YOUNG_US) {
             youngUs = nowUs();
             pools.forEach(Pool::greetAll);
         }
     }
 
-    private static final boolean NUDGE = K.on("nudge");
 
     boolean isShardYoung() {
         return nowUs() - youngUs < YOUNG_US / 5;

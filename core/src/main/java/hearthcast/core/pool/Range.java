@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.K;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Ticket;
@@ -12,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Some chunks of a segment on their way from one box or an origin, from the bid for a lease to the proof. */
 final class Range implements Transfer.Listener {
     /** The transport repeats a lost packet within this, so a longer pause is its source's. */
-    private static final long SILENCE_US = (long) K.d("silence", 150_000);
+    private static final long SILENCE_US = 150_000;
 
     /** An origin queues a transfer for up to this long. */
     private static final long ORIGIN_QUEUE_US = 500_000;
 
     /** A new reading of the speed replaces the old one in full after this long. */
-    private static final double SMOOTHING_US = K.d("smooth", 80_000);
+    private static final double SMOOTHING_US = 80_000;
 
     /** Null for an origin. */
     final @Nullable Link link;

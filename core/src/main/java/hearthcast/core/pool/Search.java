@@ -2,7 +2,6 @@ package hearthcast.core.pool;
 
 import hearthcast.core.Backoff;
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.Grant;
@@ -29,9 +28,9 @@ import java.util.List;
  */
 final class Search {
     /** How many boxes an answer should name: for a run, for one that is short, for each stripe, and for a copy. */
-    private static final int LIST = (int) K.d("list", 7);
+    private static final int LIST = 7;
 
-    private static final int LONG_LIST = (int) K.d("longList", 10);
+    private static final int LONG_LIST = 10;
     private static final int PER_STRIPE = 3;
     private static final int FOR_COPY = 4;
 
@@ -39,10 +38,12 @@ final class Search {
     private static final long URGENT_US = 3_000_000;
 private static final long REPEAT_US = 30_000;
 
+/** A pool in dire need may ask so often before the home's allowance applies, or twice that until the first answer. */
+private static final int FREE_ASKS = 4;
+
     /** A pool that makes do with another region's lowest rung looks at home again this often. */
     private static final long HOMESICK_US = 15_000_000;
 
-    private static final long GAP_US = (long) K.d("gap", 0);
 
     /** A shard counts a viewer again after this long, when it comes back for new grants. */
     private static final long COUNTED_US = Sizes.GRANT_LIFE_US * 6L / 10;
@@ -122,7 +123,7 @@ lowShortUs = rung == 0 ? now : lowShortUs;
         long answerUs = home.neighbours.overdueUs(false);
         place = overdueUs == Times.NEVER && (place >= near || pool.reel.isLive()) ? 0 : place;
         rounds = Math.min(rounds, 1);
-        againUs = Math.max(Math.clamp(againUs, now + answerUs + 1, now + 2 * answerUs), askedUs + GAP_US);
+        againUs = Math.clamp(againUs, now + answerUs + 1, now + 2 * answerUs);
     }
 
     /** Asks if that is due, and returns when it next has to look. */
@@ -157,7 +158,8 @@ lowShortUs = rung == 0 ? now : lowShortUs;
                     judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
-        boolean dire = urgent && (pool.connected() < DIRE || home.origins.isFailing());
+        // Shards that are behind are spared, unless the origin fails too.
+boolean dire = urgent && (!home.asker.isCongested() || home.origins.isFailing());
 
         boolean free = asks < (dire ? FREE_ASKS : urgent ? near : 1) * (isNew() ? 2 : 1)
                 || isRepeat(urgent);
@@ -173,15 +175,11 @@ lowShortUs = rung == 0 ? now : lowShortUs;
         return overdueUs;
     }
 
-    private static final boolean RETRY_HOME = K.on("retryHome");
 /** A viewer that has no box repeats a lost ask whatever its allowance. The pauses bound those. */
 private boolean isRepeat(boolean urgent) {
 return urgent && unanswered > 0 && !home.forCopy && pool.connected() == 0;
 }
 
-private static final int DIRE = (int) K.d("dire", 1);
-private static final boolean UPPER = K.on("upper");
-private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
 
     void abandon() {
         if (undecidedUs != Times.NEVER) {
@@ -225,7 +223,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
                 .fresh(fresh)
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
                 .thin(asks >= near && pool.isThin())
-                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US && UPPER)
+                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US)
 .crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
         if (home.origins.failedPlace() >= 0) {
@@ -274,7 +272,7 @@ home.asker.suspect(shards.get(place));
             }
             isShort |= isNew();
 // Datagrams are lost more often than both shards are.
-if (place == near - 1 && unanswered == near && near > 1 && RETRY_HOME) {
+if (place == near - 1 && unanswered == near && near > 1) {
 place = 0;
 againUs = nowUs + Backoff.spread(home.asker.overdueUs(shards.getFirst(), false), home.random());
 } else {
@@ -290,7 +288,6 @@ moveOn(nowUs);
         long now = home.nowUs();
         if (undecidedUs != Times.NEVER) {
             home.link.witness().decided(now - undecidedUs);
-if (K.WHY && home.isScored() && now - undecidedUs > 60_000) { K.count("dec." + asks + "." + (now - undecidedUs) / 100_000); }
             undecidedUs = Times.NEVER;
         }
         AnswerFlagsDecoder flags = answer.flags();
@@ -359,7 +356,7 @@ againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
                 : 0;
         long calmUs =
                 urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
-        againUs = nowUs + Math.max(settleUs + calmUs, asks > 1 ? GAP_US : 0);
+        againUs = nowUs + settleUs + calmUs;
     }
 
     private void moveOn(long fromUs) {

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 
 import hearthcast.core.Counters;
 import hearthcast.wire.Router;
@@ -13,7 +12,7 @@ final class Census {
     private static final int MOST_PER_TICK = 4_096;
 
     private static final int LOAD_BEATS = 20;
-    private static final long GROWING_US = (long) K.d("growing", 4_000_000);
+    private static final long GROWING_US = 4_000_000;
 
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];

@@ -2,7 +2,6 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.Scatter;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.CapacityDecoder;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the origins can send, as they tell this shard, and which of them the next pass is for. */
 final class Central {
-    private static final long POLL_EVERY_US = (long) K.d("poll", 400_000);
+    private static final long POLL_EVERY_US = 400_000;
     private static final long VALID_US = 1_500_000;
 
     /** A busy shard polls sooner, after so many asks, since the answer also shows the length of its own queue. */

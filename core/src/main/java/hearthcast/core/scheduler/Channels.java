@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
@@ -11,19 +10,19 @@ import hearthcast.core.transfer.Chunks;
  * never has more than about half as many relays as viewers.
  */
 final class Channels {
-    private static final int LEAST_RELAYS = (int) K.d("leastRelays", 2);
-    private static final double RELAYS_PER_VIEWER = K.d("mostRelays", 0.5);
+    private static final int LEAST_RELAYS = 2;
+    private static final double RELAYS_PER_VIEWER = 0.5;
 
     /** Relays should be able to send this many times what their viewers take. */
-    private static final double SUPPLY = K.d("supply", 1.8);
+    private static final double SUPPLY = 1.8;
 
     /** At most one box in so many relays each stripe. */
     private static final int BOXES_PER_RELAY = 6;
 
     /** A channel's anchor sends further viewers to their own shards once it needs this share of its boxes' uplink. */
-    private static final double ANCHOR_SHARE = K.d("anchorShare", 0.35);
+    private static final double ANCHOR_SHARE = 0.35;
 
-    private static final int ANCHOR_VIEWERS = (int) K.d("anchorViewers", 2_000);
+    private static final int ANCHOR_VIEWERS = 2_000;
 
     /** A channel is not striped among fewer boxes than this, nor if its top rung's segments are smaller. */
     private static final int LEAST_STRIPED_BOXES = 16;
@@ -115,8 +114,7 @@ final class Channels {
         }
         boolean begins = edge.sequence < 2
                 && reel.top() > 0
-                && region.choice(~reel.title().id(), 0) == place
-                && PRESEED;
+                && region.choice(~reel.title().id(), 0) == place;
         Crowd crowd = begins ? crowds.of(reel, nowUs) : crowds.find(reel);
         if (crowd == null || edge.sequence <= crowd.announced) {
             return;
@@ -135,7 +133,6 @@ final class Channels {
         }
     }
 
-    private static final boolean PRESEED = K.on("preseed");
 
     private void enlist(Question ask, Crowd crowd, int stripe, int rung, boolean asked, LiveEdges.Edge edge) {
         Crowd.Carriers carriers = crowd.carriers(stripe);

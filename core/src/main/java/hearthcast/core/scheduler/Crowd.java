@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
@@ -18,7 +17,7 @@ final class Crowd {
     private static final int PARTS = 8;
 
     /** Copies take a moment to be of use, so those who join in so long at the present rate are counted too. */
-    private static final double FORESIGHT_S = K.d("foresight", 6);
+    private static final double FORESIGHT_S = 6;
 
     private static final double JOINING_US = 2_000_000;
 

@@ -1,7 +1,6 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Counters;
-import hearthcast.core.K;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.reach.Punching;
@@ -25,12 +24,12 @@ final class Orders {
     private static final int MOST_LOOKED_AT = 60;
 
     /** Beyond the first few, a relay must be able to send so many times what it takes in, or relays run away. */
-    private static final double RELAY_GAIN = K.d("gain", 3);
+    private static final double RELAY_GAIN = 3;
 
     /** A stripe has so many roots, and one more for every ten relays. */
     private static final int LEAST_ROOTS = 2;
 
-    private static final double ROOT_SHARE = K.d("roots", 0.1);
+    private static final double ROOT_SHARE = 0.1;
 
     /** So many roots are told of a segment in a tick. Thousands at once would hold up the shard's asks. */
     private static final int ANNOUNCED_PER_TICK = 384;
@@ -176,7 +175,7 @@ final class Orders {
             // A copy is worth more the longer that it stays, so the chance of that counts again.
             double score = Float.intBitsToFloat(roster.mark(box.index) & ~Roster.NO_SCORE)
                     * reach
-                    * StrictMath.pow(box.stays, STAYS)
+                    * StrictMath.pow(box.stays, 4)
                     / (1 + 0.3 * box.copies.size());
             if (score > bestScore) {
                 best = box;
@@ -186,7 +185,6 @@ final class Orders {
         return best;
     }
 
-    private static final double STAYS = K.d("stays", 4);
 
     /** Rises with every order, so that a box can tell a late or repeated one. */
     private long stamp(long nowUs) {

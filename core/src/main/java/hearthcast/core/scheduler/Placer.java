@@ -1,7 +1,6 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Counters;
-import hearthcast.core.K;
 import hearthcast.core.Scatter;
 import hearthcast.core.auth.Pass;
 import hearthcast.core.catalog.Reel;
@@ -29,11 +28,11 @@ final class Placer {
     private static final double LEAST_EASE = 0.2;
 
     private static final double LEAST_URGENT_EASE = 0.4;
-    private static final double HALVING_US = K.d("halving", 400_000);
+    private static final double HALVING_US = 400_000;
     private static final double RECOVERY_US = 1_500_000;
 
     /** Another region's viewer is taken to fetch this share of its rung from here. */
-    private static final double GUEST_SHARE = K.d("guestShare", 0.5);
+    private static final double GUEST_SHARE = 0.5;
 
     private final Roster roster;
     private final Shortlist list;

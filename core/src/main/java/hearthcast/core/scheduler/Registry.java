@@ -1,7 +1,6 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Counters;
-import hearthcast.core.K;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.Key;
 import hearthcast.core.auth.Mac;
@@ -35,7 +34,7 @@ final class Registry {
     private static final long MOST_BEAT_AGE_US = 4_000_000;
 
     /** A shard hears its boxes more often than it must, while that costs no more than this. */
-    private static final int BEATS_PER_S = (int) K.d("beatsPerS", 20);
+    private static final int BEATS_PER_S = 20;
 
     private static final int LEAST_BEAT_US = 4_000_000;
 

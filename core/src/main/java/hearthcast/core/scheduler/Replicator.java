@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
@@ -70,9 +69,9 @@ final class Replicator {
  * While anyone watches, only so many boxes fill at once: the first share for shelves with few copies, and the second for
  * others or where something must make way. Displacing freely, small caches would only chase each other's gaps.
  */
-    private static final double FILLING = K.d("filling", 0.04);
+    private static final double FILLING = 0.04;
 
-    private static final double DISPLACING = K.d("displacing", 0.005);
+    private static final double DISPLACING = 0.005;
 private static final int LEAST_FILLING = 1;
 
     private record Fill(Member box, int cells) {}

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 import hearthcast.core.guard.HomeTable;
 import hearthcast.core.wire.Sizes;
 import java.util.Arrays;
@@ -34,7 +33,7 @@ final class Roster {
     /** A slot is held at the pace of its viewer's line, and is in use for about this share of the time at best. */
     private static final float SLOT_USE = 0.7f;
 
-    private static final float LOAD_WEIGHT = (float) K.d("loadWeight", 0.6);
+    private static final float LOAD_WEIGHT = 0.6f;
 
     private static final long LATE_BEAT_US = 4_500_000;
 

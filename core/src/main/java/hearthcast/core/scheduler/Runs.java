@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
 
@@ -10,12 +9,12 @@ import hearthcast.core.catalog.Shelf;
  */
 final class Runs {
     /** A run is thin for a viewer who can reach fewer holders than this. */
-    private static final int THIN = (int) K.d("thin", 4);
+    private static final int THIN = 4;
 
     /** It is hot while its holders' uplink is less than so many times what its viewers take. */
-    private static final double HOT_LOWEST = K.d("hotLow", 3);
+    private static final double HOT_LOWEST = 3;
 
-    private static final double HOT_UPPER = K.d("hot", 2);
+    private static final double HOT_UPPER = 2;
 
     /** Above these shares of the slots in use, no upper rung is copied, and then none at all. */
     private static final double BUSY = 0.6;
@@ -74,19 +73,18 @@ final class Runs {
                 unheldShare += ((list.held ? 0 : 1) - unheldShare) / Math.max(4, asks);
             }
         }
-        if (crowd != null && mayOrder && (isCold() || (!unsettled && !census.isOutage() && !census.isGrowing() && census.load() < BUSIEST)) && COPIES) {
+        if (crowd != null && mayOrder && (isCold() || (!unsettled && !census.isOutage() && !census.isGrowing() && census.load() < BUSIEST))) {
             order(ask, crowd, rung, list);
         }
         return more;
     }
 
-    private static final boolean COPIES = K.on("copies");
 
     private void order(Question ask, Crowd crowd, int rung, Shortlist list) {
         Reel reel = crowd.reel;
         boolean cold = isCold();
         // In a cold fleet every copy waits for the origin, so none is of use sooner for being ordered early.
-double viewers = cold && K.on("coldPresent") ? crowd.present(ask.nowUs) : crowd.viewers(ask.nowUs);
+double viewers = cold ? crowd.present(ask.nowUs) : crowd.viewers(ask.nowUs);
         Crowd.Carriers copies = crowd.carriers(-1);
         crowds.recount(crowd, false, ask.nowUs);
         for (int nth = 0; nth < MOST_ORDERS; nth++) {

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.reach.Punching;
@@ -23,7 +22,7 @@ final class Shortlist {
     private static final int MOST_LOOKED_AT = 192;
 
     /** The sample has so many usable boxes for each that is drawn. */
-    private static final int SAMPLE_TIMES = (int) K.d("sampleTimes", 4);
+    private static final int SAMPLE_TIMES = 4;
 
     /** Among so few holders, it is worth looking whether one is behind the asker's own router. */
     private static final int FEW = 32;
@@ -32,7 +31,12 @@ final class Shortlist {
     private static final int OCTAVE = 1 << 23;
 
     /** What is added for a box that has only lower rungs than the asker would like. */
-    private static final int LOWER_RUNGS = -(int) K.d("lowerRungs", 2) * OCTAVE;
+    private static final int LOWER_RUNGS = -2 * OCTAVE;
+
+/** And for this long after it was ordered, a copy that may have nothing yet. */
+private static final long WARMING_US = 2_500_000;
+
+private static final int WARMING = -4 * OCTAVE;
 
     private static final int UNREACHABLE = Integer.MIN_VALUE;
 
@@ -205,14 +209,11 @@ final class Shortlist {
     /** A crowd's boxes would otherwise be named as often as each other, and the oldest would have by far the most guests. */
     private int bonus(Carried copy, int rung) {
         float roomBytesPerS = roster.capacity(copy.box) / (copy.box.grants + 4);
-        int room = (Float.floatToRawIntBits(roomBytesPerS) - Float.floatToRawIntBits(1e5f)) / 4 * BALANCE;
+        int room = (Float.floatToRawIntBits(roomBytesPerS) - Float.floatToRawIntBits(1e5f)) * 2;
         boolean warming = ask.nowUs - copy.sinceUs < WARMING_US;
-        return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE) + (copy.rung >= rung ? 0 : LOWER_RUNGS) + (warming ? -WARM * OCTAVE : 0);
+        return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE) + (copy.rung >= rung ? 0 : LOWER_RUNGS) + (warming ? WARMING : 0);
     }
 
-    private static final int BALANCE = (int) K.d("balance", 8);
-    private static final int WARM = (int) K.d("warm", 4);
-    private static final long WARMING_US = 2_500_000;
 
     /** Returns whether the box was usable. */
     private boolean offer(int index, int bonus, int rungs, int stripe, int among) {

@@ -1,11 +1,10 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.K;
 
 /** When a request must have its answer. Promise 2 rests on {@link #endUs}, which leaves a margin for a late timer. */
 final class Deadline {
     /** Shares of the time allowed. Where timers have been late, the margin grows to so many times their lateness. */
-    private static final double MARGIN = K.d("margin", 0.08);
+    private static final double MARGIN = 0.08;
 
     private static final double MOST_MARGIN = 0.35;
     private static final double TIMES_LATENESS = 2.5;

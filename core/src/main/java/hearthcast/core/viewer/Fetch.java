@@ -1,6 +1,5 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.K;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Download;
@@ -15,17 +14,18 @@ final class Fetch extends Download {
     static final long URGENT_US = 4_500_000;
 
     /** A range is planned to take this share of the time left, and well under a lease. */
-    private static final double SPAN_SHARE = K.d("span", 0.35);
+    private static final double SPAN_SHARE = 0.35;
 
     private static final double LONGEST_RANGE_S = 2.5;
 
     /** A first segment is planned to take this long, since a person is waiting. */
-    private static final double HURRIED_S = K.d("hurried", 0.4);
+    private static final double HURRIED_S = 0.4;
 
     /** Two sources race once a box has failed it and fewer round trips than this are to spare. */
-    private static final double RACE_ROUND_TRIPS = K.d("race", 10);
+    private static final double RACE_ROUND_TRIPS = 10;
 
-    private static final double POLITE = K.d("polite", 3);
+    /** A lowest rung with time in hand claims its rank only after so many boxes were full. */
+    private static final int POLITE = 3;
 
     /** Whether the player gets this or nothing. */
     boolean must;
@@ -49,10 +49,9 @@ boolean leisurely = true;
 
     long plannedUs;
 
-    /** How often a box was full, how often of equally urgent work, and how often none was free. */
+    /** How often a box was full, and how often none was free. */
     int busy;
 
-    int crowded;
     int stuck;
 
     private final Steering steering;
@@ -92,7 +91,6 @@ return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     @Override
     protected Rank rank(long nowUs) {
         long leftUs = dueUs - nowUs;
-        if (home.isLiar()) { return Rank.RESCUE; }
 boolean lowered = rung == 0 && pool.reel.top() > 0;
         // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
         if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
@@ -120,19 +118,17 @@ boolean lowered = rung == 0 && pool.reel.top() > 0;
     protected double horizonS(long nowUs) {
         double leftS = (double) (dueUs - nowUs) / 1e6;
         double ownS = Math.min(leftS * (home.isBlind() && rung > 0 ? 0.5 : 0.6), 1.6 * LONGEST_RANGE_S);
-        ownS = hurried ? Math.min(ownS, HURRY_HORIZON * HURRIED_S) : ownS;
+        ownS = hurried ? Math.min(ownS, 1.5 * HURRIED_S) : ownS;
         double lineS = 1.1 * home.line.seconds(missingBytes()) + (double) home.roundTripUs() / 1e6;
         return Math.max(ownS, Math.min((home.line.isKnown() ? 0.95 : 0.6) * leftS, lineS));
     }
 
-    private static final double FULL = K.d("full", 0.95);
-private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
 
     @Override
     protected boolean mayAddSource(long nowUs) {
         double line = home.line.bytesPerS();
         boolean lineWillDo = missingBytes() < 0.75e-6 * line * (double) (dueUs - nowUs);
-        double enough = probing ? probeBytesPerS() : line * (home.line.isKnown() && FULL > 0 ? FULL : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
+        double enough = probing ? probeBytesPerS() : line * (home.line.isKnown() ? 0.95 : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
         return line == 0 || turns.expectedBytesPerS() < enough;
     }
 
@@ -140,16 +136,14 @@ private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
     protected boolean isPressed(long nowUs) {
         double spareUs = (double) (dueUs - nowUs) - 1e6 * home.line.seconds(missingBytes());
         // Two sources share the line, so it must have room for both.
-        return must && misses() > 0 && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown() || !ROOM) && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
+        return must && misses() > 0 && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown()) && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
     }
 
     @Override
     protected boolean isLate() {
-        return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs() && LATE;
+        return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs();
     }
 
-    private static final boolean ROOM = K.on("room");
-private static final boolean LATE = K.on("late");
 
     @Override
     protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
@@ -182,9 +176,8 @@ private static final boolean LATE = K.on("late");
     }
 
     @Override
-    protected void onTried(Rank rank, boolean wasBusy) {
+    protected void onTried(boolean wasBusy) {
         busy += wasBusy ? 1 : 0;
-        crowded += wasBusy && rank.isAbove(Rank.COPY) ? 1 : 0;
         if (must || !wasBusy) {
             steering.onTried(wasBusy);
         }

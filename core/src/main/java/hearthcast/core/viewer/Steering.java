@@ -1,7 +1,6 @@
 package hearthcast.core.viewer;
 
 import hearthcast.core.Backoff;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
@@ -13,27 +12,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li><b>Fit.</b> The bytes must fit the time, at the rate that the line, the pool and recent fetches have shown.
- *   <li><b>The ceiling.</b> A close call cuts what a player is promised. It doubles back at a pace of this home's own, so
- *       that a crowd does not climb in step.
+ *   <li><b>A jam.</b> Behind a queue that holds up all sources, only the lowest rung is taken.
  *   <li><b>The price.</b> A player that cannot read ahead stops climbing, and then steps down, as its tries find boxes full.
  * </ol>
  */
 final class Steering {
     /** A promise needs this many times the supply that it takes, or this share of the line where that is the limit. */
-    private static final double SAFETY = K.d("safety", 2);
+    private static final double SAFETY = 2;
 
-    private static final double LINE_SHARE = K.d("lineShare", 0.7);
+    private static final double LINE_SHARE = 0.7;
 
     /** And this home's part of its boxes, among their other viewers, must be this many times the rung. */
-    private static final double FAIR_TIMES = K.d("fair", 1.5);
+    private static final double FAIR_TIMES = 1.5;
 
-    private static final double FAIR_LIVE = K.d("fairLive", 0.15);
+/** A relay's viewers take turns at it, and each takes little of its stripe from any one. */
+private static final double FAIR_LIVE_TIMES = 0.15;
+
 private static final int SAFE_HOLDERS = 3;
 
-    /** The shares of busy tries at which a blind player stops climbing and steps down, over about so many tries. */
-    private static final double STAY_PUT = K.d("stayPut", 0.4);
+/** A line carries the top rung at this share of its speed, and others at the smaller one, which leaves time to catch up. */
+private static final double TOP_SHARE = 0.95;
 
-    private static final double STEP_DOWN = K.d("stepDown", 0.6);
+private static final double MIDDLE_SHARE = 0.6;
+
+    /** The shares of busy tries at which a blind player stops climbing and steps down, over about so many tries. */
+    private static final double STAY_PUT = 0.4;
+
+    private static final double STEP_DOWN = 0.6;
     private static final double TRIES = 12;
 
     /** A fetch that met a full box or none this often was hindered by a shortage, and not by one slow box. */
@@ -46,10 +51,6 @@ private static final int SAFE_HOLDERS = 3;
     private double rate;
 private boolean fellShort;
 private long learnedUs;
-private static final double AGAIN = K.d("again", 10);
-    private double ceiling = Double.POSITIVE_INFINITY;
-    private double doublingUs = 1;
-    private long loweredUs;
     private double busyShare;
     private long triedUs = Times.LONG_AGO;
     private double lastBytesPerS = Double.POSITIVE_INFINITY;
@@ -97,33 +98,21 @@ private static final double AGAIN = K.d("again", 10);
         if (home.jam.isOn(home.nowUs())) {
             return 0;
         }
+        double line = home.line.isKnown() ? home.line.bytesPerS() : Double.POSITIVE_INFINITY;
         int rung = top;
-        while (rung > 0 && home.line.isKnown() && reel.bytesPerS(rung) > CARRIES * home.line.bytesPerS() && MIDDLE) {
-            rung--;
-        }
-        return rung == top ? top : Math.min(rung, lower(reel, rung));
-    }
-
-    private int lower(Reel reel, int from) {
-        int rung = from;
-        while (rung > 0 && reel.bytesPerS(rung) > MIDDLE_SHARE * home.line.bytesPerS()) {
+        while (rung > 0 && reel.bytesPerS(rung) > (rung == top ? TOP_SHARE : MIDDLE_SHARE) * line) {
             rung--;
         }
         return rung;
     }
 
-    private static final boolean MIDDLE = K.on("middle");
-    private static final double CARRIES = K.d("carries", 0.95);
-    private static final double MIDDLE_SHARE = K.d("middleShare", 0.6);
-
     /** Whether so many bytes are worth a try in this time, when the lowest rung can still stand in. */
     boolean fits(double bytes, long timeUs) {
         return rate == 0 || home.nowUs() - learnedUs > 2 * CALM_US
  || bytes
-                        < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : OPTIMISM)) * (double) timeUs / 1e6;
+                        < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : 2)) * (double) timeUs / 1e6;
     }
 
-    private static final double OPTIMISM = K.d("optimism", 2);
 
     /**
      * The best rung that may be promised. Only a player that cannot read ahead uses those between the top and the lowest.
@@ -133,7 +122,7 @@ private static final double AGAIN = K.d("again", 10);
      */
     int safest(Reel reel, @Nullable Pool pool, int top, int sequence, double queuedBytes, long timeUs) {
         for (int rung = top; rung > 0 && (rung == top || home.isBlind()); rung--) {
-            if ((reel.bytesPerS(rung) < 0.8 * rate || no(reel, rung, rate == 0 ? "fresh" : "lowRate")) && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
+            if (reel.bytesPerS(rung) < 0.8 * rate && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
                 return rung;
             }
         }
@@ -143,17 +132,16 @@ private static final double AGAIN = K.d("again", 10);
     /** Whether so many bytes of this rung would come with time to spare, even if a source or two failed. */
     boolean isSafe(Reel reel, @Nullable Pool pool, int rung, int sequence, double bytes, long timeUs) {
         double bytesPerS = reel.bytesPerS(rung);
-        if (bytesPerS > ceiling() || (home.isBlind() && bytesPerS > lastBytesPerS * mostClimb())) {
-return no(reel, rung, bytesPerS > ceiling() ? "ceiling" + lowered : "price");
+        if (home.isBlind() && bytesPerS > lastBytesPerS * mostClimb()) {
+return false;
         }
         boolean central = !reel.isLive() && home.origins.willDo(bytesPerS);
         boolean unknown = pool == null || pool.isNew();
         double supply = rate;
         if (pool == null || unknown) {
             boolean likely = central || (home.isPlentiful() && reel.title().popularity() > 0 && !reel.isLive());
-if (!likely && K.WHY && home.isScored() && rung == reel.top()) { K.count("thin." + home.isPlentiful() + (reel.title().popularity() > 0) + home.origins.describe()); }
             if (!likely || home.nowUs() - troubledUs < CALM_US * 2 / 3) {
-return no(reel, rung, likely ? "startTrouble" : "startThin");
+return false;
             }
         } else if (!central || !isUncrowded(pool, rung, sequence)) {
             // Relays that have the segment before it will soon have this one.
@@ -162,45 +150,16 @@ return no(reel, rung, likely ? "startTrouble" : "startThin");
                             && pool.holders(rung, sequence, -1) < SAFE_HOLDERS - 1
                     ? sequence - 1
                     : sequence;
-            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0) && pool.supply(rung, shown, true) >= (reel.isLive() ? FAIR_LIVE : FAIR_TIMES) * bytesPerS;
+            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0) && pool.supply(rung, shown, true) >= (reel.isLive() ? FAIR_LIVE_TIMES : FAIR_TIMES) * bytesPerS;
             if (!enough) {
-return no(reel, rung, pool.holders(rung, shown, -1) < SAFE_HOLDERS - (reel.isLive() ? 1 : 0) ? "holders" : "crowd") || (TRACE2 && rung == reel.top() && home.isScored() && home.hashCode() % 20 == 0 && print(home.describe() + " seq " + sequence + " shown " + shown + " edge " + pool.edge.sequence() + pool.describe(rung, shown)));
+return false;
             }
             supply = Math.min(supply, 0.8 * pool.supply(rung, shown, false));
         }
         double line = home.line.bytesPerS();
         double timeS = (double) (timeUs - (unknown ? 6 : 3) * home.roundTripUs()) / 1e6;
-        return bytes < timeS * (supply >= 0.95 * line ? LINE_SHARE * line : supply / SAFETY) || no(reel, rung, (unknown ? "start" : "") + (supply >= 0.95 * line ? "Line" : supply == rate ? "Rate" : "Supply"));
+        return bytes < timeS * (supply >= 0.95 * line ? LINE_SHARE * line : supply / SAFETY);
 }
-
-private static final boolean TRACE2 = K.d("trace2", 0) > 0;
-private static boolean print(String s) { System.out.println("POOL " + s); return false; }
-String why = "";
-String lowered = "";
-
-boolean no(Reel reel, int rung, String reason) {
-why = rung == reel.top() ? reason : why;
-return false;
-}
-
-    /** Takes a promised fetch that is still open when the next promise is due. */
-    void onOpen(Fetch fetch) {
-        boolean failing = fetch.busy + fetch.stuck >= HINDERED
-                && fetch.activeUs > 3 * home.roundTripUs() + 300_000
-                && fetch.paceUs() > fetch.dueUs() - home.nowUs();
-        if (failing || isOverdue(fetch)) {
-            lower(fetch, 3);
-        }
-    }
-
-    /** Takes a promised fetch as its request ends. */
-    void onEnd(Fetch fetch) {
-        if (fetch.dueUs() - home.nowUs() < allowedUs / 5) {
-            lower(fetch, 4);
-        } else if (fetch.must && fetch.crowded > TRIES) {
-            lower(fetch, 1);
-        }
-    }
 
     /** A fetch that kept to its plan raises the rate toward the line's. One that did not shows what there is. */
     void learn(Fetch fetch) {
@@ -213,12 +172,12 @@ double got = fetch.heldBytes() * 1e6 / (double) Math.max(20_000, fetch.activeUs 
         if (fetch.isDone()) {
             home.line.onCarried(0.95e6 * fetch.heldBytes() / (double) Math.max(1_000, fetch.activeUs));
         }
-        boolean planned = fetch.isDone() && (!isOverdue(fetch) || (fetch.leisurely && fetch.busy + fetch.stuck < HINDERED && LEISURE));
+        boolean planned = fetch.isDone() && (!isOverdue(fetch) || (fetch.leisurely && fetch.busy + fetch.stuck < HINDERED));
         if (planned) {
-            rate = Math.max(got, rate * (fetch.rung == reel.top() ? 1.5 : CLIMB));
+            rate = Math.max(got, rate * (fetch.rung == reel.top() ? 1.5 : 1.2));
         } else if (fetch.isDone() || fetch.activeUs > fetch.plannedUs) {
             // One slow fetch may be chance. A second in a row is the supply.
-rate = Math.max(got, rate / (fellShort ? AGAIN : 3));
+rate = Math.max(got, rate / (fellShort ? 10 : 3));
         }
         fellShort = fetch.rung > 0 ? !planned : fellShort;
 if (!planned && fetch.isDone() && fetch.must) {
@@ -227,8 +186,6 @@ if (!planned && fetch.isDone() && fetch.must) {
         rate = Math.min(Math.max(rate, reel.bytesPerS(0) / 2), home.line.bytesPerS());
     }
 
-    private static final boolean LEISURE = K.on("leisure");
-private static final double CLIMB = K.d("climb", 1.2);
 
     /** Few boxes will do while the origin has room, unless a crowd is about to turn to it too. */
     private boolean isUncrowded(Pool pool, int rung, int sequence) {
@@ -244,23 +201,6 @@ private static final double CLIMB = K.d("climb", 1.2);
         return home.nowUs() - pricedUs < 2 * CALM_US ? 2.8 : Double.POSITIVE_INFINITY;
     }
 
-    private double ceiling() {
-        return ceiling * StrictMath.pow(2, Math.min(30, (double) (home.nowUs() - loweredUs) / doublingUs));
-    }
-
-    private void lower(Fetch fetch, double divisor) {
-        Reel reel = fetch.pool.reel;
-        double bytesPerS = Math.max(reel.bytesPerS(0), reel.bytesPerS(fetch.rung) / divisor);
-if (reel.top() > 0 && !fetch.pool.isNew() && bytesPerS < ceiling() && CEILING) {
-            ceiling = bytesPerS;
-lowered = divisor + (fetch.hurried ? "S" : "");
-            loweredUs = home.nowUs();
-            doublingUs = (double) Backoff.spread(Math.max(3_000_000, (long) (reel.periodUs() * HOLD)), home.random());
-        }
-    }
-
-    private static final boolean CEILING = K.on("ceiling");
-    private static final double HOLD = K.d("hold", 1.5);
 
     private boolean isOverdue(Fetch fetch) {
         double share = fetch.busy + fetch.stuck >= HINDERED ? 0.5 : 0.75;
@@ -269,9 +209,4 @@ lowered = divisor + (fetch.hurried ? "S" : "");
                         1.4 * (double) fetch.plannedUs + 3.0 * (double) home.roundTripUs(), share * (double) allowedUs);
     }
 
-    @Override
-    public String toString() {
-        return "line " + (int) (home.line.bytesPerS() / 125) + (home.line.isKnown() ? "k" : "") + " rate "
-                + (int) (rate / 125) + " rtt " + home.roundTripUs() / 1000 + (home.isBlind() ? " blind" : "");
-    }
 }

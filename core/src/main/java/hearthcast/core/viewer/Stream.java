@@ -1,6 +1,5 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
@@ -16,13 +15,13 @@ import java.util.Objects;
  * become of shards and sources.
  */
 final class Stream {
-    private static final long MOST_AHEAD_BYTES = (long) K.d("aheadBytes", 24 << 20);
+    private static final long MOST_AHEAD_BYTES = 24 << 20;
 
     /** Relays keep a channel's newest few segments only. */
     private static final int LIVE_AHEAD = 3;
 
     /** A run's pool is arranged this long before it is needed, which carries it through a scheduler's restart. */
-    private static final long LEAD_US = (long) K.d("lead", 24_000_000);
+    private static final long LEAD_US = 24_000_000;
 
     private static final long KEEP_US = 30_000_000;
 
@@ -33,6 +32,9 @@ final class Stream {
     private static final int CHOSEN = 4;
 
     private static final int CHANGING_AHEAD = 2;
+
+/** A crowd's fetches of a new live segment are spread over at most so many of its lengths. */
+private static final double STAGGER_PERIODS = 1.3;
 
     private final Pools home;
     private final Steering steering;
@@ -56,7 +58,6 @@ private Reel reel;
     private boolean steered;
     private int promisedSequence = -1;
     private int promisedRung;
-private String[] whys = {"", ""};
     private int ownRung;
     private int deviations;
 
@@ -151,7 +152,6 @@ positionUs = home.nowUs();
         double queuedBytes = 0;
         for (Want open : wants) {
             if (open.sequence < sequence && open.best != null && !open.best.isDone()) {
-                steering.onOpen(open.best);
                 queuedBytes += open.best.missingBytes();
             }
         }
@@ -186,7 +186,7 @@ positionUs = home.nowUs();
                 queuedBytes += best.missingBytes();
             }
         }
-        if (open == 0 && deviations == 0 && UPGRADE) {
+        if (open == 0 && deviations == 0) {
             upgrade(now);
         }
         // A player that has been silent for this long has paused or left.
@@ -199,7 +199,6 @@ positionUs = home.nowUs();
         return waiting || now < positionUs + KEEP_US;
     }
 
-    private static final boolean UPGRADE = K.on("upgrade");
 
     /** The earliest end of a request. */
     long endUs() {
@@ -236,8 +235,6 @@ positionUs = home.nowUs();
     private int promise(int sequence, int rung) {
         promisedSequence = sequence;
         promisedRung = rung;
-whys = new String[] {whys[1], steering.why};
-steering.why = "";
 return rung;
     }
 
@@ -297,7 +294,7 @@ return rung;
 
     private boolean mayBegin(Want want, int open, long nowUs) {
         long leftUs = want.dueUs - nowUs;
-        long turnUs = reel.isLive() && STAGGER > 0 ? turnUs(want) : 0;
+        long turnUs = reel.isLive() ? turnUs(want) : 0;
         if (nowUs < turnUs) {
             home.alarm.wakeAt(turnUs);
             return false;
@@ -311,11 +308,10 @@ return rung;
     /** A crowd spreads its fetches of a new live segment over the time that it has, and leaves the first moments to relays. */
     private long turnUs(Want want) {
         long publishedUs = want.pool.edge.publishedUs(want.sequence);
-        long latestUs = Math.min(want.dueUs - allowedUs - reel.periodUs() * 13 / 10, publishedUs + (long) (STAGGER * reel.periodUs()));
+        long latestUs = Math.min(want.dueUs - allowedUs - reel.periodUs() * 13 / 10, publishedUs + (long) (STAGGER_PERIODS * reel.periodUs()));
         return publishedUs + (long) (turn * (double) Math.max(0, latestUs - publishedUs));
     }
 
-    private static final double STAGGER = K.d("stagger", 1.3);
 
     /** @param isLast whether the line has nothing else to do, so that a try costs nothing */
     private int choose(Want want, double queuedBytes, boolean isLast) {
@@ -326,7 +322,6 @@ return rung;
         long timeUs = want.dueUs - spareUs(want) - home.nowUs();
         double bytes = reel.bytes(rung) + queuedBytes;
         boolean worthATry = isLast && want.requester == null && home.line.seconds(bytes) < (double) timeUs / 1e6;
-        want.why = steering.fits(bytes, timeUs) || worthATry ? (rung < top ? "carried" : "") : steering.rate() < 0.9 * home.line.bytesPerS() ? "choseRate" : "choseLine";
 return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
     }
 
@@ -391,20 +386,8 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
             return false;
         }
         Refusal reason = played != null ? null : missing ? Refusal.UNAVAILABLE : reason(best);
-        if (steered && !missing && reason != Refusal.NOT_PUBLISHED) {
-            steering.onEnd(best);
-        }
         if (!best.isDone() && !missing && reason != Refusal.NOT_PUBLISHED) {
             want.giveUp(best);
-        }
-        if (K.WHY && played != null && played.rung < top && home.isScored()) {
-K.count((reel.isLive() ? "L." : "") + (best.hurried ? "S." : "") + want.why + "/" + (pinned ? whys[promisedSequence == want.sequence ? 1 : 0] : ""));
-}
-if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung < top && home.hashCode() % (int) TRACE == 0))) {
-            System.out.println((played == null ? "REFUSED" : "LOW " + want.why + "/" + whys[0] + whys[1]) + " " + home.describe()
-                    + (best.hurried ? " START" : "") + (reel.isLive() ? " LIVE" : "")
-                    + (best.rung == 0 ? " low " : " HIGH ") + steering + " | " + best + " busy " + best.busy + " stuck "
-                    + best.stuck + " active " + best.activeUs / 1000 + (want.low == null ? "" : " | " + want.low));
         }
         drop(want);
         if (played != null) {
@@ -416,7 +399,6 @@ if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung
         return true;
     }
 
-    private static final double TRACE = K.d("trace", 0);
 
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;

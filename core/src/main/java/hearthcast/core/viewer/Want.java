@@ -1,6 +1,5 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.K;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
@@ -8,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One segment that the player has asked for or is expected to: the rung that is tried, and the lowest as insurance. */
 final class Want {
+/** What the lowest rung is allowed beyond its bytes and round trips, and where only the line holds the upper one up. */
+private static final long RESERVE_US = 600_000;
+
+private static final long STEADY_US = 220_000;
+
+/** A segment that takes the line more than this share of its time is bound by the line. */
+private static final double LINE_BOUND_SHARE = 0.5;
+
     final int sequence;
     final Pool pool;
     long dueUs;
@@ -30,7 +37,6 @@ final class Want {
     boolean fixed;
 
     boolean upgraded;
-String why = "";
 
     private final Pools home;
     private final Steering steering;
@@ -116,8 +122,6 @@ String why = "";
         return (long) (1e6 * lowS) + 5 * home.roundTripUs() + RESERVE_US;
     }
 
-    private static final long RESERVE_US = (long) K.d("reserve", 600_000);
-    private static final long STEADY_US = (long) K.d("steady", 220_000);
 
     /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
     void insure(Fetch upper, boolean readsAhead, long nowUs) {
@@ -140,18 +144,17 @@ String why = "";
                 && etaUs > dueUs
                 && leftUs < steering.allowedUs() + pool.reel.periodUs();
         long slackUs = Math.min(reserveUs, leftUs * 6 / 10);
-        if (low == null && !scarce && home.line.isKnown() && home.line.seconds(upper.bytes()) > BOUND * (double) steering.allowedUs() / 1e6 && upper.keepsUpWithLine(leftUs)) {
+        if (low == null && !scarce && home.line.isKnown() && home.line.seconds(upper.bytes()) > LINE_BOUND_SHARE * (double) steering.allowedUs() / 1e6 && upper.keepsUpWithLine(leftUs)) {
             decideLate(upper, leftUs);
             return;
         }
         if (low == null && (hopeless || (leftUs < fromUs && !tooEarly && etaUs > dueUs - slackUs))) {
             // It hurries whichever has less to come.
-            upper.must = upper.missingBytes() < pool.reel.bytes(0) && upper.holders() > 1 && TAIL;
+            upper.must = upper.missingBytes() < pool.reel.bytes(0) && upper.holders() > 1;
             if (!upper.must) {
                 low = turns.start(pool, 0, sequence, dueUs - 1);
                 low.must = true;
                 low.requested = requester != null;
-why = hopeless ? "hopeless" : troubled ? "insureTroubled" : "insure";
             }
             steering.onTrouble();
         }
@@ -164,21 +167,17 @@ why = hopeless ? "hopeless" : troubled ? "insureTroubled" : "insure";
         }
     }
 
-    private static final double BOUND = K.d("bound", 0.5);
 
     /** Where the line is the limit, a second fetch would only slow the first. At the last moment, the one with less to come is taken. */
     private void decideLate(Fetch upper, long leftUs) {
         double lowBytes = pool.reel.bytes(0);
         double marginUs = STEADY_US + 4.0 * (double) home.roundTripUs();
         if (leftUs < 1e6 * home.line.seconds(lowBytes) + marginUs && !upper.must) {
-            upper.must = upper.missingBytes() <= lowBytes * TAIL_TIMES;
+            upper.must = upper.missingBytes() <= lowBytes;
             if (!upper.must) {
-                why = "late";
                 take(0).requested = requester != null;
             }
         }
     }
 
-    private static final double TAIL_TIMES = K.d("tailTimes", 1);
-    private static final boolean TAIL = K.on("tail");
 }
