@@ -10,6 +10,7 @@ import java.util.List;
 final class Ending implements Requester {
     final List<String> ends = new ArrayList<>();
     long played = -1;
+    int centralBytes;
 
     static Ending request(Home viewer) {
         return request(viewer, Stage.SEGMENT);
@@ -24,6 +25,7 @@ final class Ending implements Requester {
     @Override
     public void onPlayed(long segment, Segment content, int centralBytes) {
         played = segment;
+        this.centralBytes = centralBytes;
         ends.add("PLAYED");
     }
 

@@ -41,6 +41,11 @@ public final class Origins {
         this.link = link;
     }
 
+    /** Whether the origin that the pass is for had less than this to spare. */
+    public boolean lacks(double bytesPerS) {
+        return access != null && spareBytesPerS < bytesPerS;
+    }
+
     /** Whether an origin would stand in for missing boxes at this rate. */
     public boolean willDo(double bytesPerS) {
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;

@@ -421,7 +421,8 @@ if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;
         if (fetch.wasLeased()) {
-            return Refusal.TOO_SLOW;
+            boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
+            return capped ? Refusal.NO_CAPACITY : Refusal.TOO_SLOW;
         } else if (pool.isUnanswered()) {
             return Refusal.NO_SCHEDULER;
         } else if (pool.isOverLimit()) {
