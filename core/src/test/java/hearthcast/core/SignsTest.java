@@ -67,13 +67,15 @@ class SignsTest {
 
         assertThat(stage.sent(WelcomeDecoder.TEMPLATE_ID)).hasSizeGreaterThanOrEqualTo(100);
         assertThat(stage.sent(JoinDecoder.TEMPLATE_ID)).isEmpty();
-        assertThat(shards.get(stage.homeShard(1)).explainBox(Stage.id(1)).lending()).isTrue();
+        assertThat(shards.get(stage.homeShard(1)).explainBox(Stage.id(1)).lending())
+                .isTrue();
         assertThat(ending.ends).containsExactly("PLAYED");
         assertThat(homes).allMatch(home -> home.counters().get(HomeCounter.DATAGRAMS_REFUSED) == 0);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, false", "1, false", "2500, false", "25000, false", "0, true", "1, true", "2500, true", "25000, true"})
+    @CsvSource({"0, false", "1, false", "2500, false", "25000, false", "0, true", "1, true", "2500, true", "25000, true"
+    })
     void aCapThatIsTooSmallRefusesForWantOfCapacity(long capBytesPerS, boolean live) {
         stage.catalog = Stage.ladder(8);
         stage.shard(SHARD_A);
