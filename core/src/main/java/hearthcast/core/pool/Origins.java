@@ -43,6 +43,11 @@ private long failedUs = Times.LONG_AGO;
         this.link = link;
     }
 
+    /** Whether the origin that the pass is for had less than this to spare. */
+    public boolean lacks(double bytesPerS) {
+        return access != null && spareBytesPerS < bytesPerS;
+    }
+
     /** Whether an origin would stand in for missing boxes at this rate. */
     public boolean willDo(double bytesPerS) {
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
