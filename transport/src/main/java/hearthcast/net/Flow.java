@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 abstract class Flow {
     static final int REFUSAL = Integer.MAX_VALUE;
 
-private static final AtomicLong ARRIVALS = new AtomicLong();
+    private static final AtomicLong ARRIVALS = new AtomicLong();
 
     /** Rises with each request, on whichever loop. */
     final long arrival = ARRIVALS.getAndIncrement();
@@ -25,8 +25,8 @@ private static final AtomicLong ARRIVALS = new AtomicLong();
     /** The higher is sent first. It never changes. */
     abstract int level();
 
-/** What it would cost to send all that is ready now. */
-abstract long readyBytes();
+    /** What it would cost to send all that is ready now. */
+    abstract long readyBytes();
 
     /** Sends the next bytes, at most {@link #readyBytes}. */
     abstract void send(int bytes);

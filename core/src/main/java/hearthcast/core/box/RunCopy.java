@@ -1,6 +1,5 @@
 package hearthcast.core.box;
 
-
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
@@ -25,20 +24,20 @@ final class RunCopy extends Copy {
 
     private static final long NEWS_EVERY_US = 400_000;
 
-/** A box wakes for every datagram, and a plan looks at the whole run. */
-private static final long PLAN_EVERY_US = 150_000;
+    /** A box wakes for every datagram, and a plan looks at the whole run. */
+    private static final long PLAN_EVERY_US = 150_000;
 
-private final Store store;
+    private final Store store;
     private int from;
     private long neededUs;
     private boolean pressing;
-private boolean crowded;
+    private boolean crowded;
     private boolean whole = true;
     private boolean untold;
     private int saved;
     private long storedUs;
     private long toldUs;
-private long planUs;
+    private long planUs;
 
     /** Where copies keep their segments. */
     interface Store {
@@ -91,7 +90,7 @@ private long planUs;
             fedUs = nowUs;
         }
         crowded |= order.pressing() != 0;
-pressing |= crowded || (root && reel.isCheap());
+        pressing |= crowded || (root && reel.isCheap());
         rungs |= 1 << rung;
         whole = false;
         planUs = 0;
@@ -147,7 +146,10 @@ pressing |= crowded || (root && reel.isCheap());
     private boolean plan(long nowUs) {
         Pool pool = pool();
         pool.expect(from, neededUs, Times.NEVER);
-        pool.like(held[0] == all() || store.isShelved(reel.segment(0, first)) || pool.holders(0, from, -1) > 0 ? rungs : 1);
+        pool.like(
+                held[0] == all() || store.isShelved(reel.segment(0, first)) || pool.holders(0, from, -1) > 0
+                        ? rungs
+                        : 1);
         int count = reel.end() - first;
         int offered = 0;
         int unoffered = 0;

@@ -132,7 +132,6 @@ final class Uploads implements Source {
         return free;
     }
 
-
     private void cutOff(Lease lease) {
         if (lease.cutOff()) {
             link.counters().increment(HomeCounter.UPLOADS_CUT_OFF);

@@ -48,7 +48,7 @@ final class Precedence {
 
     private static final int URGENT_TIMES = 3;
     private static final int COPY_TIMES = 8;
-private static final int UNIT_MS = 16;
+    private static final int UNIT_MS = 16;
     private static final long DUE_NOW_US = 4_500_000;
 
     private record Part(long segment, int stripe) {}
@@ -83,8 +83,8 @@ private static final int UNIT_MS = 16;
         Rank claimed = ticket.plea().rank();
         if (pass.isForCopy()) {
             Level level = ofCopy(pass, claimed, lowest, reel, copies.get(part(ticket, reel, first)), nowUs);
-boolean believed = urgentByHome.count(~ticket.holder(), 0, nowUs) <= COPY_TIMES * WINDOW_MS / UNIT_MS;
-return believed || level.compareTo(Level.LOWEST_SEED) < 0 ? level : Level.LOWEST_SEED;
+            boolean believed = urgentByHome.count(~ticket.holder(), 0, nowUs) <= COPY_TIMES * WINDOW_MS / UNIT_MS;
+            return believed || level.compareTo(Level.LOWEST_SEED) < 0 ? level : Level.LOWEST_SEED;
         } else if (claimed.isAbove(Rank.SOON)
                 && urgentByHome.count(ticket.holder(), 0, nowUs) <= URGENT_TIMES * WINDOW_MS / UNIT_MS) {
             return claimed == Rank.RESCUE && lowest
@@ -98,12 +98,12 @@ return believed || level.compareTo(Level.LOWEST_SEED) < 0 ? level : Level.LOWEST
     Runnable onTaken(Level level, Ticket ticket, Reel reel, int first, long nowUs) {
         Pass pass = Pass.behind(ticket);
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
-int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
-urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
-if (!pass.isForCopy()) {
-return () -> {};
-}
-while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
+        int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
+        urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
+        if (!pass.isForCopy()) {
+            return () -> {};
+        }
+        while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
             copies.pollFirstEntry();
         }
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));

@@ -3,7 +3,6 @@ package hearthcast.core.origin;
 import hearthcast.core.Counters;
 import hearthcast.core.transfer.Honoured;
 import hearthcast.core.transfer.Source;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +22,7 @@ final class Sendings {
     private static final Precedence.Level[] LEVELS = Precedence.Level.values();
 
     private final Counters<OriginCounter> counters;
-    
+
     private final List<SequencedSet<Sending>> byLevel = new ArrayList<>();
     private final double[] backlogBytes = new double[LEVELS.length];
     private final SequencedSet<Sending> open = new LinkedHashSet<>();
@@ -53,7 +52,7 @@ final class Sendings {
 
     Source.Upload add(Precedence.Level level, double bytes, Runnable cutOff, long nowUs) {
         Sending sending = new Sending(level.ordinal(), bytes, cutOff, nowUs);
-        
+
         byLevel.get(sending.level).add(sending);
         open.add(sending);
         backlogBytes[sending.level] += bytes;
@@ -111,11 +110,11 @@ final class Sendings {
         }
 
         @Override
-public int level() {
-return level;
-}
+        public int level() {
+            return level;
+        }
 
-void leave() {
+        void leave() {
             backlogBytes[level] -= leftBytes;
             leftBytes = 0;
             byLevel.get(level).remove(this);

@@ -96,7 +96,7 @@ public final class Asker {
     /** @param hurried whether a second ask is worth more than the load that it would add */
     public long overdueUs(long shard, boolean hurried) {
         RoundTrip roundTrip = isAbroad(shard) ? abroad : atHome;
-return hurried && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
+        return hurried && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
     }
 
     public void suspect(long shard) {
@@ -160,11 +160,11 @@ return hurried && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() 
     }
 
     /** The box has answered after all. Returns whether its review had not been sent yet. */
-boolean withdraw(Grant grant) {
-return reviews.removeIf(review -> review.grant.equals(grant));
-}
+    boolean withdraw(Grant grant) {
+        return reviews.removeIf(review -> review.grant.equals(grant));
+    }
 
-private void onAnswer(AnswerDecoder answer) {
+    private void onAnswer(AnswerDecoder answer) {
         long now = link.nowUs();
         Open ask = open.stream()
                 .filter(one -> one.number == answer.number())

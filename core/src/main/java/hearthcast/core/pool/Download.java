@@ -5,7 +5,6 @@ import hearthcast.core.HomeCounter;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
@@ -192,8 +191,10 @@ public abstract class Download {
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
             // A second place in the origin's queue is no better than the first.
-int unasked = free & ~chunksAtOrigin();
-if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
+            int unasked = free & ~chunksAtOrigin();
+            if (unasked != 0
+                    && mayTryOrigin(nowUs)
+                    && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
                     && dialOrigin(unasked, nowUs)) {
                 if (box != null && pressed) {
                     originRestsUntilUs = nowUs + 1;
@@ -201,7 +202,9 @@ if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - un
                     free &= ~Chunks.head(unasked, Chunks.COUNT);
                 }
             } else if (box != null) {
-                int most = home.jam.delays(nowUs) && rung == 0 ? Chunks.COUNT : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
+                int most = home.jam.delays(nowUs) && rung == 0
+                        ? Chunks.COUNT
+                        : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
                 int taken = dialBox(box, free, most, nowUs);
                 free &= ~taken;
                 Link rival = pressed ? choose(taken, nowUs) : null;
@@ -242,20 +245,20 @@ if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - un
     }
 
     /** Those that an origin has been asked for. */
-public final int chunksAtOrigin() {
-int chunks = 0;
-for (Range range : ranges) {
-chunks |= range.link == null ? range.chunks() : 0;
-}
-return chunks;
-}
+    public final int chunksAtOrigin() {
+        int chunks = 0;
+        for (Range range : ranges) {
+            chunks |= range.link == null ? range.chunks() : 0;
+        }
+        return chunks;
+    }
 
-/** Reads its transfers. */
+    /** Reads its transfers. */
     final void sample(long nowUs) {
         for (Range range : ranges) {
-range.sample(nowUs);
-keep(range);
-}
+            range.sample(nowUs);
+            keep(range);
+        }
     }
 
     /** Drops silent sources, and takes from each what a later one has begun to send. */
@@ -263,8 +266,8 @@ keep(range);
         int later = verified;
         for (int at = ranges.size() - 1; at >= 0; at--) {
             Range range = ranges.get(at);
-range.credit(nowUs);
-int next = range.reached();
+            range.credit(nowUs);
+            int next = range.reached();
             int end = range.end();
             // The chunk in hand is given up only once it is in.
             while (end > next && ((end - 1 > next ? later : verified) >>> (end - 1) & 1) != 0) {
@@ -308,8 +311,8 @@ int next = range.reached();
             home.count(turnedAway ? HomeCounter.SOURCES_TURNED_AWAY : HomeCounter.SOURCES_BROKEN);
             misses++;
             // What can wait comes back less often to a box that stays full.
-int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, 1);
-box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
+            int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, 1);
+            box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
             onTried(true);
         }
     }
@@ -321,13 +324,14 @@ box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
             return;
         }
         if (rung == 0) {
-home.origins.onLowestFailed();
-}
-boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
+            home.origins.onLowestFailed();
+        }
+        boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
         if (how == Transfer.End.MISSING) {
             // A live segment may be a moment late, or the stream may have ended.
-            originRestsUntilUs = nowUs + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
-originMisses++;
+            originRestsUntilUs = nowUs
+                    + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
+            originMisses++;
             // Another origin may have it, and a pass for that one has to be asked for.
             if (!pool.reel.isLive() && home.origins.hasChoice()) {
                 missedAt = Objects.requireNonNull(range.access).place();
@@ -472,5 +476,4 @@ originMisses++;
     private long restUs(long nowUs) {
         return Backoff.spread(Math.clamp((dueUs - nowUs) / 10, 100_000, 2_000_000), home.random());
     }
-
 }

@@ -34,12 +34,12 @@ public final class Jam {
     /** The queue has drained once so many ranges in a row have not stalled. */
     private static final int PROMPT_RANGES = 2;
 
-private final RandomGenerator random;
+    private final RandomGenerator random;
     private int falseAlarms;
-private int promptRanges;
+    private int promptRanges;
     private int slowTrips;
     private long latestUs;
-private long leastUs = Times.NEVER;
+    private long leastUs = Times.NEVER;
     private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random) {
@@ -70,7 +70,7 @@ private long leastUs = Times.NEVER;
     /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
     void onRoundTrip(long tookUs, long nowUs) {
         latestUs = tookUs;
-leastUs = Math.min(leastUs, tookUs);
+        leastUs = Math.min(leastUs, tookUs);
         slowTrips = tookUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
         if (slowTrips >= SLOW_TRIPS) {
             hold(nowUs);
@@ -81,14 +81,14 @@ leastUs = Math.min(leastUs, tookUs);
     void onRangeEnd(boolean stalled, long nowUs) {
         if (!stalled) {
             falseAlarms = 0;
-promptRanges++;
+            promptRanges++;
         } else if (isOn(nowUs)) {
             hold(nowUs);
         }
     }
 
     private void hold(long nowUs) {
-promptRanges = 0;
+        promptRanges = 0;
         untilUs = Math.max(untilUs, nowUs + Backoff.spread(HOLD_US, random));
     }
 }

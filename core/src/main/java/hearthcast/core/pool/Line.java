@@ -1,13 +1,12 @@
 package hearthcast.core.pool;
 
-
 /**
  * What a home has learned about its own downlink, so that it neither blames sources for it nor asks more of it than it
  * can carry. Until something is measured, the line counts as 0 and is never full.
  */
 public final class Line {
-/** The share of its best reading that the estimate keeps at each download. */
-private static final double KEPT = 0.997;
+    /** The share of its best reading that the estimate keeps at each download. */
+    private static final double KEPT = 0.997;
 
     /** A flow measured over less is mostly noise. */
     static final long SAMPLE_US = 40_000;
@@ -20,8 +19,8 @@ private static final double KEPT = 0.997;
     private long receivedBytes;
     private long sampledUs;
     private int transfers;
-private double rates;
-private int sending;
+    private double rates;
+    private int sending;
 
     /** The most that it has carried. */
     public double bytesPerS() {
@@ -46,7 +45,6 @@ private int sending;
     public void onCarried(double meanBytesPerS) {
         bytesPerS = Math.max(bytesPerS * KEPT, meanBytesPerS);
     }
-
 
     public long sampledUs() {
         return sampledUs;

@@ -195,7 +195,7 @@ final class Link {
     /** @param leased whether it had begun to send, which no queue on the way explains */
     void onSilent(boolean leased, long untilUs) {
         if (leased && !home.jam.excuses(home.nowUs())) {
-review(Outcome.SILENT);
+            review(Outcome.SILENT);
             stalled = true;
         }
 
@@ -298,7 +298,7 @@ review(Outcome.SILENT);
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
                 home.jam.onRoundTrip(now - echoedUs, now);
-stalled &= !home.jam.excuses(now);
+                stalled &= !home.jam.excuses(now);
             }
         }
         way.onHeard(from, isAnswer);
@@ -352,7 +352,9 @@ stalled &= !home.jam.excuses(now);
 
     private void greet() {
         send(pool.stage());
-        long waitUs = (home.jam.delays(sentUs) ? Jam.PATIENCE_US : 0) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
+        long waitUs = (home.jam.delays(sentUs) ? Jam.PATIENCE_US : 0)
+                + home.neighbours.overdueUs(far)
+                + home.alarm.lateUs(sentUs);
         greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
     }
 

@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-
 import hearthcast.core.Backoff;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Key;
@@ -11,9 +10,7 @@ import hearthcast.core.auth.Ticket;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A home's pass for an origin, and how welcome it has lately been there. */
@@ -36,7 +33,7 @@ public final class Origins {
     private int failedPlace = -1;
     private double spareBytesPerS;
     private long restsUntilUs;
-private long failedUs = Times.LONG_AGO;
+    private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
 
     Origins(HomeLink link) {
@@ -53,8 +50,7 @@ private long failedUs = Times.LONG_AGO;
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
     }
 
-
-/** Until when whatever can wait should leave the origin alone. */
+    /** Until when whatever can wait should leave the origin alone. */
     public long restsUntilUs() {
         return restsUntilUs;
     }
@@ -66,7 +62,8 @@ private long failedUs = Times.LONG_AGO;
 
     Ticket ticket(Access under, long segment, int chunks, Rank rank, int dueUs) {
         serial++;
-        return under.pass.ticket(serial, segment, chunks)
+        return under.pass
+                .ticket(serial, segment, chunks)
                 .signed(new Plea(serial, rank, dueUs, false), link.mac(under.key), 0);
     }
 
@@ -75,7 +72,7 @@ private long failedUs = Times.LONG_AGO;
         return failedPlace;
     }
 
-    void onPass( AnswerDecoder.PassDecoder field) {
+    void onPass(AnswerDecoder.PassDecoder field) {
         List<Long> origins = link.directory().topology().origins();
         if (field.origin() < origins.size()) {
             Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
@@ -113,7 +110,7 @@ private long failedUs = Times.LONG_AGO;
 
     /** It is silent, or lacks a segment. Returns whether there is another to ask for. */
     boolean onFailed(Access used) {
-failedPlace = used.place;
+        failedPlace = used.place;
         return hasChoice();
     }
 

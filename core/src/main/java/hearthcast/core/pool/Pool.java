@@ -30,10 +30,10 @@ public final class Pool {
     /** Another region's box is drawn this much less often, and for what can wait only if it gives this share of the rung. */
     private static final double FAR_WEIGHT = 0.05;
 
-private static final double FAR_LEAST_SHARE = 0.15;
+    private static final double FAR_LEAST_SHARE = 0.15;
 
-/** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
-private static final double AMPLE_WEIGHT = 4;
+    /** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
+    private static final double AMPLE_WEIGHT = 4;
 
     public final Reel reel;
     public final Edge edge;
@@ -92,7 +92,7 @@ private static final double AMPLE_WEIGHT = 4;
 
     /** A download that matters has waited too long for a source. */
     public void onShort(int rung) {
-if (search.onShort(rung)) {
+        if (search.onShort(rung)) {
             while (links.size() >= MOST_LINKS && forgetWorst()) {}
             poke();
         }
@@ -172,8 +172,7 @@ if (search.onShort(rung)) {
         return least;
     }
 
-
-Stage stage() {
+    Stage stage() {
         return stage;
     }
 
@@ -195,7 +194,7 @@ Stage stage() {
     }
 
     /** More boxes help a starving copy only up to a point: what none of these has, few others will. */
-boolean isStarved() {
+    boolean isStarved() {
         return starved && connected() < 2 * ENOUGH;
     }
 
@@ -244,7 +243,11 @@ boolean isStarved() {
             int count = 0;
             double bytesPerS = 0;
             for (Link link : links) {
-                if (link.isConnected() && (!link.far || search.isHeardAtHome()) && link.faults == 0 && link.lasts(byUs) && (link.stripe & part(part)) != 0) {
+                if (link.isConnected()
+                        && (!link.far || search.isHeardAtHome())
+                        && link.faults == 0
+                        && link.lasts(byUs)
+                        && (link.stripe & part(part)) != 0) {
                     count++;
                     bytesPerS += link.bytesPerS();
                 }
@@ -271,7 +274,6 @@ boolean isStarved() {
     boolean borrows() {
         return links.stream().anyMatch(link -> link.far && link.isConnected());
     }
-
 
     /** Whether it has so few boxes that the shard should make more. */
     boolean isThin() {
@@ -345,7 +347,10 @@ boolean isStarved() {
             if ((link.offers(rung, number) & chunks) != 0
                     && link.isReady(rank, leastBytesPerS, nowUs)
                     && (farWillDo || !link.far)) {
-double weight = link.bytesPerS() * (link.bytesPerS() >= home.line.bytesPerS() ? AMPLE_WEIGHT : 1) * (link.far ? FAR_WEIGHT : 1) / (1 + 4 * link.faults);
+                double weight = link.bytesPerS()
+                        * (link.bytesPerS() >= home.line.bytesPerS() ? AMPLE_WEIGHT : 1)
+                        * (link.far ? FAR_WEIGHT : 1)
+                        / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
                 if (draw > bestDraw) {
                     best = link;

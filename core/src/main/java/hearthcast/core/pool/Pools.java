@@ -26,7 +26,7 @@ public final class Pools {
 
     private static final long YOUNG_US = 5_000_000;
     private static final long SHAKEN_US = 30_000_000;
-private static final double PLENTIFUL = 0.7;
+    private static final double PLENTIFUL = 0.7;
 
     public final Line line = new Line();
     public final Origins origins;
@@ -79,7 +79,7 @@ private static final double PLENTIFUL = 0.7;
         long now = nowUs();
         if (now - line.sampledUs() >= Line.SAMPLE_US) {
             downloads.forEach(download -> download.sample(now));
-line.onSampled(!forCopy, now);
+            line.onSampled(!forCopy, now);
         }
         for (Download download : downloads) {
             download.review(now);
@@ -111,15 +111,15 @@ line.onSampled(!forCopy, now);
     }
 
     /** Whether recent first lists had enough boxes, and those have not fallen silent together since. */
-public boolean isPlentiful() {
-return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
+    public boolean isPlentiful() {
+        return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
     }
 
     boolean isScarce() {
-return plenty < PLENTIFUL;
-}
+        return plenty < PLENTIFUL;
+    }
 
-/** Whether the player must name a rung before anything of it may be fetched. */
+    /** Whether the player must name a rung before anything of it may be fetched. */
     public boolean isBlind() {
         return blind;
     }
@@ -146,7 +146,6 @@ return plenty < PLENTIFUL;
         alarm.wakeAt(nowUs() + 500);
     }
 
-
     boolean has(Pool pool) {
         return pools.contains(pool);
     }
@@ -166,8 +165,8 @@ return plenty < PLENTIFUL;
     void onAsked(boolean charged) {
         link.witness().askSent(forCopy);
         if (charged) {
-asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
-}
+            asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
+        }
     }
 
     void onFirstList(boolean enough) {
@@ -197,7 +196,6 @@ asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_U
             pools.forEach(Pool::greetAll);
         }
     }
-
 
     boolean isShardYoung() {
         return nowUs() - youngUs < YOUNG_US / 5;

@@ -33,11 +33,11 @@ public final class RoundTrip {
     }
 
     /** When a reply is late, if queues are short. Samples are rare, so one from a long queue would count for minutes. */
-long promptUs() {
-return Math.clamp(3 * leastUs, LEAST_OVERDUE_US, overdueUs());
-}
+    long promptUs() {
+        return Math.clamp(3 * leastUs, LEAST_OVERDUE_US, overdueUs());
+    }
 
-/** When a reply is late enough to act on. Bounded by the mean, since the spread balloons in an outage. */
+    /** When a reply is late enough to act on. Bounded by the mean, since the spread balloons in an outage. */
     public long overdueUs() {
         return Math.max(
                 LEAST_OVERDUE_US,

@@ -36,14 +36,13 @@ final class Search {
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
-private static final long REPEAT_US = 30_000;
+    private static final long REPEAT_US = 30_000;
 
-/** A pool in dire need may ask so often before the home's allowance applies, or twice that until the first answer. */
-private static final int FREE_ASKS = 4;
+    /** A pool in dire need may ask so often before the home's allowance applies, or twice that until the first answer. */
+    private static final int FREE_ASKS = 4;
 
     /** A pool that makes do with another region's lowest rung looks at home again this often. */
     private static final long HOMESICK_US = 15_000_000;
-
 
     /** A shard counts a viewer again after this long, when it comes back for new grants. */
     private static final long COUNTED_US = Sizes.GRANT_LIFE_US * 6L / 10;
@@ -64,15 +63,15 @@ private static final int FREE_ASKS = 4;
     private long grantedUs = Times.LONG_AGO;
     private long againUs;
     private long shortUs = Times.LONG_AGO;
-private long lowShortUs = Times.LONG_AGO;
+    private long lowShortUs = Times.LONG_AGO;
     private long undecidedUs = Times.NEVER;
     private boolean isShort;
     private boolean crowd;
     private boolean judged;
-private boolean congested;
-private boolean hasMore;
-private boolean named;
-private boolean heardAtHome;
+    private boolean congested;
+    private boolean hasMore;
+    private boolean named;
+    private boolean heardAtHome;
     private boolean overLimit;
 
     Search(Pools home, Pool pool) {
@@ -96,18 +95,18 @@ private boolean heardAtHome;
     }
 
     /** Whether a shard of the home's own region has answered. Until then, other regions' boxes are only a stopgap. */
-boolean isHeardAtHome() {
-return heardAtHome;
-}
+    boolean isHeardAtHome() {
+        return heardAtHome;
+    }
 
-boolean isOverLimit() {
+    boolean isOverLimit() {
         return overLimit;
     }
 
     /** Returns whether this is news. It is heeded ever less often while it goes on. */
     boolean onShort(int rung) {
-long now = home.nowUs();
-lowShortUs = rung == 0 ? now : lowShortUs;
+        long now = home.nowUs();
+        lowShortUs = rung == 0 ? now : lowShortUs;
         if (now - shortUs <= 500_000L << Math.min(4, shorts)) {
             return false;
         }
@@ -159,13 +158,15 @@ lowShortUs = rung == 0 ? now : lowShortUs;
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
         // Shards that are behind are spared, unless the origin fails too.
-boolean dire = urgent && (!home.asker.isCongested() || home.origins.isFailing());
+        boolean dire = urgent && (!home.asker.isCongested() || home.origins.isFailing());
 
-        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : 1) * (isNew() ? 2 : 1)
-                || isRepeat(urgent);
+        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : 1) * (isNew() ? 2 : 1) || isRepeat(urgent);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
-            againUs = nowUs + (urgent || home.mayAskUs(false) < nowUs - 1_000_000 ? 0 : home.random().nextLong((pool.neededUs() - nowUs) / 2));
+            againUs = nowUs
+                    + (urgent || home.mayAskUs(false) < nowUs - 1_000_000
+                            ? 0
+                            : home.random().nextLong((pool.neededUs() - nowUs) / 2));
         }
         long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(dire));
         if (nowUs < dueUs) {
@@ -175,11 +176,10 @@ boolean dire = urgent && (!home.asker.isCongested() || home.origins.isFailing())
         return overdueUs;
     }
 
-/** A viewer that has no box repeats a lost ask whatever its allowance. The pauses bound those. */
-private boolean isRepeat(boolean urgent) {
-return urgent && unanswered > 0 && !home.forCopy && pool.connected() == 0;
-}
-
+    /** A viewer that has no box repeats a lost ask whatever its allowance. The pauses bound those. */
+    private boolean isRepeat(boolean urgent) {
+        return urgent && unanswered > 0 && !home.forCopy && pool.connected() == 0;
+    }
 
     void abandon() {
         if (undecidedUs != Times.NEVER) {
@@ -191,10 +191,11 @@ return urgent && unanswered > 0 && !home.forCopy && pool.connected() == 0;
     /** Tells the home, once, whether this run was easy to find. */
     private void judge(int lacking, long nowUs) {
         if (!judged && asks > 0) {
-            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
+            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1)
+                    >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
             judged = enough || ((asks >= near || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
-if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
+            if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
                 home.onFirstList(enough);
             }
         }
@@ -224,7 +225,7 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
                 .thin(asks >= near && pool.isThin())
                 .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US)
-.crowd(crowd);
+                .crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
         if (home.origins.failedPlace() >= 0) {
             avoid.add((long) ~home.origins.failedPlace());
@@ -237,7 +238,8 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
         overdueUs = nowUs
-                + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
+                + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy)
+                + 2 * home.alarm.lateUs(nowUs);
         overdueUs += home.jam.delays(nowUs) ? Jam.PATIENCE_US : 0;
         asks++;
         unanswered++;
@@ -245,7 +247,11 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
 
     /** The region's other shards have a reel's boxes only while its own are away. */
     private boolean isPassedOver(long shard) {
-        return home.asker.isSuspect(shard) || (!crowd && place >= near && !home.asker.isAbroad(shard) && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
+        return home.asker.isSuspect(shard)
+                || (!crowd
+                        && place >= near
+                        && !home.asker.isAbroad(shard)
+                        && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
     }
 
     private int count(boolean lacking) {
@@ -264,20 +270,20 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
     /** A channel's second shard has no relays, so one lost datagram is no reason to go there. */
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
-congested = true;
+        congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > 1 || !pool.reel.isLive() || crowd) {
             if (unanswered > near || (unanswered > 1 && pool.reel.isLive())) {
-home.asker.suspect(shards.get(place));
+                home.asker.suspect(shards.get(place));
             }
             isShort |= isNew();
-// Datagrams are lost more often than both shards are.
-if (place == near - 1 && unanswered == near && near > 1) {
-place = 0;
-againUs = nowUs + Backoff.spread(home.asker.overdueUs(shards.getFirst(), false), home.random());
-} else {
-moveOn(nowUs);
-}
+            // Datagrams are lost more often than both shards are.
+            if (place == near - 1 && unanswered == near && near > 1) {
+                place = 0;
+                againUs = nowUs + Backoff.spread(home.asker.overdueUs(shards.getFirst(), false), home.random());
+            } else {
+                moveOn(nowUs);
+            }
         }
     }
 
@@ -292,9 +298,9 @@ moveOn(nowUs);
         }
         AnswerFlagsDecoder flags = answer.flags();
         overLimit = flags.overLimit();
-congested |= flags.congested();
-hasMore |= flags.more();
-heardAtHome |= !home.asker.isAbroad(shard);
+        congested |= flags.congested();
+        hasMore |= flags.more();
+        heardAtHome |= !home.asker.isAbroad(shard);
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
         named |= granted > 0;
@@ -315,9 +321,9 @@ heardAtHome |= !home.asker.isAbroad(shard);
             isShort &= granted == 0;
             pause(granted > 0, home.asker.isAbroad(shard), now);
             if (!heardAtHome && granted > 0) {
-place = 0;
-againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
-} else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
+                place = 0;
+                againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
+            } else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
                 moveOn(Math.max(now, againUs));
             }
         }
@@ -360,12 +366,12 @@ againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
     }
 
     private void moveOn(long fromUs) {
-do {
-place = (place + 1) % shards.size();
-} while (place >= near && isPassedOver(shards.get(place)));
-if (place == 0) {
+        do {
+            place = (place + 1) % shards.size();
+        } while (place >= near && isPassedOver(shards.get(place)));
+        if (place == 0) {
             isShort &= isNew();
-boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
+            boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));

@@ -1,7 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.origin.Origin;
-
 import hearthcast.core.Address;
 import hearthcast.core.Counters;
 import hearthcast.core.auth.Grant;
@@ -12,7 +10,6 @@ import hearthcast.core.auth.Pass;
 import hearthcast.core.auth.Run;
 import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.Reel;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.wire.Fields;
 import hearthcast.core.wire.ServerLink;
@@ -117,11 +114,8 @@ final class Answers {
         AnswerEncoder.PassEncoder field = answer.passCount(origin == null ? 0 : 1);
         if (origin != null) {
             counters.increment(ShardCounter.LEASES_CENTRAL);
-            Pass pass = new Pass(
-                    ask.home,
-                    ask.epoch,
-                    standing,
-                    ask.nowUs + origin.calendarLeadUs + Sizes.GRANT_LIFE_US);
+            Pass pass =
+                    new Pass(ask.home, ask.epoch, standing, ask.nowUs + origin.calendarLeadUs + Sizes.GRANT_LIFE_US);
             mac.useHomeKey(link.keyring(), ask.epoch, HomeId.ORIGIN);
             Key wrapped = holder.wrap(mac.passKey(pass), pass.expiresUs(), 0, standing);
             field.next().origin((short) origin.place).standing(standing).expiresUs(pass.expiresUs());

@@ -5,7 +5,7 @@ final class Carried {
     final Member box;
     final Crowd crowd;
     final int stripe;
-final long sinceUs;
+    final long sinceUs;
 
     /** The best that it carries. */
     int rung;
@@ -15,7 +15,7 @@ final long sinceUs;
     long confirmedUs;
 
     Carried(Member box, Crowd crowd, int stripe, long sinceUs) {
-this.sinceUs = sinceUs;
+        this.sinceUs = sinceUs;
         this.box = box;
         this.crowd = crowd;
         this.stripe = stripe;

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-
 import hearthcast.core.Counters;
 import hearthcast.wire.Router;
 
@@ -75,10 +74,10 @@ final class Census {
     }
 
     void onFill() {
-latest.filling++;
-}
+        latest.filling++;
+    }
 
-double cacheBytes() {
+    double cacheBytes() {
         return latest.cacheBytes;
     }
 

@@ -1,13 +1,11 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.Scatter;
-
 import hearthcast.core.Times;
 import hearthcast.core.wire.ServerLink;
 import hearthcast.wire.CapacityDecoder;
 import hearthcast.wire.PollEncoder;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What the origins can send, as they tell this shard, and which of them the next pass is for. */
@@ -16,11 +14,11 @@ final class Central {
     private static final long VALID_US = 1_500_000;
 
     /** A busy shard polls sooner, after so many asks, since the answer also shows the length of its own queue. */
-private static final long BUSY_POLL_US = 100_000;
+    private static final long BUSY_POLL_US = 100_000;
 
-private static final int BUSY_ASKS = 8;
+    private static final int BUSY_ASKS = 8;
 
-/** A poll that takes this much longer than the quickest has waited in the shard's own queue. */
+    /** A poll that takes this much longer than the quickest has waited in the shard's own queue. */
     private static final long QUEUED_US = 70_000;
 
     /** What one origin said last. */
@@ -49,16 +47,15 @@ private static final int BUSY_ASKS = 8;
     }
 
     private final ServerLink link;
-    
+
     private final PollEncoder poll = new PollEncoder();
     private List<Origin> origins = List.of();
     private long polledUs = Times.LONG_AGO;
     private long down;
-private int asks;
+    private int asks;
 
     Central(ServerLink link) {
         this.link = link;
-        
     }
 
     /** This shard's equal part of what the origins can send. */
@@ -91,17 +88,19 @@ private int asks;
     @Nullable
     Origin pick(Question ask) {
         Origin chosen = null;
-double best = 0;
-asks++;
+        double best = 0;
+        asks++;
         for (Origin origin : origins) {
             boolean silent = origin.stampUs != Times.LONG_AGO && ask.nowUs - origin.stampUs > VALID_US;
             double weight = (silent ? 1e-3 : (double) origin.bytesPerS) * (ask.avoids(~origin.place) ? 1e-6 : 1);
             // A home keeps its connection, so it is sent to the same one each time (weighted rendezvous hashing).
-double draw = origins.size() == 1 ? weight : -weight / StrictMath.log(Scatter.unit(Scatter.mix(ask.home) + origin.address));
-if (draw > best) {
-chosen = origin;
-best = draw;
-}
+            double draw = origins.size() == 1
+                    ? weight
+                    : -weight / StrictMath.log(Scatter.unit(Scatter.mix(ask.home) + origin.address));
+            if (draw > best) {
+                chosen = origin;
+                best = draw;
+            }
         }
         return chosen;
     }
@@ -125,14 +124,16 @@ best = draw;
     /** @param own this shard's address in the directory */
     void onTick(List<Long> addresses, long own, long nowUs) {
         if (nowUs - polledUs < (asks >= BUSY_ASKS ? BUSY_POLL_US : POLL_EVERY_US)) {
-return;
-}
-for (Origin origin : origins) {
-// A poll that has had no answer counts as late for as long as the origin is taken to be there.
-origin.queuedUs = Math.max(origin.queuedUs, origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
-}
-asks = 0;
-polledUs = nowUs;
+            return;
+        }
+        for (Origin origin : origins) {
+            // A poll that has had no answer counts as late for as long as the origin is taken to be there.
+            origin.queuedUs = Math.max(
+                    origin.queuedUs,
+                    origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
+        }
+        asks = 0;
+        polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()
                 .map(address -> known.stream()

@@ -133,7 +133,6 @@ final class Channels {
         }
     }
 
-
     private void enlist(Question ask, Crowd crowd, int stripe, int rung, boolean asked, LiveEdges.Edge edge) {
         Crowd.Carriers carriers = crowd.carriers(stripe);
         double takes = crowd.reel.bytesPerS(rung) * Integer.bitCount(stripe) / Chunks.COUNT;

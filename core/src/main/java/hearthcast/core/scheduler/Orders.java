@@ -185,7 +185,6 @@ final class Orders {
         return best;
     }
 
-
     /** Rises with every order, so that a box can tell a late or repeated one. */
     private long stamp(long nowUs) {
         stampUs = Math.max(stampUs + 1, nowUs);

@@ -28,7 +28,7 @@ final class Question {
     boolean first;
     boolean thin;
     boolean crowd;
-boolean upper;
+    boolean upper;
 
     /** The most grants that the answer may have. It is no longer than the ask. */
     int room;
@@ -55,7 +55,7 @@ boolean upper;
         first = flags.first();
         thin = flags.thin();
         crowd = flags.crowd();
-upper = flags.upper();
+        upper = flags.upper();
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.wire.Router;
@@ -66,13 +65,13 @@ final class Replicator {
     private static final double BUSY_LOAD = 0.45;
 
     /**
- * While anyone watches, only so many boxes fill at once: the first share for shelves with few copies, and the second for
- * others or where something must make way. Displacing freely, small caches would only chase each other's gaps.
- */
+     * While anyone watches, only so many boxes fill at once: the first share for shelves with few copies, and the second for
+     * others or where something must make way. Displacing freely, small caches would only chase each other's gaps.
+     */
     private static final double FILLING = 0.04;
 
     private static final double DISPLACING = 0.005;
-private static final int LEAST_FILLING = 1;
+    private static final int LEAST_FILLING = 1;
 
     private record Fill(Member box, int cells) {}
 
@@ -265,7 +264,7 @@ private static final int LEAST_FILLING = 1;
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
             boolean mustWait = isFilledEnough(isFew ? FILLING : DISPLACING);
-boolean mayDisplace = !isFilledEnough(DISPLACING);
+            boolean mayDisplace = !isFilledEnough(DISPLACING);
             // Each copy needs a source, so their number can only about double at a time.
             if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
                 continue;
@@ -289,10 +288,10 @@ boolean mayDisplace = !isFilledEnough(DISPLACING);
     }
 
     private boolean isFilledEnough(double share) {
-return !cold && watched && census.filling() >= Math.max(LEAST_FILLING, share * census.boxes());
-}
+        return !cold && watched && census.filling() >= Math.max(LEAST_FILLING, share * census.boxes());
+    }
 
-private static int filling(Progress shelf, int title) {
+    private static int filling(Progress shelf, int title) {
         int count = 0;
         for (Fill fill : shelf.fills) {
             count += (fill.cells & Shelf.titleCells(title)) == 0 ? 0 : 1;
@@ -334,7 +333,7 @@ private static int filling(Progress shelf, int title) {
             return null;
         }
         fills--;
-census.onFill();
+        census.onFill();
         orderedUs = nowUs;
         ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
         orders.fill(box, plan.shelves[at], portion, displace, seed, nowUs);

@@ -73,18 +73,19 @@ final class Runs {
                 unheldShare += ((list.held ? 0 : 1) - unheldShare) / Math.max(4, asks);
             }
         }
-        if (crowd != null && mayOrder && (isCold() || (!unsettled && !census.isOutage() && !census.isGrowing() && census.load() < BUSIEST))) {
+        if (crowd != null
+                && mayOrder
+                && (isCold() || (!unsettled && !census.isOutage() && !census.isGrowing() && census.load() < BUSIEST))) {
             order(ask, crowd, rung, list);
         }
         return more;
     }
 
-
     private void order(Question ask, Crowd crowd, int rung, Shortlist list) {
         Reel reel = crowd.reel;
         boolean cold = isCold();
         // In a cold fleet every copy waits for the origin, so none is of use sooner for being ordered early.
-double viewers = cold ? crowd.present(ask.nowUs) : crowd.viewers(ask.nowUs);
+        double viewers = cold ? crowd.present(ask.nowUs) : crowd.viewers(ask.nowUs);
         Crowd.Carriers copies = crowd.carriers(-1);
         crowds.recount(crowd, false, ask.nowUs);
         for (int nth = 0; nth < MOST_ORDERS; nth++) {

@@ -33,10 +33,10 @@ final class Shortlist {
     /** What is added for a box that has only lower rungs than the asker would like. */
     private static final int LOWER_RUNGS = -2 * OCTAVE;
 
-/** And for this long after it was ordered, a copy that may have nothing yet. */
-private static final long WARMING_US = 2_500_000;
+    /** And for this long after it was ordered, a copy that may have nothing yet. */
+    private static final long WARMING_US = 2_500_000;
 
-private static final int WARMING = -4 * OCTAVE;
+    private static final int WARMING = -4 * OCTAVE;
 
     private static final int UNREACHABLE = Integer.MIN_VALUE;
 
@@ -133,9 +133,15 @@ private static final int WARMING = -4 * OCTAVE;
                 holders += score > 0 ? 1 : 0;
                 lowBytesPerS += score;
                 wishedBytesPerS += hasWished ? score : 0;
-                samples -= (hasWished || !ask.upper) && offer(Holders.box(entry), hasWished ? 0 : LOWER_RUNGS, hasWished ? rung + 1 : 1, -1, shelf.size)
-                                ? 1
-                                : 0;
+                samples -= (hasWished || !ask.upper)
+                                && offer(
+                                        Holders.box(entry),
+                                        hasWished ? 0 : LOWER_RUNGS,
+                                        hasWished ? rung + 1 : 1,
+                                        -1,
+                                        shelf.size)
+                        ? 1
+                        : 0;
             }
         }
         double scale = (double) shelf.size / Math.max(1, looked);
@@ -152,7 +158,9 @@ private static final int WARMING = -4 * OCTAVE;
         for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
             Carried copy = copies.get(at);
             at = at + 1 == copies.size() ? 0 : at + 1;
-            samples -= !copy.gone && (copy.rung >= rung || !ask.upper) && offer(copy.box.index, bonus(copy, rung), 0, copy.stripe, copies.size())
+            samples -= !copy.gone
+                            && (copy.rung >= rung || !ask.upper)
+                            && offer(copy.box.index, bonus(copy, rung), 0, copy.stripe, copies.size())
                     ? 1
                     : 0;
         }
@@ -211,9 +219,10 @@ private static final int WARMING = -4 * OCTAVE;
         float roomBytesPerS = roster.capacity(copy.box) / (copy.box.grants + 4);
         int room = (Float.floatToRawIntBits(roomBytesPerS) - Float.floatToRawIntBits(1e5f)) * 2;
         boolean warming = ask.nowUs - copy.sinceUs < WARMING_US;
-        return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE) + (copy.rung >= rung ? 0 : LOWER_RUNGS) + (warming ? WARMING : 0);
+        return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE)
+                + (copy.rung >= rung ? 0 : LOWER_RUNGS)
+                + (warming ? WARMING : 0);
     }
-
 
     /** Returns whether the box was usable. */
     private boolean offer(int index, int bonus, int rungs, int stripe, int among) {

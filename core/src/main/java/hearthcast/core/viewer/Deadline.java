@@ -1,6 +1,5 @@
 package hearthcast.core.viewer;
 
-
 /** When a request must have its answer. Promise 2 rests on {@link #endUs}, which leaves a margin for a late timer. */
 final class Deadline {
     /** Shares of the time allowed. Where timers have been late, the margin grows to so many times their lateness. */

@@ -1,7 +1,6 @@
 package hearthcast.core.viewer;
 
 import hearthcast.core.auth.Rank;
-import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Download;
 import hearthcast.core.pool.Line;
 import hearthcast.core.pool.Pool;
@@ -35,8 +34,8 @@ final class Fetch extends Download {
 
     boolean hurried;
 
-/** Whether it has had time to spare throughout, so that it put up with slow boxes. */
-boolean leisurely = true;
+    /** Whether it has had time to spare throughout, so that it put up with slow boxes. */
+    boolean leisurely = true;
 
     /** Whether a player is waiting for it. */
     boolean requested;
@@ -77,8 +76,8 @@ boolean leisurely = true;
 
     /** Whether the line could still carry the rest in this time, and has so far had most of what it can carry. */
     boolean keepsUpWithLine(long leftUs) {
-double lineUs = 1e6 * home.line.seconds(missingBytes());
-return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
+        double lineUs = 1e6 * home.line.seconds(missingBytes());
+        return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     }
 
     /** How long the rest would take at the pace so far. */
@@ -91,7 +90,7 @@ return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     @Override
     protected Rank rank(long nowUs) {
         long leftUs = dueUs - nowUs;
-boolean lowered = rung == 0 && pool.reel.top() > 0;
+        boolean lowered = rung == 0 && pool.reel.top() > 0;
         // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
         if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
             return Rank.SOON;
@@ -123,12 +122,13 @@ boolean lowered = rung == 0 && pool.reel.top() > 0;
         return Math.max(ownS, Math.min((home.line.isKnown() ? 0.95 : 0.6) * leftS, lineS));
     }
 
-
     @Override
     protected boolean mayAddSource(long nowUs) {
         double line = home.line.bytesPerS();
         boolean lineWillDo = missingBytes() < 0.75e-6 * line * (double) (dueUs - nowUs);
-        double enough = probing ? probeBytesPerS() : line * (home.line.isKnown() ? 0.95 : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
+        double enough = probing
+                ? probeBytesPerS()
+                : line * (home.line.isKnown() ? 0.95 : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
         return line == 0 || turns.expectedBytesPerS() < enough;
     }
 
@@ -136,7 +136,10 @@ boolean lowered = rung == 0 && pool.reel.top() > 0;
     protected boolean isPressed(long nowUs) {
         double spareUs = (double) (dueUs - nowUs) - 1e6 * home.line.seconds(missingBytes());
         // Two sources share the line, so it must have room for both.
-        return must && misses() > 0 && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown()) && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
+        return must
+                && misses() > 0
+                && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown())
+                && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
     }
 
     @Override
@@ -144,15 +147,13 @@ boolean lowered = rung == 0 && pool.reel.top() > 0;
         return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs();
     }
 
-
     @Override
     protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
         long leftUs = dueUs - nowUs;
         boolean live = pool.reel.isLive();
         double needsUs = 1e6 * missingBytes() / Math.max(home.line.bytesPerS(), pool.reel.bytesPerS(rung));
         boolean late = leftUs < needsUs + 6 * home.roundTripUs() + 1_200_000;
-        if ((!must && chunksAtOrigin() != 0)
-                || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
+        if ((!must && chunksAtOrigin() != 0) || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
             return false;
         } else if (boxAtHand) {
             return must && late && waitedUs > Math.max(2 * home.roundTripUs(), leftUs / 4);

@@ -1,6 +1,5 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.Backoff;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
@@ -25,15 +24,15 @@ final class Steering {
     /** And this home's part of its boxes, among their other viewers, must be this many times the rung. */
     private static final double FAIR_TIMES = 1.5;
 
-/** A relay's viewers take turns at it, and each takes little of its stripe from any one. */
-private static final double FAIR_LIVE_TIMES = 0.15;
+    /** A relay's viewers take turns at it, and each takes little of its stripe from any one. */
+    private static final double FAIR_LIVE_TIMES = 0.15;
 
-private static final int SAFE_HOLDERS = 3;
+    private static final int SAFE_HOLDERS = 3;
 
-/** A line carries the top rung at this share of its speed, and others at the smaller one, which leaves time to catch up. */
-private static final double TOP_SHARE = 0.95;
+    /** A line carries the top rung at this share of its speed, and others at the smaller one, which leaves time to catch up. */
+    private static final double TOP_SHARE = 0.95;
 
-private static final double MIDDLE_SHARE = 0.6;
+    private static final double MIDDLE_SHARE = 0.6;
 
     /** The shares of busy tries at which a blind player stops climbing and steps down, over about so many tries. */
     private static final double STAY_PUT = 0.4;
@@ -49,8 +48,8 @@ private static final double MIDDLE_SHARE = 0.6;
 
     private final Pools home;
     private double rate;
-private boolean fellShort;
-private long learnedUs;
+    private boolean fellShort;
+    private long learnedUs;
     private double busyShare;
     private long triedUs = Times.LONG_AGO;
     private double lastBytesPerS = Double.POSITIVE_INFINITY;
@@ -108,11 +107,10 @@ private long learnedUs;
 
     /** Whether so many bytes are worth a try in this time, when the lowest rung can still stand in. */
     boolean fits(double bytes, long timeUs) {
-        return rate == 0 || home.nowUs() - learnedUs > 2 * CALM_US
- || bytes
-                        < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : 2)) * (double) timeUs / 1e6;
+        return rate == 0
+                || home.nowUs() - learnedUs > 2 * CALM_US
+                || bytes < Math.min(home.line.bytesPerS(), rate * (isTroubled() ? 1 : 2)) * (double) timeUs / 1e6;
     }
-
 
     /**
      * The best rung that may be promised. Only a player that cannot read ahead uses those between the top and the lowest.
@@ -122,7 +120,8 @@ private long learnedUs;
      */
     int safest(Reel reel, @Nullable Pool pool, int top, int sequence, double queuedBytes, long timeUs) {
         for (int rung = top; rung > 0 && (rung == top || home.isBlind()); rung--) {
-            if (reel.bytesPerS(rung) < 0.8 * rate && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
+            if (reel.bytesPerS(rung) < 0.8 * rate
+                    && isSafe(reel, pool, rung, sequence, reel.bytes(rung) + queuedBytes, timeUs)) {
                 return rung;
             }
         }
@@ -133,7 +132,7 @@ private long learnedUs;
     boolean isSafe(Reel reel, @Nullable Pool pool, int rung, int sequence, double bytes, long timeUs) {
         double bytesPerS = reel.bytesPerS(rung);
         if (home.isBlind() && bytesPerS > lastBytesPerS * mostClimb()) {
-return false;
+            return false;
         }
         boolean central = !reel.isLive() && home.origins.willDo(bytesPerS);
         boolean unknown = pool == null || pool.isNew();
@@ -141,7 +140,7 @@ return false;
         if (pool == null || unknown) {
             boolean likely = central || (home.isPlentiful() && reel.title().popularity() > 0 && !reel.isLive());
             if (!likely || home.nowUs() - troubledUs < CALM_US * 2 / 3) {
-return false;
+                return false;
             }
         } else if (!central || !isUncrowded(pool, rung, sequence)) {
             // Relays that have the segment before it will soon have this one.
@@ -150,16 +149,17 @@ return false;
                             && pool.holders(rung, sequence, -1) < SAFE_HOLDERS - 1
                     ? sequence - 1
                     : sequence;
-            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0) && pool.supply(rung, shown, true) >= (reel.isLive() ? FAIR_LIVE_TIMES : FAIR_TIMES) * bytesPerS;
+            boolean enough = pool.holders(rung, shown, -1) >= SAFE_HOLDERS - (reel.isLive() ? 1 : 0)
+                    && pool.supply(rung, shown, true) >= (reel.isLive() ? FAIR_LIVE_TIMES : FAIR_TIMES) * bytesPerS;
             if (!enough) {
-return false;
+                return false;
             }
             supply = Math.min(supply, 0.8 * pool.supply(rung, shown, false));
         }
         double line = home.line.bytesPerS();
         double timeS = (double) (timeUs - (unknown ? 6 : 3) * home.roundTripUs()) / 1e6;
         return bytes < timeS * (supply >= 0.95 * line ? LINE_SHARE * line : supply / SAFETY);
-}
+    }
 
     /** A fetch that kept to its plan raises the rate toward the line's. One that did not shows what there is. */
     void learn(Fetch fetch) {
@@ -168,24 +168,24 @@ return false;
             return;
         }
         learnedUs = home.nowUs();
-double got = fetch.heldBytes() * 1e6 / (double) Math.max(20_000, fetch.activeUs - home.roundTripUs());
+        double got = fetch.heldBytes() * 1e6 / (double) Math.max(20_000, fetch.activeUs - home.roundTripUs());
         if (fetch.isDone()) {
             home.line.onCarried(0.95e6 * fetch.heldBytes() / (double) Math.max(1_000, fetch.activeUs));
         }
-        boolean planned = fetch.isDone() && (!isOverdue(fetch) || (fetch.leisurely && fetch.busy + fetch.stuck < HINDERED));
+        boolean planned =
+                fetch.isDone() && (!isOverdue(fetch) || (fetch.leisurely && fetch.busy + fetch.stuck < HINDERED));
         if (planned) {
             rate = Math.max(got, rate * (fetch.rung == reel.top() ? 1.5 : 1.2));
         } else if (fetch.isDone() || fetch.activeUs > fetch.plannedUs) {
             // One slow fetch may be chance. A second in a row is the supply.
-rate = Math.max(got, rate / (fellShort ? 10 : 3));
+            rate = Math.max(got, rate / (fellShort ? 10 : 3));
         }
         fellShort = fetch.rung > 0 ? !planned : fellShort;
-if (!planned && fetch.isDone() && fetch.must) {
+        if (!planned && fetch.isDone() && fetch.must) {
             onTrouble();
         }
         rate = Math.min(Math.max(rate, reel.bytesPerS(0) / 2), home.line.bytesPerS());
     }
-
 
     /** Few boxes will do while the origin has room, unless a crowd is about to turn to it too. */
     private boolean isUncrowded(Pool pool, int rung, int sequence) {
@@ -201,12 +201,10 @@ if (!planned && fetch.isDone() && fetch.must) {
         return home.nowUs() - pricedUs < 2 * CALM_US ? 2.8 : Double.POSITIVE_INFINITY;
     }
 
-
     private boolean isOverdue(Fetch fetch) {
         double share = fetch.busy + fetch.stuck >= HINDERED ? 0.5 : 0.75;
         return fetch.activeUs
                 > Math.max(
                         1.4 * (double) fetch.plannedUs + 3.0 * (double) home.roundTripUs(), share * (double) allowedUs);
     }
-
 }

@@ -33,8 +33,8 @@ final class Stream {
 
     private static final int CHANGING_AHEAD = 2;
 
-/** A crowd's fetches of a new live segment are spread over at most so many of its lengths. */
-private static final double STAGGER_PERIODS = 1.3;
+    /** A crowd's fetches of a new live segment are spread over at most so many of its lengths. */
+    private static final double STAGGER_PERIODS = 1.3;
 
     private final Pools home;
     private final Steering steering;
@@ -42,7 +42,7 @@ private static final double STAGGER_PERIODS = 1.3;
     private final List<Want> wants = new ArrayList<>(2);
     private final List<Pool> pools = new ArrayList<>(2);
     private final double turn;
-private Reel reel;
+    private Reel reel;
     private int aheadUs;
     private int position = -1;
     private long positionUs;
@@ -67,8 +67,8 @@ private Reel reel;
         this.turns = turns;
         this.reel = reel;
         turn = home.random().nextDouble(0.25, 1);
-top = reel.top();
-positionUs = home.nowUs();
+        top = reel.top();
+        positionUs = home.nowUs();
     }
 
     boolean carries(Reel other) {
@@ -199,7 +199,6 @@ positionUs = home.nowUs();
         return waiting || now < positionUs + KEEP_US;
     }
 
-
     /** The earliest end of a request. */
     long endUs() {
         long endUs = Times.NEVER;
@@ -235,7 +234,7 @@ positionUs = home.nowUs();
     private int promise(int sequence, int rung) {
         promisedSequence = sequence;
         promisedRung = rung;
-return rung;
+        return rung;
     }
 
     /** The rung that is read ahead while all is well. */
@@ -308,10 +307,11 @@ return rung;
     /** A crowd spreads its fetches of a new live segment over the time that it has, and leaves the first moments to relays. */
     private long turnUs(Want want) {
         long publishedUs = want.pool.edge.publishedUs(want.sequence);
-        long latestUs = Math.min(want.dueUs - allowedUs - reel.periodUs() * 13 / 10, publishedUs + (long) (STAGGER_PERIODS * reel.periodUs()));
+        long latestUs = Math.min(
+                want.dueUs - allowedUs - reel.periodUs() * 13 / 10,
+                publishedUs + (long) (STAGGER_PERIODS * reel.periodUs()));
         return publishedUs + (long) (turn * (double) Math.max(0, latestUs - publishedUs));
     }
-
 
     /** @param isLast whether the line has nothing else to do, so that a try costs nothing */
     private int choose(Want want, double queuedBytes, boolean isLast) {
@@ -322,7 +322,7 @@ return rung;
         long timeUs = want.dueUs - spareUs(want) - home.nowUs();
         double bytes = reel.bytes(rung) + queuedBytes;
         boolean worthATry = isLast && want.requester == null && home.line.seconds(bytes) < (double) timeUs / 1e6;
-return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
+        return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
     }
 
     /** How long before it is due an upper rung has to be in. */
@@ -336,7 +336,7 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
         long timeUs = want.dueUs - now;
         Fetch best = want.best;
         if (best == null) {
-            return  steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
+            return steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
         }
         boolean keep = best.isDone()
                 || best.rung == 0
@@ -398,7 +398,6 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
         }
         return true;
     }
-
 
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;

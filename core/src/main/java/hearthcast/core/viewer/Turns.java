@@ -46,7 +46,10 @@ final class Turns {
         Fetch fetch = new Fetch(home, steering, this, pool, rung, sequence, dueUs);
         if (pool.reel.top() > 0) {
             boolean ample = home.line.bytesPerS() >= AMPLE * pool.reel.bytesPerS(pool.reel.top());
-            fetch.probing = !ample && (home.line.isKnown() ? started % (5 * PROBE_EVERY) == 0 : started < PROBE_EVERY || started % PROBE_EVERY == 0);
+            fetch.probing = !ample
+                    && (home.line.isKnown()
+                            ? started % (5 * PROBE_EVERY) == 0
+                            : started < PROBE_EVERY || started % PROBE_EVERY == 0);
             started++;
         }
         fetches.add(fetch);
@@ -92,7 +95,7 @@ final class Turns {
             long leftUs = fetch.dueUs() - now;
             boolean urgent = fetch.isUrgent(now);
             fetch.leisurely &= leftUs > 3 * Fetch.URGENT_US;
-boolean smallRescue =
+            boolean smallRescue =
                     urgent && fetch.must && fetch.rung == 0 && line.seconds(fetch.bytes()) < 0.25e-6 * (double) leftUs;
             if (reserved && !smallRescue) {
                 fetch.hangUp();
@@ -113,7 +116,8 @@ boolean smallRescue =
                     tickUs,
                     watched
                             ? LEAST_TICK_US
-                            : leftUs < Fetch.URGENT_US && !fetch.pool.isNew() ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
+                            : leftUs < Fetch.URGENT_US && !fetch.pool.isNew()
+                                    ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
                                     : CALM_TICK_US);
             reserved |= needsLine(fetch, supplied, now);
         }

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One segment that the player has asked for or is expected to: the rung that is tried, and the lowest as insurance. */
 final class Want {
-/** What the lowest rung is allowed beyond its bytes and round trips, and where only the line holds the upper one up. */
-private static final long RESERVE_US = 600_000;
+    /** What the lowest rung is allowed beyond its bytes and round trips, and where only the line holds the upper one up. */
+    private static final long RESERVE_US = 600_000;
 
-private static final long STEADY_US = 220_000;
+    private static final long STEADY_US = 220_000;
 
-/** A segment that takes the line more than this share of its time is bound by the line. */
-private static final double LINE_BOUND_SHARE = 0.5;
+    /** A segment that takes the line more than this share of its time is bound by the line. */
+    private static final double LINE_BOUND_SHARE = 0.5;
 
     final int sequence;
     final Pool pool;
@@ -122,7 +122,6 @@ private static final double LINE_BOUND_SHARE = 0.5;
         return (long) (1e6 * lowS) + 5 * home.roundTripUs() + RESERVE_US;
     }
 
-
     /** For a player that takes any rung: fetches the lowest too when the better one may not come in time. */
     void insure(Fetch upper, boolean readsAhead, long nowUs) {
         if (home.jam.isOn(nowUs)) {
@@ -144,7 +143,11 @@ private static final double LINE_BOUND_SHARE = 0.5;
                 && etaUs > dueUs
                 && leftUs < steering.allowedUs() + pool.reel.periodUs();
         long slackUs = Math.min(reserveUs, leftUs * 6 / 10);
-        if (low == null && !scarce && home.line.isKnown() && home.line.seconds(upper.bytes()) > LINE_BOUND_SHARE * (double) steering.allowedUs() / 1e6 && upper.keepsUpWithLine(leftUs)) {
+        if (low == null
+                && !scarce
+                && home.line.isKnown()
+                && home.line.seconds(upper.bytes()) > LINE_BOUND_SHARE * (double) steering.allowedUs() / 1e6
+                && upper.keepsUpWithLine(leftUs)) {
             decideLate(upper, leftUs);
             return;
         }
@@ -167,7 +170,6 @@ private static final double LINE_BOUND_SHARE = 0.5;
         }
     }
 
-
     /** Where the line is the limit, a second fetch would only slow the first. At the last moment, the one with less to come is taken. */
     private void decideLate(Fetch upper, long leftUs) {
         double lowBytes = pool.reel.bytes(0);
@@ -179,5 +181,4 @@ private static final double LINE_BOUND_SHARE = 0.5;
             }
         }
     }
-
 }

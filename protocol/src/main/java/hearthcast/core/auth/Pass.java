@@ -1,7 +1,5 @@
 package hearthcast.core.auth;
 
-
-
 /**
  * A shard's permission for one home to bid for segments at an origin. It reserves nothing, and the origin
  * keeps no record of it: a ticket carries all that its key is derived from.
@@ -29,12 +27,7 @@ public record Pass(long holder, int epoch, int standing, long expiresUs) {
 
     /** The pass that a ticket for an origin claims to be made under. */
     public static Pass behind(Ticket ticket) {
-        return new Pass(
-                ticket.holder(),
-                ticket.epoch(),
-                
-                (int) ticket.mint(),
-                ticket.expiresUs());
+        return new Pass(ticket.holder(), ticket.epoch(), (int) ticket.mint(), ticket.expiresUs());
     }
 
     /** An unsigned ticket. Its term and number only tell the home's leases apart in a record. */

@@ -18,10 +18,10 @@ public interface Source {
          */
         void end(int provenBytes, long proof);
 
-/** An origin sends the higher first, and otherwise the older. It never changes. */
-default int level() {
-return 0;
-}
+        /** An origin sends the higher first, and otherwise the older. It never changes. */
+        default int level() {
+            return 0;
+        }
     }
 
     /**
