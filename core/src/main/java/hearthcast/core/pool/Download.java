@@ -2,11 +2,9 @@ package hearthcast.core.pool;
 
 import hearthcast.core.Backoff;
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Ticket;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.transfer.Assembly;
 import hearthcast.core.transfer.Chunks;
 import hearthcast.core.transfer.Segment;
@@ -99,7 +97,7 @@ public abstract class Download {
     }
 
     /** A box has delivered a range, or was full. */
-    protected void onTried(Rank rank, boolean busy) {}
+    protected void onTried(boolean busy) {}
 
     public final long dueUs() {
         return dueUs;
@@ -193,8 +191,10 @@ public abstract class Download {
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
             // A second place in the origin's queue is no better than the first.
-int unasked = free & ~chunksAtOrigin();
-if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
+            int unasked = free & ~chunksAtOrigin();
+            if (unasked != 0
+                    && mayTryOrigin(nowUs)
+                    && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
                     && dialOrigin(unasked, nowUs)) {
                 if (box != null && pressed) {
                     originRestsUntilUs = nowUs + 1;
@@ -202,7 +202,9 @@ if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - un
                     free &= ~Chunks.head(unasked, Chunks.COUNT);
                 }
             } else if (box != null) {
-                int most = home.jam.delays(nowUs) && rung == 0 ? Chunks.COUNT : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
+                int most = home.jam.delays(nowUs) && rung == 0
+                        ? Chunks.COUNT
+                        : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
                 int taken = dialBox(box, free, most, nowUs);
                 free &= ~taken;
                 Link rival = pressed ? choose(taken, nowUs) : null;
@@ -243,20 +245,20 @@ if (unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - un
     }
 
     /** Those that an origin has been asked for. */
-public final int chunksAtOrigin() {
-int chunks = 0;
-for (Range range : ranges) {
-chunks |= range.link == null ? range.chunks() : 0;
-}
-return chunks;
-}
+    public final int chunksAtOrigin() {
+        int chunks = 0;
+        for (Range range : ranges) {
+            chunks |= range.link == null ? range.chunks() : 0;
+        }
+        return chunks;
+    }
 
-/** Reads its transfers. */
+    /** Reads its transfers. */
     final void sample(long nowUs) {
         for (Range range : ranges) {
-range.sample(nowUs);
-keep(range);
-}
+            range.sample(nowUs);
+            keep(range);
+        }
     }
 
     /** Drops silent sources, and takes from each what a later one has begun to send. */
@@ -264,8 +266,8 @@ keep(range);
         int later = verified;
         for (int at = ranges.size() - 1; at >= 0; at--) {
             Range range = ranges.get(at);
-range.credit(nowUs);
-int next = range.reached();
+            range.credit(nowUs);
+            int next = range.reached();
             int end = range.end();
             // The chunk in hand is given up only once it is in.
             while (end > next && ((end - 1 > next ? later : verified) >>> (end - 1) & 1) != 0) {
@@ -299,7 +301,7 @@ int next = range.reached();
             onOriginEnd(range, how, now);
         } else if (how == Transfer.End.COMPLETE) {
             box.busy = 0;
-            onTried(range.rank, false);
+            onTried(false);
         } else if (how == Transfer.End.CORRUPT) {
             home.count(HomeCounter.SOURCES_CORRUPT);
             box.onCorrupt(now + restUs(now));
@@ -308,10 +310,10 @@ int next = range.reached();
             boolean turnedAway = how == Transfer.End.TURNED_AWAY;
             home.count(turnedAway ? HomeCounter.SOURCES_TURNED_AWAY : HomeCounter.SOURCES_BROKEN);
             misses++;
-            // What can wait comes back ever less often to a box that stays full.
-int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, BACKOFF);
-box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
-            onTried(rank(now), true);
+            // What can wait comes back less often to a box that stays full.
+            int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, 1);
+            box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
+            onTried(true);
         }
     }
 
@@ -322,13 +324,14 @@ box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
             return;
         }
         if (rung == 0) {
-home.origins.onLowestFailed();
-}
-boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
+            home.origins.onLowestFailed();
+        }
+        boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
         if (how == Transfer.End.MISSING) {
             // A live segment may be a moment late, or the stream may have ended.
-            originRestsUntilUs = nowUs + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
-originMisses++;
+            originRestsUntilUs = nowUs
+                    + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
+            originMisses++;
             // Another origin may have it, and a pass for that one has to be asked for.
             if (!pool.reel.isLive() && home.origins.hasChoice()) {
                 missedAt = Objects.requireNonNull(range.access).place();
@@ -413,7 +416,7 @@ originMisses++;
 
     private int dialBox(Link box, int free, int most, long nowUs) {
         int chunks = Chunks.head(free & box.offers(rung, sequence), most);
-        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), home.isLiar() ? 0 : leftUs(nowUs), isLate() || home.isLiar());
+        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs), isLate());
         dials++;
         ranges.add(new Range(home, this, box, null, ticket, chunks));
         return chunks;
@@ -439,7 +442,7 @@ originMisses++;
             return false;
         }
         int chunks = Chunks.head(free, Chunks.COUNT);
-        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), home.isLiar() ? 0 : leftUs(nowUs));
+        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs));
         dials++;
         ranges.add(new Range(home, this, null, access, ticket, chunks));
         return true;
@@ -471,21 +474,6 @@ originMisses++;
 
     /** How long a source that failed is left alone: a tenth of the time that remains. */
     private long restUs(long nowUs) {
-        return Backoff.spread(Math.clamp((dueUs - nowUs) / REST_DIV, REST_LEAST, 2_000_000), home.random());
-    }
-
-    private static final int BACKOFF = (int) K.d("backoff", 1);
-private static final long REST_DIV = (long) K.d("restDiv", 10);
-    private static final long REST_LEAST = (long) K.d("restLeast", 100_000);
-
-    @Override
-    public String toString() {
-        return SegmentKey.format(segment) + " got " + Integer.bitCount(verified) + " holders " + holders() + " conn "
-                + pool.connected() + " dials " + dials + " misses " + misses + " originRef " + originRefusals
-                + " central " + (int) (centralBytes / chunkBytes) + " ranges "
-                + ranges.stream()
-                        .map(r -> (r.link == null ? "o" : r.link.far ? "f" : "b") + r.reached() + "-" + r.end() + "@"
-                                + (int) (r.rate() / 125))
-                        .toList();
+        return Backoff.spread(Math.clamp((dueUs - nowUs) / 10, 100_000, 2_000_000), home.random());
     }
 }

@@ -1,8 +1,6 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.K;
 import hearthcast.core.auth.Rank;
-import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Download;
 import hearthcast.core.pool.Line;
 import hearthcast.core.pool.Pool;
@@ -15,17 +13,18 @@ final class Fetch extends Download {
     static final long URGENT_US = 4_500_000;
 
     /** A range is planned to take this share of the time left, and well under a lease. */
-    private static final double SPAN_SHARE = K.d("span", 0.35);
+    private static final double SPAN_SHARE = 0.35;
 
     private static final double LONGEST_RANGE_S = 2.5;
 
     /** A first segment is planned to take this long, since a person is waiting. */
-    private static final double HURRIED_S = K.d("hurried", 0.4);
+    private static final double HURRIED_S = 0.4;
 
     /** Two sources race once a box has failed it and fewer round trips than this are to spare. */
-    private static final double RACE_ROUND_TRIPS = K.d("race", 10);
+    private static final double RACE_ROUND_TRIPS = 10;
 
-    private static final double POLITE = K.d("polite", 3);
+    /** A lowest rung with time in hand claims its rank only after so many boxes were full. */
+    private static final int POLITE = 3;
 
     /** Whether the player gets this or nothing. */
     boolean must;
@@ -35,8 +34,8 @@ final class Fetch extends Download {
 
     boolean hurried;
 
-/** Whether it has had time to spare throughout, so that it put up with slow boxes. */
-boolean leisurely = true;
+    /** Whether it has had time to spare throughout, so that it put up with slow boxes. */
+    boolean leisurely = true;
 
     /** Whether a player is waiting for it. */
     boolean requested;
@@ -49,10 +48,9 @@ boolean leisurely = true;
 
     long plannedUs;
 
-    /** How often a box was full, how often of equally urgent work, and how often none was free. */
+    /** How often a box was full, and how often none was free. */
     int busy;
 
-    int crowded;
     int stuck;
 
     private final Steering steering;
@@ -78,8 +76,8 @@ boolean leisurely = true;
 
     /** Whether the line could still carry the rest in this time, and has so far had most of what it can carry. */
     boolean keepsUpWithLine(long leftUs) {
-double lineUs = 1e6 * home.line.seconds(missingBytes());
-return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
+        double lineUs = 1e6 * home.line.seconds(missingBytes());
+        return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     }
 
     /** How long the rest would take at the pace so far. */
@@ -92,8 +90,7 @@ return must || (lineUs < leftUs && paceUs() < 1.5 * lineUs);
     @Override
     protected Rank rank(long nowUs) {
         long leftUs = dueUs - nowUs;
-        if (home.isLiar()) { return Rank.RESCUE; }
-boolean lowered = rung == 0 && pool.reel.top() > 0;
+        boolean lowered = rung == 0 && pool.reel.top() > 0;
         // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
         if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
             return Rank.SOON;
@@ -120,19 +117,18 @@ boolean lowered = rung == 0 && pool.reel.top() > 0;
     protected double horizonS(long nowUs) {
         double leftS = (double) (dueUs - nowUs) / 1e6;
         double ownS = Math.min(leftS * (home.isBlind() && rung > 0 ? 0.5 : 0.6), 1.6 * LONGEST_RANGE_S);
-        ownS = hurried ? Math.min(ownS, HURRY_HORIZON * HURRIED_S) : ownS;
+        ownS = hurried ? Math.min(ownS, 1.5 * HURRIED_S) : ownS;
         double lineS = 1.1 * home.line.seconds(missingBytes()) + (double) home.roundTripUs() / 1e6;
         return Math.max(ownS, Math.min((home.line.isKnown() ? 0.95 : 0.6) * leftS, lineS));
     }
-
-    private static final double FULL = K.d("full", 0.95);
-private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
 
     @Override
     protected boolean mayAddSource(long nowUs) {
         double line = home.line.bytesPerS();
         boolean lineWillDo = missingBytes() < 0.75e-6 * line * (double) (dueUs - nowUs);
-        double enough = probing ? probeBytesPerS() : line * (home.line.isKnown() && FULL > 0 ? FULL : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
+        double enough = probing
+                ? probeBytesPerS()
+                : line * (home.line.isKnown() ? 0.95 : !isUrgent(nowUs) ? 0.9 : lineWillDo ? 1.1 : 2);
         return line == 0 || turns.expectedBytesPerS() < enough;
     }
 
@@ -140,16 +136,16 @@ private static final double HURRY_HORIZON = K.d("hurryHorizon", 1.5);
     protected boolean isPressed(long nowUs) {
         double spareUs = (double) (dueUs - nowUs) - 1e6 * home.line.seconds(missingBytes());
         // Two sources share the line, so it must have room for both.
-        return must && misses() > 0 && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown() || !ROOM) && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
+        return must
+                && misses() > 0
+                && (spareUs > 1e6 * home.line.seconds(missingBytes()) || !home.line.isKnown())
+                && spareUs < RACE_ROUND_TRIPS * (double) home.roundTripUs() + 200_000;
     }
 
     @Override
     protected boolean isLate() {
-        return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs() && LATE;
+        return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs();
     }
-
-    private static final boolean ROOM = K.on("room");
-private static final boolean LATE = K.on("late");
 
     @Override
     protected boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs) {
@@ -157,8 +153,7 @@ private static final boolean LATE = K.on("late");
         boolean live = pool.reel.isLive();
         double needsUs = 1e6 * missingBytes() / Math.max(home.line.bytesPerS(), pool.reel.bytesPerS(rung));
         boolean late = leftUs < needsUs + 6 * home.roundTripUs() + 1_200_000;
-        if ((!must && chunksAtOrigin() != 0)
-                || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
+        if ((!must && chunksAtOrigin() != 0) || (live && !requested && pool.edge.publishedUs(sequence) > nowUs)) {
             return false;
         } else if (boxAtHand) {
             return must && late && waitedUs > Math.max(2 * home.roundTripUs(), leftUs / 4);
@@ -182,9 +177,8 @@ private static final boolean LATE = K.on("late");
     }
 
     @Override
-    protected void onTried(Rank rank, boolean wasBusy) {
+    protected void onTried(boolean wasBusy) {
         busy += wasBusy ? 1 : 0;
-        crowded += wasBusy && rank.isAbove(Rank.COPY) ? 1 : 0;
         if (must || !wasBusy) {
             steering.onTried(wasBusy);
         }

@@ -1,6 +1,5 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
@@ -16,13 +15,13 @@ import java.util.Objects;
  * become of shards and sources.
  */
 final class Stream {
-    private static final long MOST_AHEAD_BYTES = (long) K.d("aheadBytes", 24 << 20);
+    private static final long MOST_AHEAD_BYTES = 24 << 20;
 
     /** Relays keep a channel's newest few segments only. */
     private static final int LIVE_AHEAD = 3;
 
     /** A run's pool is arranged this long before it is needed, which carries it through a scheduler's restart. */
-    private static final long LEAD_US = (long) K.d("lead", 24_000_000);
+    private static final long LEAD_US = 24_000_000;
 
     private static final long KEEP_US = 30_000_000;
 
@@ -34,13 +33,16 @@ final class Stream {
 
     private static final int CHANGING_AHEAD = 2;
 
+    /** A crowd's fetches of a new live segment are spread over at most so many of its lengths. */
+    private static final double STAGGER_PERIODS = 1.3;
+
     private final Pools home;
     private final Steering steering;
     private final Turns turns;
     private final List<Want> wants = new ArrayList<>(2);
     private final List<Pool> pools = new ArrayList<>(2);
     private final double turn;
-private Reel reel;
+    private Reel reel;
     private int aheadUs;
     private int position = -1;
     private long positionUs;
@@ -56,7 +58,6 @@ private Reel reel;
     private boolean steered;
     private int promisedSequence = -1;
     private int promisedRung;
-private String[] whys = {"", ""};
     private int ownRung;
     private int deviations;
 
@@ -66,8 +67,8 @@ private String[] whys = {"", ""};
         this.turns = turns;
         this.reel = reel;
         turn = home.random().nextDouble(0.25, 1);
-top = reel.top();
-positionUs = home.nowUs();
+        top = reel.top();
+        positionUs = home.nowUs();
     }
 
     boolean carries(Reel other) {
@@ -151,7 +152,6 @@ positionUs = home.nowUs();
         double queuedBytes = 0;
         for (Want open : wants) {
             if (open.sequence < sequence && open.best != null && !open.best.isDone()) {
-                steering.onOpen(open.best);
                 queuedBytes += open.best.missingBytes();
             }
         }
@@ -186,7 +186,7 @@ positionUs = home.nowUs();
                 queuedBytes += best.missingBytes();
             }
         }
-        if (open == 0 && deviations == 0 && UPGRADE) {
+        if (open == 0 && deviations == 0) {
             upgrade(now);
         }
         // A player that has been silent for this long has paused or left.
@@ -198,8 +198,6 @@ positionUs = home.nowUs();
         home.alarm.wakeAt(waiting ? Times.NEVER : resting ? positionUs + KEEP_US : restUs);
         return waiting || now < positionUs + KEEP_US;
     }
-
-    private static final boolean UPGRADE = K.on("upgrade");
 
     /** The earliest end of a request. */
     long endUs() {
@@ -236,9 +234,7 @@ positionUs = home.nowUs();
     private int promise(int sequence, int rung) {
         promisedSequence = sequence;
         promisedRung = rung;
-whys = new String[] {whys[1], steering.why};
-steering.why = "";
-return rung;
+        return rung;
     }
 
     /** The rung that is read ahead while all is well. */
@@ -297,7 +293,7 @@ return rung;
 
     private boolean mayBegin(Want want, int open, long nowUs) {
         long leftUs = want.dueUs - nowUs;
-        long turnUs = reel.isLive() && STAGGER > 0 ? turnUs(want) : 0;
+        long turnUs = reel.isLive() ? turnUs(want) : 0;
         if (nowUs < turnUs) {
             home.alarm.wakeAt(turnUs);
             return false;
@@ -311,11 +307,11 @@ return rung;
     /** A crowd spreads its fetches of a new live segment over the time that it has, and leaves the first moments to relays. */
     private long turnUs(Want want) {
         long publishedUs = want.pool.edge.publishedUs(want.sequence);
-        long latestUs = Math.min(want.dueUs - allowedUs - reel.periodUs() * 13 / 10, publishedUs + (long) (STAGGER * reel.periodUs()));
+        long latestUs = Math.min(
+                want.dueUs - allowedUs - reel.periodUs() * 13 / 10,
+                publishedUs + (long) (STAGGER_PERIODS * reel.periodUs()));
         return publishedUs + (long) (turn * (double) Math.max(0, latestUs - publishedUs));
     }
-
-    private static final double STAGGER = K.d("stagger", 1.3);
 
     /** @param isLast whether the line has nothing else to do, so that a try costs nothing */
     private int choose(Want want, double queuedBytes, boolean isLast) {
@@ -326,8 +322,7 @@ return rung;
         long timeUs = want.dueUs - spareUs(want) - home.nowUs();
         double bytes = reel.bytes(rung) + queuedBytes;
         boolean worthATry = isLast && want.requester == null && home.line.seconds(bytes) < (double) timeUs / 1e6;
-        want.why = steering.fits(bytes, timeUs) || worthATry ? (rung < top ? "carried" : "") : steering.rate() < 0.9 * home.line.bytesPerS() ? "choseRate" : "choseLine";
-return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
+        return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
     }
 
     /** How long before it is due an upper rung has to be in. */
@@ -341,7 +336,7 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
         long timeUs = want.dueUs - now;
         Fetch best = want.best;
         if (best == null) {
-            return  steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
+            return steering.safest(reel, want.pool, aim(), want.sequence, queuedBytes, timeUs);
         }
         boolean keep = best.isDone()
                 || best.rung == 0
@@ -391,20 +386,8 @@ return steering.fits(bytes, timeUs) || worthATry ? rung : 0;
             return false;
         }
         Refusal reason = played != null ? null : missing ? Refusal.UNAVAILABLE : reason(best);
-        if (steered && !missing && reason != Refusal.NOT_PUBLISHED) {
-            steering.onEnd(best);
-        }
         if (!best.isDone() && !missing && reason != Refusal.NOT_PUBLISHED) {
             want.giveUp(best);
-        }
-        if (K.WHY && played != null && played.rung < top && home.isScored()) {
-K.count((reel.isLive() ? "L." : "") + (best.hurried ? "S." : "") + want.why + "/" + (pinned ? whys[promisedSequence == want.sequence ? 1 : 0] : ""));
-}
-if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung < top && home.hashCode() % (int) TRACE == 0))) {
-            System.out.println((played == null ? "REFUSED" : "LOW " + want.why + "/" + whys[0] + whys[1]) + " " + home.describe()
-                    + (best.hurried ? " START" : "") + (reel.isLive() ? " LIVE" : "")
-                    + (best.rung == 0 ? " low " : " HIGH ") + steering + " | " + best + " busy " + best.busy + " stuck "
-                    + best.stuck + " active " + best.activeUs / 1000 + (want.low == null ? "" : " | " + want.low));
         }
         drop(want);
         if (played != null) {
@@ -416,12 +399,11 @@ if (TRACE > 0 && home.isScored() && (played == null || (TRACE > 1 && played.rung
         return true;
     }
 
-    private static final double TRACE = K.d("trace", 0);
-
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;
         if (fetch.wasLeased()) {
-            return Refusal.TOO_SLOW;
+            boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
+            return capped ? Refusal.NO_CAPACITY : Refusal.TOO_SLOW;
         } else if (pool.isUnanswered()) {
             return Refusal.NO_SCHEDULER;
         } else if (pool.isOverLimit()) {
