@@ -84,9 +84,10 @@ def uploads(r):
     for row in r["measures"]:
         if row["measure"] == "uploads_over_slots" and row["amount"]:
             yield f"{row['amount']} uploads began without a free slot in second {row['second']}"
+    sought = {row["lease"] for row in r["leases"]}
     for lease, rows in group(r["spent"], "lease").items():
-        if len(rows) > 1:
-            yield f"lease {lease} was taken up {len(rows)} times"
+        if len(rows) > 1 or lease not in sought:
+            yield f"lease {lease} was taken up {len(rows)} times, and {'a' if lease in sought else 'no'} holder recorded it"
 
 
 def credit(r):
@@ -99,7 +100,8 @@ def credit(r):
             yield f"receipt {lease} contradicts itself or exceeds a segment"
         if "acked" in states:
             acked[box].append(size)
-            if [row["box"] for row in leases[lease]] != [box]:
+            parties = {(row["box"], row["holder"]) for row in leases[lease]}
+            if [leased for leased, _ in parties] != [box] or sum(row["until_us"] > row["from_us"] for row in leases[lease]) > 1:
                 yield f"receipt {lease} is not for one lease on its box"
         elif "rejected" not in states:
             doubtful[box].append(size)
@@ -258,6 +260,7 @@ RULES = {
     uploads: [
         lambda r: r["measures"].append({"measure": "uploads_over_slots", "second": "1", "amount": 1}),
         lambda r: r["spent"].append(r["spent"][0]),
+        lambda r: r["spent"][0].update(lease="stray"),
     ],
     paid_for_verified: [
         lambda r: r["receipts"][0].update(bytes=r["receipts"][0]["bytes"] - 1),

@@ -11,9 +11,6 @@ public interface Witness {
     /** The holder has bid for a lease. The box may take it up and spend it without the holder's ever hearing. */
     default void leaseSought(Ticket ticket, long expiresUs) {}
 
-    /** The box turned the bid away, so its number may be used again. */
-    default void leaseRefused(Ticket ticket) {}
-
     /** A lease reached its holder, who will not use it after {@code expiresUs} on its own clock. */
     default void leaseArrived(Ticket ticket, long expiresUs) {}
 

@@ -84,9 +84,6 @@ final class Range implements Transfer.Listener {
         if (link != null) {
             home.jam.onRangeEnd(stalled, home.nowUs());
         }
-        if (link != null && how == Transfer.End.TURNED_AWAY) {
-            home.link.witness().leaseRefused(ticket);
-        }
         download.onEnd(this, how);
         home.soon();
     }

@@ -46,8 +46,11 @@ final class SlotRule {
     }
 
     void lease(long lease, long box, long holder, long fromUs, long untilUs) {
-        leases++;
-        box(box, fromUs).leases.add(lease, holder, fromUs, untilUs);
+        // A bid that brought nothing holds no slot, and its number may be leased later.
+        if (fromUs != untilUs) {
+            leases++;
+            box(box, fromUs).leases.add(lease, holder, fromUs, untilUs);
+        }
     }
 
     void spent(long lease, long box, long atUs) {

@@ -17,15 +17,11 @@ public final class LeaseLog implements AutoCloseable {
         this.recorder = recorder;
     }
 
-    /** A bid that is never answered is recorded as a lease of no length, since its box may report it spent. */
+    /** A bid that brings nothing is a row of no length. Even one that is turned away may have been spent before. */
     public void sought(Ticket ticket, long atUs, long untilUs) {
         Held bid = new Held(ticket, atUs);
         bid.untilUs = untilUs;
         bids.putLast(key(ticket), bid);
-    }
-
-    public void refused(Ticket ticket) {
-        bids.remove(key(ticket));
     }
 
     /** A second copy of a lease at the same holder is the same lease. At another holder, it is a second grant. */

@@ -44,11 +44,6 @@ public abstract class HomeWitness implements Witness {
     }
 
     @Override
-    public void leaseRefused(Ticket ticket) {
-        leases.refused(ticket);
-    }
-
-    @Override
     public void leaseArrived(Ticket ticket, long expiresUs) {
         leases.arrived(ticket, nowUs(), trueUs(expiresUs));
         if (!ticket.isCentral() && isGone(World.home(ticket.box()))) {

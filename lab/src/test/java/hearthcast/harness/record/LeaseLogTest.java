@@ -20,7 +20,7 @@ class LeaseLogTest {
             log.sought(ticket(7, 0, 100), 5, 50);
             log.sought(ticket(8, 0, 100), 6, 50);
             log.sought(ticket(9, 0, 100), 7, 50);
-            log.refused(ticket(9, 0, 100));
+            log.sought(ticket(9, 0, 100), 8, 50);
             log.arrived(ticket(7, 0, 100), 10, 50);
             log.arrived(ticket(7, 0, 100), 12, 50);
             log.arrived(ticket(7, 0, 101), 13, 50);
@@ -36,7 +36,8 @@ class LeaseLogTest {
                         "7.3.0,7,100,10,30",
                         "7.3.0,7,101,13,50",
                         "7.3.1,7,100,20,60",
-                        "8.3.0,8,100,6,6");
+                        "8.3.0,8,100,6,6",
+                        "9.3.0,9,100,8,8");
     }
 
     private static Ticket ticket(long box, int number, long holder) {
