@@ -180,7 +180,7 @@ class CongestionTest {
         stage.lost = _ -> true;
         Ending.request(viewer);
         stage.runMs(4_000);
-        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(8, 24);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(3, 8);
     }
 
     private void roundTripMs(long ms) {

@@ -21,10 +21,11 @@ final class Guest {
     /** With the answer, the punches of a full list stay within three times the ask, as QUIC requires (RFC 9000, 8.1). */
     private static final int PUNCHES = 3;
 
-    /** A rank above {@link Rank#COPY} is believed for so many segments at once, and then at this share of the rung's rate. */
+    /** A rank above {@link Rank#SOON} is believed for so many segments at once, and then at the rung's rate. */
     private static final double URGENT_SEGMENTS = 2;
 
-    private static final double URGENT_RATE = 1;
+    /** A copy may have to catch up, so it gets so many times as much. Any home can claim to copy. */
+    private static final double COPY_TIMES = 3;
 
     final Grant grant;
     final Key key;
@@ -146,7 +147,7 @@ final class Guest {
 
     /** The rank that the box gives a plea for this share of a segment. */
     Rank believe(Rank claimed, int rung, long nowUs) {
-        if (urgent.paidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs()) && !isForCopy()) {
+        if (urgent.paidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs())) {
             return claimed.atMost(Rank.SOON);
         }
         return claimed.atMost(rung == 0 ? Rank.RESCUE : isForCopy() ? Rank.COPY : Rank.NEEDED);
@@ -155,8 +156,8 @@ final class Guest {
     /** An upload of this rank was for so much. */
     void charge(Rank rank, int rung, int bytes, long nowUs) {
         if (rank.isAbove(Rank.SOON)) {
-            urgent.paidUs =
-                    Math.max(urgent.paidUs, nowUs) + (long) (1e6 * bytes / (URGENT_RATE * reel.bytesPerS(rung)));
+            urgent.paidUs = Math.max(urgent.paidUs, nowUs)
+                    + (long) (1e6 * bytes / ((isForCopy() ? COPY_TIMES : 1) * reel.bytesPerS(rung)));
         }
     }
 

@@ -41,7 +41,8 @@ final class RunCopy extends Copy {
 
     /** Where copies keep their segments. */
     interface Store {
-        boolean isShelved(long segment);
+        /** Whether this rung of the whole run is on a shelf. */
+        boolean isShelved(Reel reel, int rung);
 
         /** Whether the box has no shelves, so that every copy is all there is. */
         boolean isBare();
@@ -146,19 +147,17 @@ final class RunCopy extends Copy {
     private boolean plan(long nowUs) {
         Pool pool = pool();
         pool.expect(from, neededUs, Times.NEVER);
-        pool.like(
-                held[0] == all() || store.isShelved(reel.segment(0, first)) || pool.holders(0, from, -1) > 0
-                        ? rungs
-                        : 1);
+        pool.like(held[0] == all() || store.isShelved(reel, 0) || pool.holders(0, from, -1) > 0 ? rungs : 1);
         int count = reel.end() - first;
         int offered = 0;
         int unoffered = 0;
         for (int rung = 0; rung <= reel.top(); rung++) {
+            boolean shelved = store.isShelved(reel, rung);
             int atHand = pool.offered(rung);
             for (int nth = 0; nth < count && (rungs >>> rung & 1) != 0; nth++) {
                 int sequence = first + (from - first + nth) % count;
                 Copying download = coming(rung, sequence);
-                if (download == null && (has(rung, sequence) || store.isShelved(reel.segment(rung, sequence)))) {
+                if (download == null && (shelved || has(rung, sequence))) {
                     continue;
                 }
                 long originUs = root ? 0 : storedUs + (rung == 0 ? LOW_PATIENCE_US : PATIENCE_US);

@@ -44,7 +44,7 @@ final class Stock implements RunCopy.Store {
         Held held = copy != null ? copy.held() : new Held(-1, reel.first(), new int[reel.top() + 1]);
         boolean any = copy != null;
         for (int rung = 0; rung <= reel.top() && rung < held.segments().length && !reel.isLive(); rung++) {
-            if ((shelves.cells(Shelf.of(reel.key())) & reel.cell(rung)) != 0) {
+            if (isShelved(reel, rung)) {
                 held.segments()[rung] = -1;
                 any = true;
             }
@@ -58,11 +58,11 @@ final class Stock implements RunCopy.Store {
         int rung = copy == null ? -1 : copy.reel.rung(segment);
         return copy != null && copy.has(rung, SegmentKey.sequence(segment))
                 ? copy.reel.chunks(rung, copy.stripe)
-                : isShelved(segment) ? -1 : 0;
+                : shelves.holds(segment) ? -1 : 0;
     }
 
     boolean has(long segment) {
-        return isShelved(segment) || copies.has(segment) || filler.has(segment);
+        return shelves.holds(segment) || copies.has(segment) || filler.has(segment);
     }
 
     boolean yieldToShelves(long bytes) {
@@ -83,8 +83,8 @@ final class Stock implements RunCopy.Store {
     }
 
     @Override
-    public boolean isShelved(long segment) {
-        return shelves.holds(segment);
+    public boolean isShelved(Reel reel, int rung) {
+        return (shelves.cells(Shelf.of(reel.key())) & reel.cell(rung)) != 0;
     }
 
     @Override
@@ -99,7 +99,7 @@ final class Stock implements RunCopy.Store {
 
     @Override
     public void put(long segment, Segment content) {
-        if (!isShelved(segment)) {
+        if (!shelves.holds(segment)) {
             cache.put(segment, content);
         }
     }

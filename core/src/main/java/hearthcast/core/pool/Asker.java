@@ -72,7 +72,10 @@ public final class Asker {
         return ask;
     }
 
-    /** @param grants the most that the answer may have */
+    /**
+     * Sends an ask, with the reviews that are due at that shard.
+     *
+     * @param grants the most that the answer may have */
     public void send(long shard, AskEncoder ask, long segment, int grants, List<Long> avoid, Listener listener) {
         long now = link.nowUs();
         while (!open.isEmpty()
@@ -93,7 +96,10 @@ public final class Asker {
         link.counters().increment(isAbroad(shard) ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
     }
 
-    /** @param hurried whether a second ask is worth more than the load that it would add */
+    /**
+     * How long an answer is waited for.
+     *
+     * @param hurried whether a second ask is worth more than the load that it would add */
     public long overdueUs(long shard, boolean hurried) {
         RoundTrip roundTrip = isAbroad(shard) ? abroad : atHome;
         return hurried && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;

@@ -257,7 +257,9 @@ public final class Pool {
                     : count >= 3 * ENOUGH
                             || (count >= ENOUGH * (home.isBlind() ? 2 : 1)
                                     && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
-            lacking |= enough || (home.jam.delays(nowUs) && count >= Jam.BOXES - 1) ? 0 : part(part) & stripe;
+            // While shards or lines are overloaded, a few boxes must do.
+            boolean makesDo = count >= (home.jam.delays(nowUs) ? 1 : home.asker.isCongested() ? 2 : Integer.MAX_VALUE);
+            lacking |= enough || makesDo ? 0 : part(part) & stripe;
         }
         return lacking;
     }

@@ -162,11 +162,13 @@ public final class Pools {
         return asksPaidUs - (urgent ? URGENT_ASKS : 1) * ASK_EVERY_US;
     }
 
-    void onAsked(boolean charged) {
+    void onAsked() {
         link.witness().askSent(forCopy);
-        if (charged) {
-            asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
-        }
+        asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
+    }
+
+    void forgiveAsks() {
+        asksPaidUs = Math.min(asksPaidUs, nowUs());
     }
 
     void onFirstList(boolean enough) {

@@ -36,10 +36,12 @@ final class Search {
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
-    private static final long REPEAT_US = 30_000;
+
+    /** From the third ask in a row without an answer, each is waited for this much longer than the last. */
+    private static final long SLOWER_US = 300_000;
 
     /** A pool in dire need may ask so often before the home's allowance applies, or twice that until the first answer. */
-    private static final int FREE_ASKS = 4;
+    private static final int FREE_ASKS = 3;
 
     /** A pool that makes do with another region's lowest rung looks at home again this often. */
     private static final long HOMESICK_US = 15_000_000;
@@ -160,7 +162,7 @@ final class Search {
         // Shards that are behind are spared, unless the origin fails too.
         boolean dire = urgent && (!home.asker.isCongested() || home.origins.isFailing());
 
-        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : 1) * (isNew() ? 2 : 1) || isRepeat(urgent);
+        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
             againUs = nowUs
@@ -174,11 +176,6 @@ final class Search {
         }
         ask(lacking, urgent, nowUs);
         return overdueUs;
-    }
-
-    /** A viewer that has no box repeats a lost ask whatever its allowance. The pauses bound those. */
-    private boolean isRepeat(boolean urgent) {
-        return urgent && unanswered > 0 && !home.forCopy && pool.connected() == 0;
     }
 
     void abandon() {
@@ -234,12 +231,13 @@ final class Search {
                 Sizes.MAX_GRANTS,
                 live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
         home.asker.send(shards.get(place), ask, segment, grants, avoid, this::onAnswer);
-        home.onAsked(!isRepeat(urgent));
+        home.onAsked();
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
         overdueUs = nowUs
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy)
                 + 2 * home.alarm.lateUs(nowUs);
+        overdueUs += Math.clamp(unanswered - 1, 0, 8) * SLOWER_US;
         overdueUs += home.jam.delays(nowUs) ? Jam.PATIENCE_US : 0;
         asks++;
         unanswered++;
@@ -304,7 +302,11 @@ final class Search {
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
         named |= granted > 0;
-        rounds = unanswered > near ? 0 : rounds;
+        if (unanswered > near && !flags.congested()) {
+            // The shards were away, and are not behind.
+            rounds = 0;
+            home.forgiveAsks();
+        }
         unanswered = 0;
         answeredUs = now;
         grantedUs = now;
@@ -375,8 +377,6 @@ final class Search {
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));
-            // Silence says less than an answer without boxes does, so its pauses grow more slowly.
-            pauseUs = isRepeat(desperate) ? Math.min(pauseUs, REPEAT_US * rounds * shards.size()) : pauseUs;
             againUs = fromUs + Backoff.spread(pauseUs, home.random());
         }
     }

@@ -24,11 +24,10 @@ final class Placer {
     /** A box that fills a shelf goes through its runs far faster than they play. */
     private static final int COPY_TIMES = 8;
 
-    /** Lists shrink to these shares at most, halving and growing back in these times. */
+    /** Lists shrink to this share at most, halving and growing back in these times. */
     private static final double LEAST_EASE = 0.2;
 
-    private static final double LEAST_URGENT_EASE = 0.4;
-    private static final double HALVING_US = 400_000;
+    private static final double HALVING_US = 100_000;
     private static final double RECOVERY_US = 1_500_000;
 
     /** Another region's viewer is taken to fetch this share of its rung from here. */
@@ -147,7 +146,7 @@ final class Placer {
         if (isOwnViewer && ask.lineBytesPerS > 0) {
             roster.onLine(ask.lineBytesPerS);
         }
-        int count = (int) Math.ceil(ask.count * (ask.urgent ? Math.max(LEAST_URGENT_EASE, ease) : ease));
+        int count = (int) Math.ceil(ask.count * ease);
         boolean more = reel.isLive()
                 ? channels.name(ask, reel, count, link == null, list)
                 : runs.name(ask, reel, Math.min(count, ask.room), isOwnViewer && ease > 1.5 * LEAST_EASE, list);

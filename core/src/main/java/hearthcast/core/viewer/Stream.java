@@ -297,6 +297,9 @@ final class Stream {
         if (nowUs < turnUs) {
             home.alarm.wakeAt(turnUs);
             return false;
+        } else if (home.jam.isOn(nowUs) && want.sequence - position > CHANGING_AHEAD) {
+            // Reading further would add to the queue, and fill the buffer with the lowest rung.
+            return false;
         } else if (deviations > 0) {
             return open < MOST_OPEN && (deviations >= CHOSEN || want.sequence - position <= CHANGING_AHEAD);
         }
