@@ -106,7 +106,8 @@ final class Copies {
 
     void onLost(long segment) {
         Reel reel = Reel.of(link.directory().catalog(), segment);
-        if (reel != null && find(reel) instanceof Copy copy && has(segment)) {
+        Copy copy = reel == null ? null : find(reel);
+        if (reel != null && copy != null && has(segment)) {
             copy.onLost(reel.rung(segment), SegmentKey.sequence(segment));
             listener.onHeld(reel);
         }
@@ -170,8 +171,8 @@ final class Copies {
     }
 
     private void tidy(Copy copy, long nowUs) {
-        boolean published = link.directory().catalog().title(copy.reel.title().id()) instanceof Title title
-                && title.live() == copy.reel.isLive();
+        Title title = link.directory().catalog().title(copy.reel.title().id());
+        boolean published = title != null && title.live() == copy.reel.isLive();
         if (!published || (copy instanceof Relay relay && nowUs - copy.usedUs > relay.idleUs())) {
             drop(copy);
         } else if (copy instanceof Relay relay) {
