@@ -150,7 +150,10 @@ class OperationsTest {
         AtomicInteger runs = new AtomicInteger();
         eventually("it grants leases", () -> {
             long segment = SegmentKey.of(1, 0, runs.getAndIncrement() % SERIAL_RUNS * Shelf.RUN);
-            assertThat(viewer.fetch(segment, Duration.ofSeconds(4), false, false).get().content()).isEqualTo(Audience.content(segment));
+            assertThat(viewer.fetch(segment, Duration.ofSeconds(4), false, false)
+                            .get()
+                            .content())
+                    .isEqualTo(Audience.content(segment));
             Thread.sleep(1_000);
             return sum(List.of(added), "scheduler_leases") > 0;
         });
@@ -180,12 +183,13 @@ class OperationsTest {
         Signer signer = Signer.of(cluster.manifestSigningKey());
         try (OriginClient origins = OriginClient.open(cluster);
                 ControlClient control = new ControlClient(cluster)) {
-            List<Title> titles = List.of(title(0, "film", Audience.SEGMENTS, 1), title(1, "serial", SERIAL_RUNS * Shelf.RUN, 0));
+            List<Title> titles =
+                    List.of(title(0, "film", Audience.SEGMENTS, 1), title(1, "serial", SERIAL_RUNS * Shelf.RUN, 0));
             for (Title title : titles) {
                 origins.put(IntStream.range(0, title.tracks().getFirst().segments())
-                    .mapToLong(sequence -> SegmentKey.of(title.id(), 0, sequence))
-                    .mapToObj(segment -> signer.sign(segment, Audience.content(segment)))
-                    .toList());
+                        .mapToLong(sequence -> SegmentKey.of(title.id(), 0, sequence))
+                        .mapToObj(segment -> signer.sign(segment, Audience.content(segment)))
+                        .toList());
             }
             control.load(titles);
         }

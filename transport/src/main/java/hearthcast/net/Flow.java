@@ -6,17 +6,19 @@ import java.util.concurrent.atomic.AtomicLong;
 abstract class Flow {
     static final int REFUSAL = Integer.MAX_VALUE;
 
-private static final AtomicLong ARRIVALS = new AtomicLong();
+    private static final AtomicLong ARRIVALS = new AtomicLong();
 
     /** Rises with each request, on whichever loop. */
     final long arrival = ARRIVALS.getAndIncrement();
 
     final Turns turns;
 
-    /** What it has drawn from the cap and not yet seen leave. The pacer's lock guards this and the next. */
+    /** What it has drawn from the cap and not yet seen leave. The pacer's lock guards this and the next three. */
     long heldBytes;
 
+    long slowBytes;
     long wantedBytes;
+    double paidBeforeUs;
 
     Flow(Turns turns) {
         this.turns = turns;
@@ -25,8 +27,8 @@ private static final AtomicLong ARRIVALS = new AtomicLong();
     /** The higher is sent first. It never changes. */
     abstract int level();
 
-/** What it would cost to send all that is ready now. */
-abstract long readyBytes();
+    /** What it would cost to send all that is ready now. */
+    abstract long readyBytes();
 
     /** Sends the next bytes, at most {@link #readyBytes}. */
     abstract void send(int bytes);

@@ -8,7 +8,8 @@ import java.util.function.LongConsumer;
  *
  * <p>Bytes that are paid for and have not left, whether in a socket or on their way to it, leave all together when a
  * partition heals or a thread wakes. So their sum stays within the burst. A flow gets its next piece only when the last
- * has left, and pieces shrink as more flows hold one, so a reader that stops holds little.
+ * has left, and pieces shrink as more sockets hold one back, so a reader that stops holds little. They must not shrink
+ * with anything that a shortage of CPU raises, or lateness would feed itself.
  */
 public final class Pacer {
     /** The limiter saves up about 10 ms of its rate, so the pacer must come by well within that. */
@@ -21,7 +22,11 @@ public final class Pacer {
     private final LongConsumer meter;
     private final Triage waiting = new Triage();
     private long heldBytes;
-    private int holders;
+
+    /** The part of that which sockets have taken and not sent. */
+    private long slowBytes;
+
+    private int slowFlows;
     private boolean ticking;
     private long servedUs;
     private long paidBytes;
@@ -65,17 +70,20 @@ public final class Pacer {
         }
         int piece = waiting.wouldBeFirst(flow) ? pay(flow, nowUs) : 0;
         if (piece == 0) {
-            waiting.add(flow, nowUs - (long) paidUs);
+            flow.paidBeforeUs = paidUs;
+            waiting.add(flow, nowUs);
             planTick();
         }
         return piece;
     }
 
-    /** All but so many of the flow's bytes have left. */
-    synchronized void hold(Flow flow, long bytes) {
-        holders += Long.signum(bytes) - Long.signum(flow.heldBytes);
-        heldBytes += bytes - flow.heldBytes;
-        flow.heldBytes = bytes;
+    /** The flow's piece was written, and all but so many bytes have left. */
+    synchronized void hold(Flow flow, long unsent) {
+        slowFlows += Long.signum(unsent) - Long.signum(flow.slowBytes);
+        slowBytes += unsent - flow.slowBytes;
+        heldBytes += unsent - flow.heldBytes;
+        flow.slowBytes = unsent;
+        flow.heldBytes = unsent;
     }
 
     synchronized void remove(Flow flow) {
@@ -89,12 +97,13 @@ public final class Pacer {
     }
 
     private int pay(Flow flow, long nowUs) {
-        long room = limiter.burstBytes() - heldBytes;
-        int piece = (int) Math.min(flow.wantedBytes, Math.max(1, room / Math.max(LEAST_PIECES, 2L * holders)));
-        if (piece > room || !limiter.tryTake(piece, nowUs)) {
+        long share = (limiter.burstBytes() - slowBytes) / Math.max(LEAST_PIECES, 2L * slowFlows);
+        int piece = (int) Math.min(flow.wantedBytes, Math.max(1, share));
+        if (heldBytes + piece > limiter.burstBytes() || !limiter.tryTake(piece, nowUs)) {
             return 0;
         }
-        hold(flow, piece);
+        flow.heldBytes = piece;
+        heldBytes += piece;
         paidBytes += piece;
         paidUs += piece * 1e6 / (double) limiter.bytesPerS();
         meter.accept(piece);
@@ -125,6 +134,6 @@ public final class Pacer {
             waiting.remove(flow);
             flow.turns.onPaid(flow, piece);
         }
-        lateUs = waiting.lateUs(nowUs - (long) paidUs, 0);
+        lateUs = waiting.isEmpty() ? 0 : waiting.lateBeyondUs(nowUs, paidUs - waiting.oldest().paidBeforeUs);
     }
 }

@@ -28,7 +28,7 @@ final class Response extends Flow implements UploadBytes.Listener {
     private Source.@Nullable Upload upload;
     private @Nullable UploadBytes bytes;
     private int level;
-private long readyBytes;
+    private long readyBytes;
     private boolean offered;
     private boolean over;
 
@@ -55,7 +55,7 @@ private long readyBytes;
             onMissing();
         } else {
             level = upload.level();
-SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
+            SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), ask.end());
             bytes = new UploadBytes(reader, ask.end(), turns.loop, this);
             bytes.start();
         }
@@ -89,7 +89,7 @@ SegmentStore.Reader reader = store.reader(ask.ticket().segment(), ask.first(), a
 
     @Override
     int level() {
-return level;
+        return level;
     }
 
     @Override

@@ -22,6 +22,9 @@ final class Triage {
     /** In a burst or a worse overload the oldest is still young when the queue is too long, so its length counts too. */
     private static final int EXPECTED_WAIT_PER_LATE = 3;
 
+    /** Ticks that are each a little late add up, unknown to the core, and a viewer waits only a second. */
+    private static final long MOST_EXCUSED_US = 700_000;
+
     /** A shorter queue is soon served, and only waits because the thread or the disk has stood still. */
     private static final int LEAST_QUEUE = 32;
 
@@ -46,6 +49,13 @@ final class Triage {
                         new Backlog(sinceUs.size(), nowUs - sinceUs.firstEntry().getValue(), eachUs));
     }
 
+    /** For the cap's queue, in which so much of the oldest one's wait was the cap's own doing. A low level may wait long. */
+    long lateBeyondUs(long nowUs, double excusedUs) {
+        long firstWaitedUs = nowUs - sinceUs.getOrDefault(first(), nowUs);
+        long beyondUs = Math.max(lateUs(nowUs, 0) - (long) excusedUs, firstWaitedUs - MOST_EXCUSED_US);
+        return lateUs(new Backlog(sinceUs.size(), beyondUs, 0));
+    }
+
     void add(Flow flow, long nowUs) {
         if (sinceUs.putIfAbsent(flow, nowUs) == null) {
             inOrder.add(flow);
@@ -64,6 +74,10 @@ final class Triage {
 
     Flow first() {
         return inOrder.first();
+    }
+
+    Flow oldest() {
+        return sinceUs.firstEntry().getKey();
     }
 
     boolean wouldBeFirst(Flow flow) {

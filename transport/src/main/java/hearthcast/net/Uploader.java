@@ -168,7 +168,7 @@ final class Uploader {
 
             @Override
             int level() {
-return REFUSAL;
+                return REFUSAL;
             }
 
             @Override

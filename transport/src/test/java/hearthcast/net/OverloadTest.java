@@ -94,6 +94,21 @@ class OverloadTest {
     }
 
     @Test
+    void aQueueForTheCapThatOutlastsAViewersPatienceTurnsNewcomersAway() {
+        try (Rig rig = new Rig(true, 2, 1_000, 10_000, _ -> {})) {
+            rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
+            List<Rig.Fetch> fetches =
+                    Stream.generate(() -> rig.fetch(KEY, 0, 32)).limit(100).toList();
+            assertThat(fetches.stream().filter(fetch -> fetch.ended().isDone()).map(Rig.Fetch::end))
+                    .doesNotContain(End.TURNED_AWAY);
+            while (rig.ended.size() < 8) {
+                work(TRANSFER_NS);
+            }
+            assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
+        }
+    }
+
+    @Test
     void shardsThatHeedTheFigureKeepTheOriginBusyAndItsQueueShort() {
         Capacity capacity = new Capacity();
         long able = CAP / 10;

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -51,6 +53,21 @@ class PacerTest {
                             .mapToLong(Sent::bytes)
                             .sum())
                     .isLessThanOrEqualTo(CAP);
+        }
+    }
+
+    @Test
+    void aLongQueueAndALateClockDoNotCutTransfersIntoCrumbs() {
+        List<Long> pieces = new CopyOnWriteArrayList<>();
+        try (Rig rig = new Rig(true, 2, 1_000, CAP, pieces::add)) {
+            rig.segments.put(KEY, segment(KEY, 1_000));
+            List<Rig.Fetch> fetches = rig.loop.call(() ->
+                    Stream.generate(() -> rig.fetch(KEY, 0, 32)).limit(200).toList());
+            while (!fetches.stream().allMatch(fetch -> fetch.ended().isDone())) {
+                rig.loop.run(() -> LockSupport.parkNanos(15_000_000));
+            }
+            assertThat(fetches.stream().map(Rig.Fetch::end)).contains(End.COMPLETE);
+            assertThat(pieces).hasSizeLessThanOrEqualTo(2 * fetches.size());
         }
     }
 

@@ -23,8 +23,7 @@ import tools.jackson.databind.JsonNode;
 
 @Tag("real-time")
 class DrillTest {
-    private static final String SCENARIO = "scenarios/drill/two-crashes.toml";
-
+    private String scenario = "scenarios/drill/two-crashes.toml";
     private final StringWriter output = new StringWriter();
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -56,6 +55,19 @@ class DrillTest {
                 .noneMatch(process -> process.info().commandLine().orElse("").contains(folder.toString()));
     }
 
+    /** The simulator refuses nothing here. An origin that thrashes at its cap refuses more than half. */
+    @Test
+    @Timeout(600)
+    void theOriginCarriesViewersWhoseBoxesHaveLeft() throws IOException {
+        scenario = "scenarios/drill/small-collapse.toml";
+        assertThat(drill("--shrink", "64")).as("%s (in %s)", output, folder).isZero();
+
+        JsonNode report = Json.MAPPER.readTree(folder.resolve("out/report.json"));
+        assertThat(report.get("requests").asInt()).isEqualTo(1_600 * 20 / 4);
+        assertThat(report.get("central_played_share").asDouble()).isGreaterThan(0.9);
+        assertThat(report.get("refused_per_100k").asDouble()).as("%s", output).isLessThanOrEqualTo(1_000);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -85,7 +97,7 @@ class DrillTest {
 
     private int drill(String... options) {
         List<String> args = new ArrayList<>(
-                List.of("drill", SCENARIO, "--out", folder.resolve("out").toString()));
+                List.of("drill", scenario, "--out", folder.resolve("out").toString()));
         args.addAll(List.of(options));
         PrintWriter writer = new PrintWriter(output, true);
         return Main.commandLine().setOut(writer).setErr(writer).execute(args.toArray(String[]::new));

@@ -21,12 +21,12 @@ final class OriginPacer {
     private static final class Paced {
         final Upload upload;
         final int level;
-final long mostPerTick;
+        final long mostPerTick;
         long leftBytes;
 
         Paced(Upload upload) {
             this.upload = upload;
-level = upload.level();
+            level = upload.level();
             mostPerTick = (long) Math.ceil(upload.contentPerUs(Double.POSITIVE_INFINITY) * TICK_US);
             leftBytes = (long) Math.ceil(SENT_PER_CONTENT_BYTE * (double) upload.bytesToGoal()) + 1;
         }
@@ -40,10 +40,10 @@ level = upload.level();
 
     void add(Upload upload) {
         int at = queue.size();
-while (at > 0 && queue.get(at - 1).level < upload.level()) {
-at--;
-}
-queue.add(at, new Paced(upload));
+        while (at > 0 && queue.get(at - 1).level < upload.level()) {
+            at--;
+        }
+        queue.add(at, new Paced(upload));
         if (!ticking) {
             ticking = true;
             lane.after(0, this::tick);

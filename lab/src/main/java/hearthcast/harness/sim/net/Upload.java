@@ -39,10 +39,10 @@ final class Upload extends Flow<Upload> {
     }
 
     int level() {
-return slot == null ? 0 : slot.level();
-}
+        return slot == null ? 0 : slot.level();
+    }
 
-boolean truncates() {
+    boolean truncates() {
         return truncates;
     }
 

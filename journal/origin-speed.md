@@ -1,0 +1,54 @@
+# An origin that is short of CPU
+
+## The problem
+
+`drill homes-collapse.toml --shrink 64` refused 14,755 requests in 100,000, where the simulator has 0.2. The origin's one thread was full,
+and it went on admitting by the cap. Four things were wrong.
+
+- **A backlog made every transfer dearer.** A piece was the burst divided by twice the number of transfers, waiting ones included. With 0.6 s of
+  the cap waiting, a transfer of any size took 120 writes, each with an `ioctl` after it. So a little lateness fed itself.
+- Nothing measured the machine. The backlog that the origin reported was arithmetic on the cap.
+- Each transfer was a new connection, and on a real origin also a file read, a signature check and a SHA-256.
+- There was one thread.
+
+## What was built
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Threads | A loop on each core, with the core and the limiter behind locks | One reader and a pool of senders, which has a single queue but wakes a second thread for each transfer. Not built. |
+| The cap among loops | One queue, paid in order. A paid piece counts as unsent until it has left the socket, so a stalled thread cannot cause a burst. | A share for each loop, which would serve the newest before the oldest on a small cap |
+| A piece's size | The free room over twice the flows that hold a piece | Over all flows, as above |
+| Turning away | By the age and length of the queues for a core, the disk and the cap, before the ticket is authenticated, with an empty frame | A sealed refusal. Keeping 80% at three times overload needs a refusal to cost under a tenth of a transfer. |
+| Telling shards | Lend 90% of what is being sent while 50 ms behind, then creep up | A new message. Shards already heed their shares. |
+| The proof | None: an origin earns no credit | Keeping it, at one more read for each transfer |
+| Checking files | Once, then kept in memory | Each time. A file that is not in memory costs about three times as much. |
+
+## Figures
+
+All runs shared a 32-core virtual machine with other work, at a load average of 15 to 95. Single figures move by a third.
+
+FIGURES
+
+## What failed, and wrong guesses
+
+- **The age of the oldest request was not enough.** A freshly started origin on one core, not yet compiled, finished nothing for ten seconds: it let
+  in 100 ms of a load thirty times its speed, and new connections waited where nothing counted them. Now a queue's length counts too, and so do
+  connections. Such an origin still finishes almost nothing until it is compiled, but it tells the shards. The JDK's ciphers are compiled sooner.
+- **Excusing all of a wait for the cap** hid ticks that were each a little late. They added up to a second, when viewers leave.
+- **The first overload runs kept 33% and 67%.** A fifth of the origin's core went on waking the generator's threads, which loopback charges to
+  the sender. In that mode the generator now reads every millisecond, unwoken. The comparison with nginx leaves the cost in, for both.
+- Larger packets: AES-GCM for 200 KB took 37 µs in packets of 16 KiB and 33 µs in 32 KiB. Encrypting without a copy saved 4 µs. Neither was kept.
+- Letting requests gather for 2 ms, and Shenandoah with huge pages, gained nothing that showed above the noise.
+- Larger buffers made nginx slower (1,750 against 2,960 a CPU-second under `wrk`), so the benchmark leaves them alone. This kernel has no TLS of its own.
+
+Twice nginx is out of reach here: half of the origin's CPU is the kernel's `send`, and half of that is allocating pages.
+
+**Not measured:** readers on slow lines. Loopback takes a whole segment in one write. A thousand homes that each hold a piece get about 5 KB at a time
+at 8 Gbps, since all unsent bytes must fit the burst, and each is polled every 2 ms.
+
+## A request's cost in a drill
+
+A fleet's profile is flat: the kernel 19%, the JVM itself 10 to 23%, the harness 9 to 19%, the cores 5 to 12%, the peer path 8 to 10%, ciphers and
+hashes 7 to 9%, Ed25519 5 to 6%, loops and sockets 4 to 5%. G1 with huge pages took 4.1 ms a request beside ZGC's 4.5, on the saturated machine.
+Nearly all of it is paid for each datagram, and by arithmetic a shrunken transfer has an acknowledgement for nearly every packet. Halving the cost
+takes fewer datagrams, which is the peer path's affair, and was not done.
