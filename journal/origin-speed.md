@@ -17,7 +17,7 @@ and it went on admitting by the cap. Four things were wrong.
 |---|---|---|
 | Threads | A loop on each core, with the core and the limiter behind locks | One reader and a pool of senders, which has a single queue but wakes a second thread for each transfer. Not built. |
 | The cap among loops | One queue, paid in order. A paid piece counts as unsent until it has left the socket, so a stalled thread cannot cause a burst. | A share for each loop, which would serve the newest before the oldest on a small cap |
-| A piece's size | The free room over twice the flows that hold a piece | Over all flows, as above |
+| A piece's size | The free room over twice the flows whose sockets hold bytes back | Over all flows, or all that are paid for; see below |
 | Turning away | By the age and length of the queues for a core, the disk and the cap, before the ticket is authenticated, with an empty frame | A sealed refusal. Keeping 80% at three times overload needs a refusal to cost under a tenth of a transfer. |
 | Telling shards | Lend 90% of what is being sent while 50 ms behind, then creep up | A new message. Shards already heed their shares. |
 | The proof | None: an origin earns no credit | Keeping it, at one more read for each transfer |
@@ -25,15 +25,24 @@ and it went on admitting by the cap. Four things were wrong.
 
 ## Figures
 
-All runs shared a 32-core virtual machine with other work, at a load average of 15 to 95. Single figures move by a third.
+All runs shared a 32-core virtual machine with other work, at a load average of 15 to 125. Single figures move by a third.
 
-FIGURES
+| Run | Result |
+|---|---|
+| homes-collapse, with only the product changed, on the core that booked runs | 1.33 refused per 100,000, from 14,755; the origin took 0.2 of a core |
+| The same twice more, on a machine so full that fleets refused thousands before the collapse | 10,378 and 18,326. In the second the origin shed nothing, and sent its whole cap while viewers were refused. |
+| `small-collapse.toml` on two cores, on that core | 63,738 before; 0 and 0 after, as in the simulator |
+| The same with pools, where the simulator also has 0 | 5,013 on a saturated machine: viewers that began during a stall were refused for 24 s. Under 1,000 on eight cores. |
+| Transfers per CPU-second, origin and nginx | 4,611 and 2,721; 4,860 and 3,443. Earlier builds had 1.1 to 1.6 times nginx. |
+| Share of the best rate at three times overload | 0.87, 1.17, 0.85, 0.57, 0.92, 0.72. The best rate is found in the same noise, hence 1.17. A seventh run got almost no CPU, and is left out. |
 
 ## What failed, and wrong guesses
 
 - **The age of the oldest request was not enough.** A freshly started origin on one core, not yet compiled, finished nothing for ten seconds: it let
   in 100 ms of a load thirty times its speed, and new connections waited where nothing counted them. Now a queue's length counts too, and so do
   connections. Such an origin still finishes almost nothing until it is compiled, but it tells the shards. The JDK's ciphers are compiled sooner.
+- **The first repair had the old fault.** Pieces shrank with the flows that were paid for and not yet written, so one late tick cut the whole queue into
+  crumbs. We blamed the busy machine through five runs that reached only 5,800 to 7,300 Mbps of 8,000.
 - **Excusing all of a wait for the cap** hid ticks that were each a little late. They added up to a second, when viewers leave.
 - **The first overload runs kept 33% and 67%.** A fifth of the origin's core went on waking the generator's threads, which loopback charges to
   the sender. In that mode the generator now reads every millisecond, unwoken. The comparison with nginx leaves the cost in, for both.
