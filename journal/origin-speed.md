@@ -31,7 +31,8 @@ All runs shared a 32-core virtual machine with other work, at a load average of 
 |---|---|
 | homes-collapse, with only the product changed, on the core that booked runs | 1.33 refused per 100,000, from 14,755; the origin took 0.2 of a core |
 | The same twice more, on a machine so full that fleets refused thousands before the collapse | 10,378 and 18,326. In the second the origin shed nothing, and sent its whole cap while viewers were refused. |
-| `small-collapse.toml` on two cores, on that core | 63,738 before; 0 and 0 after, as in the simulator |
+| The same with pools, on as full a machine | 2,524, nearly all before the boxes left |
+| `small-collapse.toml` on two cores, with booked runs | 63,738 before; 0 and 0 after, as in the simulator |
 | The same with pools, where the simulator also has 0 | 5,013 on a saturated machine: viewers that began during a stall were refused for 24 s. Under 1,000 on eight cores. |
 | Transfers per CPU-second, origin and nginx | 4,611 and 2,721; 4,860 and 3,443. Earlier builds had 1.1 to 1.6 times nginx. |
 | Share of the best rate at three times overload | 0.87, 1.17, 0.85, 0.57, 0.92, 0.72. The best rate is found in the same noise, hence 1.17. A seventh run got almost no CPU, and is left out. |

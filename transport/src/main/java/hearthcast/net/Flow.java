@@ -13,11 +13,12 @@ abstract class Flow {
 
     final Turns turns;
 
-    /** What it has drawn from the cap and not yet seen leave. The pacer's lock guards this and the next three. */
+    /** What it has drawn from the cap and not yet seen leave. The pacer's lock guards this and the next four. */
     long heldBytes;
 
     long slowBytes;
     long wantedBytes;
+    boolean begun;
     double paidBeforeUs;
 
     Flow(Turns turns) {

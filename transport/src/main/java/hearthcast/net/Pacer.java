@@ -102,6 +102,7 @@ public final class Pacer {
         if (heldBytes + piece > limiter.burstBytes() || !limiter.tryTake(piece, nowUs)) {
             return 0;
         }
+        flow.begun = true;
         flow.heldBytes = piece;
         heldBytes += piece;
         paidBytes += piece;

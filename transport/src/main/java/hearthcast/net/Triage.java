@@ -51,7 +51,12 @@ final class Triage {
 
     /** For the cap's queue, in which so much of the oldest one's wait was the cap's own doing. A low level may wait long. */
     long lateBeyondUs(long nowUs, double excusedUs) {
-        long firstWaitedUs = nowUs - sinceUs.getOrDefault(first(), nowUs);
+        // One that has begun joins again for each piece, so its wait says nothing.
+        long firstWaitedUs = inOrder.stream()
+                .filter(flow -> !flow.begun)
+                .findFirst()
+                .map(flow -> nowUs - sinceUs.getOrDefault(flow, nowUs))
+                .orElse(0L);
         long beyondUs = Math.max(lateUs(nowUs, 0) - (long) excusedUs, firstWaitedUs - MOST_EXCUSED_US);
         return lateUs(new Backlog(sinceUs.size(), beyondUs, 0));
     }
