@@ -75,7 +75,10 @@ public abstract class Download {
     /** Chunks that a source will not have sent in this time go to another. */
     protected abstract double horizonS(long nowUs);
 
-    /** @param waitedUs how long some chunks have had no source that sends */
+    /**
+     * Whether to ask an origin now.
+     *
+     * @param waitedUs how long some chunks have had no source that sends */
     protected abstract boolean turnsToOrigin(boolean boxAtHand, long waitedUs, long nowUs);
 
     /** No box is free, and no origin is asked. */

@@ -28,8 +28,13 @@ public final class Jam {
 
     private static final long QUEUE_US = 210_000;
 
-    /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */
-    private static final long HOLD_US = 16_000_000;
+    /**
+     * It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. A
+     * first jam may be one hiccup; each that soon follows another is held twice as long.
+     */
+    private static final long LEAST_HOLD_US = 4_000_000;
+
+    private static final long MOST_HOLD_US = 16_000_000;
 
     /** The queue has drained once so many ranges in a row have not stalled. */
     private static final int PROMPT_RANGES = 2;
@@ -40,6 +45,7 @@ public final class Jam {
     private int slowTrips;
     private long latestUs;
     private long leastUs = Times.NEVER;
+    private long holdUs;
     private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random) {
@@ -68,10 +74,10 @@ public final class Jam {
     }
 
     /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
-    void onRoundTrip(long tookUs, long nowUs) {
+    void onRoundTrip(long tookUs, long ownDelayUs, long nowUs) {
         latestUs = tookUs;
         leastUs = Math.min(leastUs, tookUs);
-        slowTrips = tookUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
+        slowTrips = tookUs - ownDelayUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
         if (slowTrips >= SLOW_TRIPS) {
             hold(nowUs);
         }
@@ -89,6 +95,9 @@ public final class Jam {
 
     private void hold(long nowUs) {
         promptRanges = 0;
-        untilUs = Math.max(untilUs, nowUs + Backoff.spread(HOLD_US, random));
+        if (!isOn(nowUs)) {
+            holdUs = nowUs - untilUs < 2 * MOST_HOLD_US ? Math.min(2 * holdUs, MOST_HOLD_US) : LEAST_HOLD_US;
+        }
+        untilUs = Math.max(untilUs, nowUs + Backoff.spread(holdUs, random));
     }
 }

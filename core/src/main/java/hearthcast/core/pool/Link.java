@@ -297,7 +297,7 @@ final class Link {
             greetings = 0;
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
-                home.jam.onRoundTrip(now - echoedUs, now);
+                home.jam.onRoundTrip(now - echoedUs, 2 * home.alarm.lateUs(now), now);
                 stalled &= !home.jam.excuses(now);
             }
         }

@@ -160,7 +160,7 @@ final class Search {
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
         // Shards that are behind are spared, unless the origin fails too.
-        boolean dire = urgent && (!home.asker.isCongested() || home.origins.isFailing());
+        boolean dire = urgent && !home.jam.isOn(nowUs) && (!home.asker.isCongested() || home.origins.isFailing());
 
         boolean free = asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
@@ -302,7 +302,7 @@ final class Search {
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
         named |= granted > 0;
-        if (unanswered > near && !flags.congested()) {
+        if (unanswered > near && !flags.congested() && !home.jam.isOn(now)) {
             // The shards were away, and are not behind.
             rounds = 0;
             home.forgiveAsks();
