@@ -51,6 +51,13 @@ class AdviceTest {
         assertThat(fetchedBytes()).isLessThan(3 * playedBytes);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 7})
+    void aPlayerThatWasSlowToClimbIsNotSentBackByWhatWasReadAheadForIt(int lateBy) {
+        List<Integer> tracks = play(20, (sequence, advised) -> sequence >= 10 && sequence < 10 + lateBy ? 1 : advised);
+        assertThat(tracks.subList(10 + lateBy, SEGMENTS)).containsOnly(0);
+    }
+
     @Test
     void aPlayerThatHasChosenIsReadAheadForAndRidesOutAGap() {
         stage.after(60_000_000, () -> stage.transport.script = _ -> {});

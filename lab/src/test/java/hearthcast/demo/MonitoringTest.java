@@ -181,7 +181,8 @@ class MonitoringTest {
     @Order(6)
     void theDemoStartsWithATinyCapAndNoSample() throws Exception {
         demo.succeed("purge", "--title", "sample");
-        demo.succeed("set", "--cap-mbps", "0.001");
+        // The origin is still dead.
+        assertThat(demo.run("set", "--cap-mbps", "0.001").err()).contains("the cap is stored");
         demo.stop();
         demo.startAgain();
 

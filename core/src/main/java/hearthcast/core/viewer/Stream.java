@@ -60,6 +60,9 @@ private String[] whys = {"", ""};
     private int ownRung;
     private int deviations;
 
+    /** Up to this segment, a low rung in hand may be the player's old choice, and no sign of a shortage. */
+    private int followedUntil = -1;
+
     Stream(Pools home, Steering steering, Turns turns, Reel reel) {
         this.home = home;
         this.steering = steering;
@@ -160,6 +163,13 @@ positionUs = home.nowUs();
             long timeUs = allowedUs + (want == null ? 0 : reel.periodUs());
             return promise(sequence, steering.safest(at, pool(sequence), aim(), sequence, 0, timeUs));
         }
+        if (sequence <= followedUntil && want.best != null && want.best.rung < aim()) {
+            // The player may yet stay low, so the better rung waits for its request.
+            int rung = steering.safest(at, want.pool, aim(), sequence, queuedBytes, allowedUs);
+            if (rung > want.best.rung) {
+                return promise(sequence, rung);
+            }
+        }
         home.soon();
         return promise(sequence, want.fix(safeRung(want, queuedBytes)).rung);
     }
@@ -258,6 +268,9 @@ return rung;
                     && want.best.rung != ownRung
                     && (nth <= CHANGING_AHEAD || deviations >= CHOSEN)) {
                 want.take(ownRung);
+            }
+            if (deviations > 0 && (nth <= CHANGING_AHEAD || deviations >= CHOSEN)) {
+                followedUntil = want.sequence;
             }
             if (deviations > 0 && nth == 1) {
                 want.fix(ownRung);
