@@ -266,6 +266,8 @@ return rung;
             if (deviations > 0
                     && want.best != null
                     && want.best.rung != ownRung
+                    // One dip is no reason to throw away a better rung that is not needed next.
+                    && !(nth > 1 && deviations == 1 && want.best.isDone() && want.best.rung > ownRung)
                     && (nth <= CHANGING_AHEAD || deviations >= CHOSEN)) {
                 want.take(ownRung);
             }
