@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Steering {
     /** A promise needs this many times the supply that it takes, or this share of the line where that is the limit. */
-    private static final double SAFETY = 2;
+    private static final double SAFETY = 2.5;
 
     private static final double LINE_SHARE = 0.7;
 
@@ -34,10 +34,10 @@ final class Steering {
 
     private static final double MIDDLE_SHARE = 0.6;
 
-    /** The shares of busy tries at which a blind player stops climbing and steps down, over about so many tries. */
-    private static final double STAY_PUT = 0.4;
+    /** The shares of busy tries at which a blind player stops climbing and drops to a fifth, over about so many tries. */
+    private static final double STAY_PUT = 0.3;
 
-    private static final double STEP_DOWN = 0.6;
+    private static final double STEP_DOWN = 0.45;
     private static final double TRIES = 12;
 
     /** A fetch that met a full box or none this often was hindered by a shortage, and not by one slow box. */
@@ -196,7 +196,7 @@ final class Steering {
     /** By what factor a blind player's next rung may exceed its last. After a high price it climbs a rung at a time. */
     private double mostClimb() {
         if (busyShare > STAY_PUT) {
-            return busyShare > STEP_DOWN ? 0.9 : 1.01;
+            return busyShare > STEP_DOWN ? 0.2 : 1.01;
         }
         return home.nowUs() - pricedUs < 2 * CALM_US ? 2.8 : Double.POSITIVE_INFINITY;
     }

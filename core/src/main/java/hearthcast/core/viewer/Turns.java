@@ -119,7 +119,7 @@ final class Turns {
                             : leftUs < Fetch.URGENT_US && !fetch.pool.isNew()
                                     ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
                                     : CALM_TICK_US);
-            reserved |= needsLine(fetch, supplied, now);
+            reserved |= needsLine(fetch, now);
         }
         if (tickUs != Times.NEVER) {
             home.alarm.wakeAt(Math.max(line.sampledUs() + tickUs, now + tickUs / 2));
@@ -127,7 +127,7 @@ final class Turns {
     }
 
     /** What must come soon has the line to itself, if it needs much of it. */
-    private boolean needsLine(Fetch fetch, boolean supplied, long nowUs) {
+    private boolean needsLine(Fetch fetch, long nowUs) {
         Line line = home.line;
         long leftUs = fetch.dueUs() - nowUs;
         boolean urgent = fetch.isUrgent(nowUs);
