@@ -22,6 +22,11 @@ final class RunCopy extends Copy {
     /** A segment that viewers need within this time is pressing. */
     private static final long PRESSING_US = 9_000_000;
 
+    /** A segment with fewer holders than this is rare, and its copy claims to be due so soon. */
+    private static final int FEW_HOLDERS = 4;
+
+    private static final long RARE_US = 500_000;
+
     private static final long NEWS_EVERY_US = 400_000;
 
     /** A box wakes for every datagram, and a plan looks at the whole run. */
@@ -185,7 +190,10 @@ final class RunCopy extends Copy {
                 : lowest ? Rank.SOON : Rank.AHEAD;
         // A crowd is spread over the whole run, and turns to the origin for every segment that no box has yet.
         boolean awaited = crowded && lowest && download.holders() == 0;
-        download.plan(awaited ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank, nowUs + leftUs + nth, originUs);
+        // Where even the lowest rung is dear, viewers would use up its first holders, and it would never spread.
+        boolean rare = crowded && lowest && store.isBare() && !reel.isCheap() && download.holders() < FEW_HOLDERS;
+        rank = awaited || rare ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank;
+        download.plan(rank, nowUs + (rare ? RARE_US : leftUs) + nth, originUs);
     }
 
     private void save(int rung, boolean kept) {
