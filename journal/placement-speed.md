@@ -87,3 +87,37 @@ over a small socket buffer, which would drop beats too. The first rule dropped a
 repeated, since a viewer on loopback waited only 4.5 ms, and that ordinary ticks then kept the rule on. Now a viewer waits at least 13 ms, the limit
 is 5 ms, and an empty socket ends it. Undecided requests fell from about 2,000 at 150,000 a second to under 100 at 170,000, and answers in time during the overload
 fell to 112,000 to 138,000, probably because a repeated ask that is not urgent now waits 200 ms for its own repeat. No run of `homes` at those rates has kept p99.9 within 30 ms.
+
+## On pools
+
+A run's answer names seven boxes where it named one or two, and nearly each needs a notice. A `homes` decision thus sends 0.77 datagrams, up from 0.41,
+and receives 0.41, down from 0.54. On loopback a send costs the most. The kernel alone takes 4.7 µs of a decision, and twice opentracker allows
+about 4.3 in all, so only fewer notices can reach that.
+
+Each row is 153,000 requests a second on four schedulers, one of which is killed. Every run is listed. Other benchmarks ran beside them on cores of their own, and the
+host took processor time away from some of the first six rows' runs, so only large differences mean anything. Pairs of rows ran in turn.
+
+| Build | Thousands per CPU-second | p99.9 after the kill, ms |
+|---|---|---|
+| `9010f94`: pools, with a draw's boxes fetched together | 96; 101; 113 | 79; 63; 177 |
+| A channel's relays counted by sample, and its roots told 384 a tick | 106; 107; 106 | 63; 51; 41 |
+| `8c1c92a`: the same, and live viewers counted as the product counts them | 105; 81; 109 | 56; 68; 46 |
+| A collection every 15 s | 103; 95; 134 | 85; 57; 29 |
+| `8c1c92a` without huge pages | 97; 74; 100 | 59; 95; 48 |
+| A collection every 15 s, and the socket read every 2 ms | 105; 96; 134 | 75; 60; 42 |
+| `7b5679c`, with bookings and its own mix | 151; 161; 164 | 84; 22; 19 |
+| `162bc7c`: a collection every 15 s, and the generator's change below | 116; 112; 119 | Over 0.1% undecided, twice; 56 |
+
+On one shard at 70,000 a second, the last two made 172, 182 and 183 thousand (p99.9 8, 5 and 5 ms) and 129 thousand three times (180, 11 and 187 ms).
+opentracker made 97 to 127 thousand with 30 peers.
+
+**Relays.** Recounting all of a channel's relays each second was 3% of a shard's CPU, in one piece. Sampling stays.
+
+**Collecting more often was our wrong guess.** In a profile, the thirty longest stretches outside the network code were all the first touch of a huge page, at up to 8 ms
+on this virtual machine. A collection every 15 s reuses pages, and one quiet run looked like success. But each collection moves objects for 110 to 180 ms,
+and about as many ten-second trials were late as must have had one. We took it out, without a controlled run to confirm the cause: the one run since, on a saturated machine, made 177,000 on one shard at a p99.9 of 218 ms. The collector still runs every five minutes,
+which no trial is long enough to see. Next to try: allocate nothing for a grant or a beat (112 bytes a decision now).
+
+**The generator.** A viewer's patience comes from its first round trip, and for some that was measured against code that had not been compiled. Those from the first
+quarter of the warm-up are now ignored. In the first second after a kill, p99.9 went from 22 to 92 ms to 19 to 22. The generator also stands still for up to 90 ms in
+most runs, probably to collect garbage, and that counts against the scheduler.
