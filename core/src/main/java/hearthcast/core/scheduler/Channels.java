@@ -91,11 +91,13 @@ final class Channels {
                 int drawn = list.endDraw();
                 // Some routers can reach few boxes, and need one enlisted for them.
                 boolean needsOwn = drawn < Math.min(LEAST_RELAYS, count) && ask.connected < 2 * LEAST_RELAYS * parts;
-                if (mayOrder
-                        && edge != null
-                        && needsOwn
-                        && crowd.carriers(stripe).count < mostRelays(crowd, now) + 3
-                        && orders.relay(crowd, ask, stripe, rung, edge, now) instanceof Member box) {
+                Member box = mayOrder
+                                && edge != null
+                                && needsOwn
+                                && crowd.carriers(stripe).count < mostRelays(crowd, now) + 3
+                        ? orders.relay(crowd, ask, stripe, rung, edge, now)
+                        : null;
+                if (box != null) {
                     list.add(box, stripe);
                     drawn++;
                 }
