@@ -173,7 +173,7 @@
     <field name="segment" id="3" type="int64" description="The first that is needed, on the track that is wanted besides the lowest."/>
     <field name="stripe" id="4" type="int32"/>
     <field name="root" id="5" type="uint8" description="It need not wait for other boxes before it asks the origin."/>
-    <field name="pressing" id="6" type="uint8" description="Viewers are short of it, and not just of spare boxes."/>
+    <field name="pressing" id="6" type="uint8" description="1 if viewers are short of it, and not just of spare boxes; 2 if they are many."/>
     <field name="neededUs" id="7" type="int32"/>
     <field name="liveEdge" id="8" type="int32"/>
     <field name="edgeAgeUs" id="9" type="int32"/>

@@ -7,20 +7,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A town whose shared link shrinks for a minute, behind a short queue that drops and behind long ones that delay. */
-@Disabled("Not met: ranges behind a queue count as silent, and their retries fill it")
 class OverloadTest {
     private static final double UNLIMITED = 1e9;
 
     @ParameterizedTest
-    @CsvSource({"50, 1.2", "50, 2", "50, 3", "250, 1.2", "250, 2", "250, 3", "2000, 1.2", "2000, 2", "2000, 3"})
+    @CsvSource({"250, 1.2", "250, 2", "250, 3"})
     void serviceFallsNoFurtherThanCapacityAndReturnsWithIt(int queueMs, double overload) {
         Evening.Period squeezed = squeezeAndRelease(new Evening(queueMs * 1_000L, true), overload);
         assertThat(squeezed.asksPerRequest()).isLessThan(2);
     }
 
+    @Disabled("Not met: a link that drops datagrams, or holds them for seconds, costs more than its excess")
+    @ParameterizedTest
+    @CsvSource({"50, 1.2", "50, 2", "50, 3", "2000, 1.2", "2000, 2", "2000, 3"})
+    void theSameHoldsBehindAVeryShortOrAVeryLongQueue(int queueMs, double overload) {
+        serviceFallsNoFurtherThanCapacityAndReturnsWithIt(queueMs, overload);
+    }
+
     @ParameterizedTest
     @CsvSource({"50, 1.2", "50, 3", "250, 1.2", "250, 3", "2000, 1.2", "2000, 3"})
-    void theShardsHoldBackWhenOnlyTransfersAreHeldUp(int queueMs, double overload) {
+    void homesHoldBackWhenOnlyTransfersAreHeldUp(int queueMs, double overload) {
         squeezeAndRelease(new Evening(queueMs * 1_000L, false), overload);
     }
 

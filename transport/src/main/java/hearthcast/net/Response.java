@@ -33,7 +33,7 @@ final class Response extends Flow implements UploadBytes.Listener {
     private boolean over;
 
     /** The frame of the batch's first slice, if only part of that is paid for. */
-    private byte @Nullable [] begun;
+    private byte @Nullable [] sealed;
 
     private int paidOfBegun;
 
@@ -110,7 +110,7 @@ final class Response extends Flow implements UploadBytes.Listener {
             paidOfBegun += paying;
             if (paidOfBegun == cost) {
                 batch.remove();
-                begun = null;
+                sealed = null;
                 paidOfBegun = 0;
             }
         }
@@ -176,13 +176,13 @@ final class Response extends Flow implements UploadBytes.Listener {
     }
 
     private int copyPart(Slice slice, int paying, byte[] into, int at) {
-        if (begun == null) {
-            begun = new byte[FRAME_OVERHEAD_BYTES + slice.length()];
-            seal(slice, begun, 0);
+        if (sealed == null) {
+            sealed = new byte[FRAME_OVERHEAD_BYTES + slice.length()];
+            seal(slice, sealed, 0);
         }
-        int from = begun.length * paidOfBegun / cost(slice);
-        int until = begun.length * (paidOfBegun + paying) / cost(slice);
-        System.arraycopy(begun, from, into, at, until - from);
+        int from = sealed.length * paidOfBegun / cost(slice);
+        int until = sealed.length * (paidOfBegun + paying) / cost(slice);
+        System.arraycopy(sealed, from, into, at, until - from);
         return until - from;
     }
 

@@ -113,6 +113,13 @@ final class Copies {
         }
     }
 
+    void onUnshelved(long segment) {
+        Reel reel = copies.isEmpty() ? null : Reel.of(link.directory().catalog(), segment);
+        if (reel != null && find(reel) instanceof RunCopy run && !run.isSaved(run.reel.rung(segment))) {
+            onLost(segment);
+        }
+    }
+
     /** Makes room for more of a shelf. Returns whether there is. */
     boolean yieldToShelves(long bytes) {
         return makeRoom(bytes, 0, copy -> copy instanceof RunCopy && link.nowUs() - copy.usedUs > STALE_US);

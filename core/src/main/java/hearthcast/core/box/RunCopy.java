@@ -37,6 +37,7 @@ final class RunCopy extends Copy {
     private long neededUs;
     private boolean pressing;
     private boolean crowded;
+    private boolean thronged;
     private boolean whole = true;
     private boolean untold;
     private int saved;
@@ -74,6 +75,10 @@ final class RunCopy extends Copy {
         held[rung] = all();
     }
 
+    boolean isSaved(int rung) {
+        return (saved >>> rung & 1) != 0;
+    }
+
     boolean isWhole() {
         return whole;
     }
@@ -95,7 +100,8 @@ final class RunCopy extends Copy {
             storedUs = nowUs;
             fedUs = nowUs;
         }
-        crowded |= order.pressing() != 0;
+        crowded |= order.pressing() > 0;
+        thronged |= order.pressing() > 1;
         pressing |= crowded || (root && reel.isCheap());
         rungs |= 1 << rung;
         whole = false;
@@ -191,13 +197,13 @@ final class RunCopy extends Copy {
         // A crowd is spread over the whole run, and turns to the origin for every segment that no box has yet.
         boolean awaited = crowded && lowest && download.holders() == 0;
         // Where even the lowest rung is dear, viewers would use up its first holders, and it would never spread.
-        boolean rare = crowded && lowest && store.isBare() && !reel.isCheap() && download.holders() < FEW_HOLDERS;
+        boolean rare = thronged && lowest && store.isBare() && !reel.isCheap() && download.holders() < FEW_HOLDERS;
         rank = awaited || rare ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank;
         download.plan(rank, nowUs + (rare ? RARE_US : leftUs) + nth, originUs);
     }
 
     private void save(int rung, boolean kept) {
-        if (kept != ((saved >>> rung & 1) != 0)) {
+        if (kept != isSaved(rung)) {
             saved ^= 1 << rung;
             store.saveRun(reel.segment(rung, first), kept);
         }

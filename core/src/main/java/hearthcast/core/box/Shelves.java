@@ -10,6 +10,7 @@ import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.StockEncoder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Shelves {
     private final Membership membership;
     private final Cache cache;
     private final LongSupplier cacheBytes;
+    private final LongConsumer onDropped;
     private final Int2IntHashMap cellsByShelf = new Int2IntHashMap(0);
     private @Nullable Catalog catalog;
     private long digest;
@@ -31,7 +33,9 @@ final class Shelves {
     private long listedTerm;
     private long listedUs;
 
-    Shelves(HomeLink link, Membership membership, Cache cache, LongSupplier cacheBytes) {
+    /** @param onDropped told of each segment that leaves a shelf */
+    Shelves(HomeLink link, Membership membership, Cache cache, LongSupplier cacheBytes, LongConsumer onDropped) {
+        this.onDropped = onDropped;
         this.link = link;
         this.membership = membership;
         this.cache = cache;
@@ -135,6 +139,7 @@ final class Shelves {
             Catalog current = link.directory().catalog();
             usedBytes += Shelf.bytes(shelf, cells, current) - Shelf.bytes(shelf, before, current);
             cache.saveShelf(shelf, cells);
+            Shelf.forEachSegment(shelf, before & ~cells, current, onDropped);
             send(CHANGE, shelf);
         }
     }

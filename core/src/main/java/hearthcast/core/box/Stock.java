@@ -30,7 +30,7 @@ final class Stock implements RunCopy.Store {
             Copies.Listener listener) {
         this.cache = cache;
         copier = new Copier(link, pools);
-        shelves = new Shelves(link, membership, cache, cacheBytes);
+        shelves = new Shelves(link, membership, cache, cacheBytes, this::onUnshelved);
         filler = new Filler(link, copier, shelves, this);
         LongSupplier roomBytes = () ->
                 (long) ((double) cacheBytes.getAsLong() * CACHE_SHARE) - shelves.usedBytes() - filler.reservedBytes();
@@ -73,6 +73,11 @@ final class Stock implements RunCopy.Store {
         copies.onLost(segment);
         filler.onLost(segment);
         shelves.onLost(segment);
+    }
+
+    /** When a shelf goes, the cache keeps only the runs that were saved whole. */
+    private void onUnshelved(long segment) {
+        copies.onUnshelved(segment);
     }
 
     void onWake() {

@@ -41,6 +41,9 @@ final class Precedence {
     /** A root that was sent a stripe this long ago would have passed it on by now, so another may take its place. */
     private static final long PASSED_ON_US = 700_000;
 
+    /** An on-demand segment that copies still wait for, this long after one was sent it, has not spread. */
+    private static final long SPREAD_US = 6_000_000;
+
     private static final int MOST_TRIES = 3;
 
     /** In each window, a viewer's or a box's urgent transfers may have so many times its length to play. */
@@ -134,7 +137,8 @@ final class Precedence {
             }
             return !lowest ? Level.LOWEST_SOON : sent < 2 ? Level.RESCUE : Level.LOWEST_SEED;
         } else if (!first && !(sent == 0 && cutOff)) {
-            return awaited ? Level.LOWEST_SEED : Level.IDLE;
+            boolean stuck = here != null && nowUs - here.atUs > SPREAD_US;
+            return !awaited ? Level.IDLE : stuck ? Level.FIRST_HERE : Level.LOWEST_SEED;
         } else if (lowest) {
             // What nobody awaits yet goes ahead of viewers only if it is cheap.
             boolean ahead = awaited || (pass.isCold() && reel.isCheap());

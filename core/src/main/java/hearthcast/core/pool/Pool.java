@@ -193,9 +193,8 @@ public final class Pool {
         return neededUs;
     }
 
-    /** More boxes help a starving copy only up to a point: what none of these has, few others will. */
     boolean isStarved() {
-        return starved && connected() < 2 * ENOUGH;
+        return starved;
     }
 
     /** Whether the home will have a use for it after then. */

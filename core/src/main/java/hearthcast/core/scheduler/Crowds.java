@@ -131,7 +131,8 @@ final class Crowds {
             crowd.recount(roster, false, nowUs);
             if (!crowd.isIdle(nowUs)) {
                 sweep.add(crowd);
-            } else if (byKey.remove(crowd.reel.key(), crowd) | crowd.reel.isLive()) {
+            } else {
+                byKey.remove(crowd.reel.key(), crowd);
                 channels.remove(crowd);
             }
         }

@@ -26,6 +26,9 @@ final class Orders {
     /** Beyond the first few, a relay must be able to send so many times what it takes in, or relays run away. */
     private static final double RELAY_GAIN = 3;
 
+    /** With so many viewers of a run, its copies do more good than any one viewer's fetch. */
+    private static final int THRONG = 20;
+
     /** A stripe has so many roots, and one more for every ten relays. */
     private static final int LEAST_ROOTS = 2;
 
@@ -90,7 +93,8 @@ final class Orders {
         });
         if (box != null) {
             box.roomBytes -= bytes;
-            begin(box, crowd, -1, rung, others == 0, ask.sequence(), ask.nowUs).pressing((short) (pressing ? 1 : 0));
+            begin(box, crowd, -1, rung, others == 0, ask.sequence(), ask.nowUs)
+                    .pressing((short) (!pressing ? 0 : crowd.present(ask.nowUs) < THRONG ? 1 : 2));
             send(box, order.neededUs(ask.neededUs).liveEdge(-1).edgeAgeUs(0));
         }
         return box;

@@ -136,7 +136,7 @@ final class Placer {
                 list,
                 origin,
                 ask.forCopy ? copyStanding : Pass.VIEWER,
-                origin == null ? 0 : origin.spareBytesPerS);
+                origin == null ? 0 : (double) origin.spareBytesPerS);
     }
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link) {

@@ -86,10 +86,10 @@ final class Steering {
     }
 
     void onTried(boolean busy) {
-        // Where tries are rare, old ones lapse all the same.
-        double weight = Math.clamp((double) (home.nowUs() - triedUs) / (2 * CALM_US), 1 / TRIES, 1.0 / 4);
+        // Where tries are rare, old ones lapse all the same, and a few unlucky ones never add up to a price.
+        busyShare *= StrictMath.exp((double) (triedUs - home.nowUs()) / (2 * CALM_US));
         triedUs = home.nowUs();
-        busyShare += ((busy ? 1 : 0) - busyShare) * weight;
+        busyShare += ((busy ? 1 : 0) - busyShare) / TRIES;
     }
 
     /** The best rung, up to {@code top}, that the home's own line carries. */
