@@ -22,21 +22,32 @@ final class RunCopy extends Copy {
     /** A segment that viewers need within this time is pressing. */
     private static final long PRESSING_US = 9_000_000;
 
+    /** A segment with fewer holders than this is rare, and its copy claims to be due so soon. */
+    private static final int FEW_HOLDERS = 4;
+
+    private static final long RARE_US = 500_000;
+
     private static final long NEWS_EVERY_US = 400_000;
+
+    /** A box wakes for every datagram, and a plan looks at the whole run. */
+    private static final long PLAN_EVERY_US = 150_000;
 
     private final Store store;
     private int from;
     private long neededUs;
     private boolean pressing;
+    private boolean crowded;
     private boolean whole = true;
     private boolean untold;
     private int saved;
     private long storedUs;
     private long toldUs;
+    private long planUs;
 
     /** Where copies keep their segments. */
     interface Store {
-        boolean isShelved(long segment);
+        /** Whether this rung of the whole run is on a shelf. */
+        boolean isShelved(Reel reel, int rung);
 
         /** Whether the box has no shelves, so that every copy is all there is. */
         boolean isBare();
@@ -84,9 +95,11 @@ final class RunCopy extends Copy {
             storedUs = nowUs;
             fedUs = nowUs;
         }
-        pressing |= (root && reel.isCheap()) || order.pressing() != 0;
+        crowded |= order.pressing() != 0;
+        pressing |= crowded || (root && reel.isCheap());
         rungs |= 1 << rung;
         whole = false;
+        planUs = 0;
     }
 
     @Override
@@ -99,7 +112,11 @@ final class RunCopy extends Copy {
     boolean tend(long nowUs) {
         if (whole) {
             return false;
+        } else if (nowUs < planUs && !hasArrivals()) {
+            copier.home.alarm.wakeAt(planUs);
+            return false;
         }
+        planUs = nowUs + PLAN_EVERY_US;
         if (collect((download, content) -> store.put(download.segment, content), nowUs)) {
             storedUs = nowUs;
             untold = true;
@@ -135,20 +152,22 @@ final class RunCopy extends Copy {
     private boolean plan(long nowUs) {
         Pool pool = pool();
         pool.expect(from, neededUs, Times.NEVER);
-        pool.like(held[0] == all() || store.isShelved(reel.segment(0, first)) || pool.holders(0, from, -1) > 0 ? rungs : 1);
+        pool.like(held[0] == all() || store.isShelved(reel, 0) || pool.holders(0, from, -1) > 0 ? rungs : 1);
         int count = reel.end() - first;
         int offered = 0;
         int unoffered = 0;
         for (int rung = 0; rung <= reel.top(); rung++) {
+            boolean shelved = store.isShelved(reel, rung);
+            int atHand = pool.offered(rung);
             for (int nth = 0; nth < count && (rungs >>> rung & 1) != 0; nth++) {
                 int sequence = first + (from - first + nth) % count;
                 Copying download = coming(rung, sequence);
-                if (download == null && (has(rung, sequence) || store.isShelved(reel.segment(rung, sequence)))) {
+                if (download == null && (shelved || has(rung, sequence))) {
                     continue;
                 }
                 long originUs = root ? 0 : storedUs + (rung == 0 ? LOW_PATIENCE_US : PATIENCE_US);
                 boolean begins =
-                        pool.holders(rung, sequence, -1) > 0 ? offered++ < 2 : unoffered++ < 1 && nowUs >= originUs;
+                        (atHand >>> (sequence - first) & 1) != 0 ? offered++ < 2 : unoffered++ < 1 && nowUs >= originUs;
                 download = download == null && begins && !store.isBusy() ? start(rung, sequence) : download;
                 if (download != null) {
                     time(download, nth, originUs, nowUs);
@@ -169,7 +188,12 @@ final class RunCopy extends Copy {
         Rank rank = pressing && leftUs <= PRESSING_US
                 ? (lowest ? Rank.RESCUE : Rank.COPY)
                 : lowest ? Rank.SOON : Rank.AHEAD;
-        download.plan(unwanted ? Rank.BACKGROUND : rank, nowUs + leftUs + nth, originUs);
+        // A crowd is spread over the whole run, and turns to the origin for every segment that no box has yet.
+        boolean awaited = crowded && lowest && download.holders() == 0;
+        // Where even the lowest rung is dear, viewers would use up its first holders, and it would never spread.
+        boolean rare = crowded && lowest && store.isBare() && !reel.isCheap() && download.holders() < FEW_HOLDERS;
+        rank = awaited || rare ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank;
+        download.plan(rank, nowUs + (rare ? RARE_US : leftUs) + nth, originUs);
     }
 
     private void save(int rung, boolean kept) {

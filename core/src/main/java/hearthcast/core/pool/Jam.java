@@ -1,7 +1,6 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.Backoff;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import java.util.random.RandomGenerator;
 
@@ -14,23 +13,39 @@ import java.util.random.RandomGenerator;
  */
 public final class Jam {
     /** How long a source may be silent in a jam. */
-    static final long PATIENCE_US = (long) K.d("jamPatience", 4_000_000);
+    static final long PATIENCE_US = 4_000_000;
 
     /** A pool in a jam makes do with so many, since each costs greetings. */
-    static final int BOXES = (int) K.d("jamBoxes", 2);
+    static final int BOXES = 2;
 
-    private static final int FALSE_ALARMS = (int) K.d("jamAlarms", 3);
+    /** So many false alarms in a row start a jam, or bring back the queue of one that is on. */
+    private static final int FALSE_ALARMS = 4;
 
-    private static final int SLOW_TRIPS = (int) K.d("jamTrips", 4);
-    private static final long QUEUE_US = (long) K.d("jamQueue", 210_000);
+    private static final int FURTHER_ALARMS = 2;
 
-    /** It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. */
-    private static final long HOLD_US = (long) K.d("jamHold", 16_000_000);
+    /** So do so many greetings in a row that take this much longer than the quickest did. */
+    private static final int SLOW_TRIPS = 5;
+
+    private static final long QUEUE_US = 210_000;
+
+    /**
+     * It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. A
+     * first jam may be one hiccup; each that soon follows another is held twice as long.
+     */
+    private static final long LEAST_HOLD_US = 4_000_000;
+
+    private static final long MOST_HOLD_US = 16_000_000;
+
+    /** The queue has drained once so many ranges in a row have not stalled. */
+    private static final int PROMPT_RANGES = 2;
 
     private final RandomGenerator random;
     private int falseAlarms;
+    private int promptRanges;
     private int slowTrips;
+    private long latestUs;
     private long leastUs = Times.NEVER;
+    private long holdUs;
     private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random) {
@@ -41,17 +56,28 @@ public final class Jam {
         return nowUs < untilUs;
     }
 
+    /** Whether the queue still stands. Once it has drained, a source that is silent has failed, and is left at once again. */
+    public boolean delays(long nowUs) {
+        return isOn(nowUs) && promptRanges < PROMPT_RANGES;
+    }
+
+    /** Whether a source's silence might be the fault of a queue, even one too short to be a jam. */
+    boolean excuses(long nowUs) {
+        return delays(nowUs) || latestUs - leastUs > QUEUE_US / 2;
+    }
+
     /** A box whose range was given up as silent has answered a greeting. */
     void onFalseAlarm(long nowUs) {
-        if (++falseAlarms >= FALSE_ALARMS && !isOn(nowUs)) {
+        if (++falseAlarms >= (isOn(nowUs) ? FURTHER_ALARMS : FALSE_ALARMS) && !delays(nowUs)) {
             hold(nowUs);
         }
     }
 
     /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
-    void onRoundTrip(long tookUs, long nowUs) {
+    void onRoundTrip(long tookUs, long ownDelayUs, long nowUs) {
+        latestUs = tookUs;
         leastUs = Math.min(leastUs, tookUs);
-        slowTrips = tookUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
+        slowTrips = tookUs - ownDelayUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
         if (slowTrips >= SLOW_TRIPS) {
             hold(nowUs);
         }
@@ -61,12 +87,17 @@ public final class Jam {
     void onRangeEnd(boolean stalled, long nowUs) {
         if (!stalled) {
             falseAlarms = 0;
+            promptRanges++;
         } else if (isOn(nowUs)) {
             hold(nowUs);
         }
     }
 
     private void hold(long nowUs) {
-        untilUs = Math.max(untilUs, nowUs + Backoff.spread(HOLD_US, random));
+        promptRanges = 0;
+        if (!isOn(nowUs)) {
+            holdUs = nowUs - untilUs < 2 * MOST_HOLD_US ? Math.min(2 * holdUs, MOST_HOLD_US) : LEAST_HOLD_US;
+        }
+        untilUs = Math.max(untilUs, nowUs + Backoff.spread(holdUs, random));
     }
 }

@@ -131,6 +131,10 @@ final class Link {
         return place >= 0 && place < Integer.SIZE && (held[rung] >>> place & 1) != 0;
     }
 
+    int held(int rung) {
+        return held[rung];
+    }
+
     /** As measured, or else as its like have been. */
     double bytesPerS() {
         return measuredUs != Times.LONG_AGO
@@ -190,8 +194,8 @@ final class Link {
 
     /** @param leased whether it had begun to send, which no queue on the way explains */
     void onSilent(boolean leased, long untilUs) {
-        if (leased && !home.jam.isOn(home.nowUs())) {
-review(Outcome.SILENT);
+        if (leased && !home.jam.excuses(home.nowUs())) {
+            review(Outcome.SILENT);
             stalled = true;
         }
 
@@ -293,7 +297,8 @@ review(Outcome.SILENT);
             greetings = 0;
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
-                home.jam.onRoundTrip(now - echoedUs, now);
+                home.jam.onRoundTrip(now - echoedUs, 2 * home.alarm.lateUs(now), now);
+                stalled &= !home.jam.excuses(now);
             }
         }
         way.onHeard(from, isAnswer);
@@ -347,7 +352,9 @@ review(Outcome.SILENT);
 
     private void greet() {
         send(pool.stage());
-        long waitUs = (home.jam.isOn(sentUs) ? Jam.PATIENCE_US : 0) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
+        long waitUs = (home.jam.delays(sentUs) ? Jam.PATIENCE_US : 0)
+                + home.neighbours.overdueUs(far)
+                + home.alarm.lateUs(sentUs);
         greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
     }
 

@@ -10,9 +10,7 @@ import hearthcast.core.auth.Ticket;
 import hearthcast.core.wire.HomeLink;
 import hearthcast.core.wire.Sizes;
 import hearthcast.wire.AnswerDecoder;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A home's pass for an origin, and how welcome it has lately been there. */
@@ -21,7 +19,7 @@ public final class Origins {
     private static final long WARY_US = 25_000_000;
 
     /** The origin stands in for boxes only while it has this many times a rung's rate to spare. */
-    private static final double SPARE_TIMES = 3;
+    private static final double SPARE_TIMES = 8;
 
     private static final long FIRST_REST_US = 150_000;
 
@@ -35,6 +33,7 @@ public final class Origins {
     private int failedPlace = -1;
     private double spareBytesPerS;
     private long restsUntilUs;
+    private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
 
     Origins(HomeLink link) {
@@ -51,9 +50,7 @@ public final class Origins {
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
     }
 
-    public String describe() { return (spareBytesPerS > 1.5e6 ? "spare" : "nospare") + (link.nowUs() - troubledUs > WARY_US ? "" : "T"); }
-
-/** Until when whatever can wait should leave the origin alone. */
+    /** Until when whatever can wait should leave the origin alone. */
     public long restsUntilUs() {
         return restsUntilUs;
     }
@@ -65,7 +62,8 @@ public final class Origins {
 
     Ticket ticket(Access under, long segment, int chunks, Rank rank, int dueUs) {
         serial++;
-        return under.pass.ticket(serial, segment, chunks)
+        return under.pass
+                .ticket(serial, segment, chunks)
                 .signed(new Plea(serial, rank, dueUs, false), link.mac(under.key), 0);
     }
 
@@ -74,7 +72,7 @@ public final class Origins {
         return failedPlace;
     }
 
-    void onPass( AnswerDecoder.PassDecoder field) {
+    void onPass(AnswerDecoder.PassDecoder field) {
         List<Long> origins = link.directory().topology().origins();
         if (field.origin() < origins.size()) {
             Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
@@ -101,9 +99,18 @@ public final class Origins {
         troubledUs = link.nowUs();
     }
 
+    /** It has lately not given a lowest rung, so that boxes are all there is. */
+    boolean isFailing() {
+        return link.nowUs() - failedUs < WARY_US / 4;
+    }
+
+    void onLowestFailed() {
+        failedUs = link.nowUs();
+    }
+
     /** It is silent, or lacks a segment. Returns whether there is another to ask for. */
     boolean onFailed(Access used) {
-failedPlace = used.place;
+        failedPlace = used.place;
         return hasChoice();
     }
 

@@ -1,7 +1,6 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.transfer.Transport;
@@ -18,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** The pools of one of a home's two consumers, its player or its box's copies, and what they share. */
 public final class Pools {
     /** A home earns an ask this often, and may be a few ahead for what is urgent. */
-    private static final long ASK_EVERY_US = (long) K.d("askEvery", 2_000_000);
+    private static final long ASK_EVERY_US = 2_000_000;
 
-    private static final int URGENT_ASKS = (int) K.d("urgentAsks", 4);
+    private static final int URGENT_ASKS = 4;
 
     /** Two boxes that fall silent this close together cast doubt on all. */
     private static final long TOGETHER_US = 2_000_000;
 
     private static final long YOUNG_US = 5_000_000;
     private static final long SHAKEN_US = 30_000_000;
-private static final double PLENTIFUL = 0.7;
+    private static final double PLENTIFUL = 0.7;
 
     public final Line line = new Line();
     public final Origins origins;
@@ -80,7 +79,7 @@ private static final double PLENTIFUL = 0.7;
         long now = nowUs();
         if (now - line.sampledUs() >= Line.SAMPLE_US) {
             downloads.forEach(download -> download.sample(now));
-line.onSampled(!forCopy, now);
+            line.onSampled(!forCopy, now);
         }
         for (Download download : downloads) {
             download.review(now);
@@ -112,15 +111,15 @@ line.onSampled(!forCopy, now);
     }
 
     /** Whether recent first lists had enough boxes, and those have not fallen silent together since. */
-public boolean isPlentiful() {
-return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
+    public boolean isPlentiful() {
+        return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
     }
 
     boolean isScarce() {
-return plenty < PLENTIFUL;
-}
+        return plenty < PLENTIFUL;
+    }
 
-/** Whether the player must name a rung before anything of it may be fetched. */
+    /** Whether the player must name a rung before anything of it may be fetched. */
     public boolean isBlind() {
         return blind;
     }
@@ -147,13 +146,6 @@ return plenty < PLENTIFUL;
         alarm.wakeAt(nowUs() + 500);
     }
 
-    public boolean isScored() { return link.env().wallMs() - 1_799_096_400_000L > 1000 * K.d("from", 30); }
-
-public String describe() {
-        return "at " + (link.env().wallMs() - 1_799_096_400_000L) / 100 / 10.0 + " v"
-                + (link.me().id() & 0xffffff) + " r" + link.region() + " " + asker.router();
-    }
-
     boolean has(Pool pool) {
         return pools.contains(pool);
     }
@@ -175,6 +167,10 @@ public String describe() {
         asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
     }
 
+    void forgiveAsks() {
+        asksPaidUs = Math.min(asksPaidUs, nowUs());
+    }
+
     void onFirstList(boolean enough) {
         // Lists are rare, so an outage must not be remembered for several of them.
         plenty = nowUs() - thinUs > SHAKEN_US ? Math.max(plenty, PLENTIFUL) : plenty;
@@ -187,7 +183,7 @@ public String describe() {
         long now = nowUs();
         box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
-        if (!jam.isOn(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
+        if (!jam.delays(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {
             doubtedUs = now;
             origins.onTrouble();
             pools.forEach(each -> each.doubtAll(!hadBegun));
@@ -197,13 +193,11 @@ public String describe() {
 
     /** Boxes would notice a restarted shard only at their next beat, unless their viewers told them. */
     void onYoungShard() {
-        if (nowUs() - youngUs > YOUNG_US && NUDGE) {
+        if (nowUs() - youngUs > YOUNG_US) {
             youngUs = nowUs();
             pools.forEach(Pool::greetAll);
         }
     }
-
-    private static final boolean NUDGE = K.on("nudge");
 
     boolean isShardYoung() {
         return nowUs() - youngUs < YOUNG_US / 5;

@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.K;
 import hearthcast.core.Tuning;
 import hearthcast.core.auth.Rank;
 import hearthcast.core.auth.Ticket;
@@ -12,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Some chunks of a segment on their way from one box or an origin, from the bid for a lease to the proof. */
 final class Range implements Transfer.Listener {
     /** The transport repeats a lost packet within this, so a longer pause is its source's. */
-    private static final long SILENCE_US = (long) K.d("silence", 150_000);
+    private static final long SILENCE_US = 150_000;
 
     /** An origin queues a transfer for up to this long. */
     private static final long ORIGIN_QUEUE_US = 500_000;
 
     /** A new reading of the speed replaces the old one in full after this long. */
-    private static final double SMOOTHING_US = K.d("smooth", 80_000);
+    private static final double SMOOTHING_US = 80_000;
 
     /** Null for an origin. */
     final @Nullable Link link;
@@ -85,9 +84,6 @@ final class Range implements Transfer.Listener {
         if (link != null) {
             home.jam.onRangeEnd(stalled, home.nowUs());
         }
-        if (link != null && how == Transfer.End.TURNED_AWAY) {
-            home.link.witness().leaseRefused(ticket);
-        }
         download.onEnd(this, how);
         home.soon();
     }
@@ -152,7 +148,7 @@ final class Range implements Transfer.Listener {
                 ? 3 * roundTripUs + ORIGIN_QUEUE_US
                 : leased ? Math.max(SILENCE_US, 2 * roundTripUs) : firstByteUs() + roundTripUs / 2 + SILENCE_US;
         stalled |= sampledUs - progressUs >= patienceUs;
-        patienceUs = home.jam.isOn(nowUs) ? Math.max(patienceUs, Jam.PATIENCE_US) : patienceUs;
+        patienceUs = home.jam.delays(nowUs) ? Math.max(patienceUs, Jam.PATIENCE_US) : patienceUs;
         boolean hedges = home.link.tuning().hedging();
         return sampledUs - progressUs
                 >= (hedges

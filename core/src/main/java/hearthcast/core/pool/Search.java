@@ -2,7 +2,6 @@ package hearthcast.core.pool;
 
 import hearthcast.core.Backoff;
 import hearthcast.core.HomeCounter;
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.auth.Credentials;
 import hearthcast.core.auth.Grant;
@@ -29,19 +28,23 @@ import java.util.List;
  */
 final class Search {
     /** How many boxes an answer should name: for a run, for one that is short, for each stripe, and for a copy. */
-    private static final int LIST = (int) K.d("list", 7);
+    private static final int LIST = 7;
 
-    private static final int LONG_LIST = (int) K.d("longList", 10);
+    private static final int LONG_LIST = 10;
     private static final int PER_STRIPE = 3;
     private static final int FOR_COPY = 4;
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
 
+    /** From the third ask in a row without an answer, each is waited for this much longer than the last. */
+    private static final long SLOWER_US = 300_000;
+
+    /** A pool in dire need may ask so often before the home's allowance applies, or twice that until the first answer. */
+    private static final int FREE_ASKS = 3;
+
     /** A pool that makes do with another region's lowest rung looks at home again this often. */
     private static final long HOMESICK_US = 15_000_000;
-
-    private static final long GAP_US = (long) K.d("gap", 0);
 
     /** A shard counts a viewer again after this long, when it comes back for new grants. */
     private static final long COUNTED_US = Sizes.GRANT_LIFE_US * 6L / 10;
@@ -62,14 +65,15 @@ final class Search {
     private long grantedUs = Times.LONG_AGO;
     private long againUs;
     private long shortUs = Times.LONG_AGO;
-private long lowShortUs = Times.LONG_AGO;
+    private long lowShortUs = Times.LONG_AGO;
     private long undecidedUs = Times.NEVER;
     private boolean isShort;
     private boolean crowd;
     private boolean judged;
-private boolean congested;
-private boolean hasMore;
-private boolean heardAtHome;
+    private boolean congested;
+    private boolean hasMore;
+    private boolean named;
+    private boolean heardAtHome;
     private boolean overLimit;
 
     Search(Pools home, Pool pool) {
@@ -83,7 +87,7 @@ private boolean heardAtHome;
     }
 
     boolean isBeginning() {
-        boolean settling = home.nowUs() - answeredUs < home.neighbours.overdueUs(false);
+        boolean settling = named && home.nowUs() - answeredUs < home.neighbours.overdueUs(false);
         return asks == 0 || (asks <= near && (overdueUs != Times.NEVER || settling));
     }
 
@@ -93,18 +97,18 @@ private boolean heardAtHome;
     }
 
     /** Whether a shard of the home's own region has answered. Until then, other regions' boxes are only a stopgap. */
-boolean isHeardAtHome() {
-return heardAtHome;
-}
+    boolean isHeardAtHome() {
+        return heardAtHome;
+    }
 
-boolean isOverLimit() {
+    boolean isOverLimit() {
         return overLimit;
     }
 
     /** Returns whether this is news. It is heeded ever less often while it goes on. */
     boolean onShort(int rung) {
-long now = home.nowUs();
-lowShortUs = rung == 0 ? now : lowShortUs;
+        long now = home.nowUs();
+        lowShortUs = rung == 0 ? now : lowShortUs;
         if (now - shortUs <= 500_000L << Math.min(4, shorts)) {
             return false;
         }
@@ -120,7 +124,7 @@ lowShortUs = rung == 0 ? now : lowShortUs;
         long answerUs = home.neighbours.overdueUs(false);
         place = overdueUs == Times.NEVER && (place >= near || pool.reel.isLive()) ? 0 : place;
         rounds = Math.min(rounds, 1);
-        againUs = Math.max(Math.clamp(againUs, now + answerUs + 1, now + 2 * answerUs), askedUs + GAP_US);
+        againUs = Math.clamp(againUs, now + answerUs + 1, now + 2 * answerUs);
     }
 
     /** Asks if that is due, and returns when it next has to look. */
@@ -155,22 +159,24 @@ lowShortUs = rung == 0 ? now : lowShortUs;
                     judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
-        boolean free = asks < (urgent ? FREE_ASKS : 1) * (isNew() ? 2 : 1);
+        // Shards that are behind are spared, unless the origin fails too.
+        boolean dire = urgent && !home.jam.isOn(nowUs) && (!home.asker.isCongested() || home.origins.isFailing());
+
+        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
-            againUs = nowUs + (urgent || home.mayAskUs(false) < nowUs - 1_000_000 ? 0 : home.random().nextLong((pool.neededUs() - nowUs) / 2));
+            againUs = nowUs
+                    + (urgent || home.mayAskUs(false) < nowUs - 1_000_000
+                            ? 0
+                            : home.random().nextLong((pool.neededUs() - nowUs) / 2));
         }
-        long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(urgent));
+        long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(dire));
         if (nowUs < dueUs) {
             return dueUs;
         }
         ask(lacking, urgent, nowUs);
         return overdueUs;
     }
-
-    private static final boolean RETRY_HOME = K.on("retryHome");
-private static final boolean UPPER = K.on("upper");
-private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
 
     void abandon() {
         if (undecidedUs != Times.NEVER) {
@@ -182,10 +188,11 @@ private static final int FREE_ASKS = (int) K.d("freeAsks", 4);
     /** Tells the home, once, whether this run was easy to find. */
     private void judge(int lacking, long nowUs) {
         if (!judged && asks > 0) {
-            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
+            boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1)
+                    >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
             judged = enough || ((asks >= near || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
-if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
+            if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
                 home.onFirstList(enough);
             }
         }
@@ -214,8 +221,8 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
                 .fresh(fresh)
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
                 .thin(asks >= near && pool.isThin())
-                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US && UPPER)
-.crowd(crowd);
+                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US)
+                .crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
         if (home.origins.failedPlace() >= 0) {
             avoid.add((long) ~home.origins.failedPlace());
@@ -228,21 +235,27 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
         overdueUs = nowUs
-                + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy) + 2 * home.alarm.lateUs(nowUs);
-        overdueUs += home.jam.isOn(nowUs) ? Jam.PATIENCE_US : 0;
+                + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy)
+                + 2 * home.alarm.lateUs(nowUs);
+        overdueUs += Math.clamp(unanswered - 1, 0, 8) * SLOWER_US;
+        overdueUs += home.jam.delays(nowUs) ? Jam.PATIENCE_US : 0;
         asks++;
         unanswered++;
     }
 
     /** The region's other shards have a reel's boxes only while its own are away. */
     private boolean isPassedOver(long shard) {
-        return home.asker.isSuspect(shard) || (!crowd && place >= near && !home.asker.isAbroad(shard) && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
+        return home.asker.isSuspect(shard)
+                || (!crowd
+                        && place >= near
+                        && !home.asker.isAbroad(shard)
+                        && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
     }
 
     private int count(boolean lacking) {
         if (pool.reel.isOfKeys()) {
             return 0;
-        } else if (home.jam.isOn(home.nowUs())) {
+        } else if (home.jam.delays(home.nowUs())) {
             return Jam.BOXES;
         } else if (home.forCopy) {
             return FOR_COPY;
@@ -255,20 +268,20 @@ if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congest
     /** A channel's second shard has no relays, so one lost datagram is no reason to go there. */
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
-congested = true;
+        congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > 1 || !pool.reel.isLive() || crowd) {
             if (unanswered > near || (unanswered > 1 && pool.reel.isLive())) {
-home.asker.suspect(shards.get(place));
+                home.asker.suspect(shards.get(place));
             }
             isShort |= isNew();
-// Datagrams are lost more often than both shards are.
-if (place == near - 1 && unanswered == near && near > 1 && RETRY_HOME) {
-place = 0;
-againUs = nowUs + Backoff.spread(home.asker.overdueUs(shards.getFirst(), false), home.random());
-} else {
-moveOn(nowUs);
-}
+            // Datagrams are lost more often than both shards are.
+            if (place == near - 1 && unanswered == near && near > 1) {
+                place = 0;
+                againUs = nowUs + Backoff.spread(home.asker.overdueUs(shards.getFirst(), false), home.random());
+            } else {
+                moveOn(nowUs);
+            }
         }
     }
 
@@ -279,16 +292,21 @@ moveOn(nowUs);
         long now = home.nowUs();
         if (undecidedUs != Times.NEVER) {
             home.link.witness().decided(now - undecidedUs);
-if (K.WHY && home.isScored() && now - undecidedUs > 60_000) { K.count("dec." + asks + "." + (now - undecidedUs) / 100_000); }
             undecidedUs = Times.NEVER;
         }
         AnswerFlagsDecoder flags = answer.flags();
         overLimit = flags.overLimit();
-congested |= flags.congested();
-hasMore |= flags.more();
-heardAtHome |= !home.asker.isAbroad(shard);
+        congested |= flags.congested();
+        hasMore |= flags.more();
+        heardAtHome |= !home.asker.isAbroad(shard);
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
+        named |= granted > 0;
+        if (unanswered > near && !flags.congested() && !home.jam.isOn(now)) {
+            // The shards were away, and are not behind.
+            rounds = 0;
+            home.forgiveAsks();
+        }
         unanswered = 0;
         answeredUs = now;
         grantedUs = now;
@@ -305,9 +323,9 @@ heardAtHome |= !home.asker.isAbroad(shard);
             isShort &= granted == 0;
             pause(granted > 0, home.asker.isAbroad(shard), now);
             if (!heardAtHome && granted > 0) {
-place = 0;
-againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
-} else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
+                place = 0;
+                againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
+            } else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
                 moveOn(Math.max(now, againUs));
             }
         }
@@ -346,16 +364,16 @@ againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
                 : 0;
         long calmUs =
                 urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
-        againUs = nowUs + Math.max(settleUs + calmUs, asks > 1 ? GAP_US : 0);
+        againUs = nowUs + settleUs + calmUs;
     }
 
     private void moveOn(long fromUs) {
-do {
-place = (place + 1) % shards.size();
-} while (place >= near && isPassedOver(shards.get(place)));
-if (place == 0) {
+        do {
+            place = (place + 1) % shards.size();
+        } while (place >= near && isPassedOver(shards.get(place)));
+        if (place == 0) {
             isShort &= isNew();
-boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
+            boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.K;
 import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
@@ -18,7 +17,7 @@ final class Crowd {
     private static final int PARTS = 8;
 
     /** Copies take a moment to be of use, so those who join in so long at the present rate are counted too. */
-    private static final double FORESIGHT_S = K.d("foresight", 6);
+    private static final double FORESIGHT_S = 6;
 
     private static final double JOINING_US = 2_000_000;
 
@@ -87,12 +86,16 @@ final class Crowd {
 
     /** Those that are here, and those that are about to be. */
     double viewers(long nowUs) {
+        return present(nowUs) + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US;
+    }
+
+    int present(long nowUs) {
         turn(nowUs);
         int sum = 0;
         for (int count : joined) {
             sum += count;
         }
-        return sum + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US;
+        return sum;
     }
 
     /** @param stripe one of the reel's, or all chunks */

@@ -4,6 +4,7 @@ import hearthcast.cluster.Hosts;
 import hearthcast.cluster.Sha256;
 import hearthcast.core.Counters;
 import hearthcast.core.Home;
+import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
@@ -11,6 +12,7 @@ import hearthcast.core.catalog.Topology;
 import hearthcast.core.transfer.Segment;
 import hearthcast.core.transfer.Transport;
 import hearthcast.core.wire.Inbound;
+import hearthcast.harness.record.Carried;
 import hearthcast.harness.record.CsvRecorder;
 import hearthcast.harness.record.LeaseLog;
 import hearthcast.harness.record.Measure;
@@ -220,6 +222,10 @@ final class Lane implements ViewerDriver.Stage {
 
     DatagramPaths paths() {
         return fleet.paths();
+    }
+
+    void carried(Ticket ticket, Carried count, long bytes) {
+        recorder.carried(ticket.box(), ticket.term(), ticket.number(), count, bytes, nowUs());
     }
 
     Recorder recorder() {
