@@ -10,9 +10,11 @@ import hearthcast.hls.Uris;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -147,7 +149,7 @@ class DemoTest {
         // Padded to 8 MB a segment, which takes a box a third of a second to send.
         Ffmpeg.run(
                 scratch,
-                Ffmpeg.source(6) + Ffmpeg.CODECS
+                Ffmpeg.source(16) + Ffmpeg.CODECS
                         + "-f hls -hls_time 2 -hls_playlist_type vod -hls_segment_options muxrate=32M big.m3u8");
         demo.succeed("publish", scratch.resolve("big.m3u8").toString(), "--title", "big", "--preheat");
         List<Member> members = demo.info().processes();
@@ -162,23 +164,31 @@ class DemoTest {
             Thread.sleep(1000);
             return before.equals(uploadedBytes(boxes));
         });
-        Map<Integer, Double> idle = uploadedBytes(boxes);
+        Map<Integer, Double> seen = new HashMap<>(uploadedBytes(boxes));
+        List<Integer> alive = new ArrayList<>(boxes);
         double lost = lostSources(viewer);
 
         try (Browser browser = new Browser(scratch, demo.url("big/big.m3u8"), "{}")) {
-            demo.await(
-                    "a box to be sending",
-                    () -> uploadedBytes(boxes).entrySet().stream()
-                            .filter(box -> box.getValue() > idle.get(box.getKey()) + 100_000)
-                            .anyMatch(box -> ProcessHandle.of(
-                                            members.get(box.getKey()).pid())
-                                    .orElseThrow()
-                                    .destroyForcibly()));
+            // A box sends only a range of a segment, and may have finished it. Then the next sender is killed too.
+            demo.await("a box to be killed while it sends", () -> {
+                Optional<Integer> sender = uploadedBytes(alive).entrySet().stream()
+                        .filter(box -> box.getValue() > seen.put(box.getKey(), box.getValue()) + 100_000)
+                        .map(Map.Entry::getKey)
+                        .findFirst();
+                if (sender.isPresent()) {
+                    ProcessHandle.of(members.get(sender.get()).pid())
+                            .orElseThrow()
+                            .destroyForcibly();
+                    alive.remove(sender.get());
+                    Thread.sleep(1000);
+                    seen.putAll(uploadedBytes(alive));
+                }
+                return lostSources(viewer) > lost && alive.size() < boxes.size();
+            });
 
             Browser.State end = browser.await("the end", Browser.State::ended);
             assertThat(end.log()).noneMatch(line -> line.contains("fragLoad"));
-            assertThat(end.sources()).hasSize(3);
-            assertThat(lostSources(viewer)).isGreaterThan(lost);
+            assertThat(end.sources()).hasSize(8);
         }
     }
 

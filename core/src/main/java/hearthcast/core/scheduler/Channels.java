@@ -156,6 +156,8 @@ final class Channels {
     }
 
     private int parts(Reel reel) {
-        return census.boxes() < LEAST_STRIPED_BOXES || reel.bytes(reel.top()) < LEAST_STRIPED_BYTES ? 1 : Reel.STRIPES;
+        // By the bit rate, which is known from a channel's start, and which a drill does not shrink.
+        long bytes = reel.track(reel.top()).kbps() * reel.periodUs() / 8_000;
+        return census.boxes() < LEAST_STRIPED_BOXES || bytes < LEAST_STRIPED_BYTES ? 1 : Reel.STRIPES;
     }
 }

@@ -11,6 +11,7 @@ import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.transfer.Transport;
+import hearthcast.core.wire.Sizes;
 import hearthcast.harness.sim.net.Incarnation;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -45,14 +46,16 @@ class RandomTrialTest {
 
     @Test
     void schedulersThatNeverComeBackAreCaught() {
+        // Grants and passes outlive their shard, so it must be gone for as long as they last.
+        long deafUs = RandomScenario.RECOVERED_US - Sizes.GRANT_LIFE_US;
         Policy quitting = new Sabotaged() {
             @Override
             public ShardCore shard(Env env, int region, int index, Directory directory, Keyring keys) {
                 ShardCore sound = super.shard(env, region, index, directory, keys);
-                Node deafAfterTheHealing = new Node() {
+                Node deaf = new Node() {
                     @Override
                     public void onDatagram(DirectBuffer datagram, int length, long from) {
-                        if (env.wallMs() < Incarnation.WALL_START_S * 1_000 + RandomScenario.HEALED_US / 1_000) {
+                        if (env.wallMs() < Incarnation.WALL_START_S * 1_000 + deafUs / 1_000) {
                             sound.node().onDatagram(datagram, length, from);
                         }
                     }
@@ -62,7 +65,7 @@ class RandomTrialTest {
                         sound.node().onWake();
                     }
                 };
-                return new ShardCore(deafAfterTheHealing, sound.counters());
+                return new ShardCore(deaf, sound.counters());
             }
         };
 
