@@ -293,7 +293,7 @@ RULES = {
     cap_after_stale_restart: [lambda r: add_served(r, "stale restart", 1, "central", 5)],
     household_rate: [lambda r: add_burst(r, "box-5", UPLOADED)],
     revocation: [
-        lambda r: add_served(r, "revoke", 10, "peer", node="home-3"),
+        lambda r: add_served(r, "schedulers fail", 0, "peer", node="home-3"),
         lambda r: add_burst(r, "box-3", UPLOADED),
     ],
     switches: [lambda r: add_served(r, "shortage", 21, "peer"), lambda r: add_served(r, "unpublish", 60, "cache")],

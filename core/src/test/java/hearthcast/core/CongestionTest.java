@@ -49,6 +49,14 @@ class CongestionTest {
         assertThat(List.of(play(), play(), play())).containsOnly(TOP);
     }
 
+    @Disabled("Not met: one slow round of greetings counts as a jam")
+    @Test
+    void oneSlowAnswerLowersNothing() {
+        play();
+        roundTripMs(350);
+        assertThat(play()).isEqualTo(TOP);
+    }
+
     @Test
     void aStandingQueueLowersTheRungUntilItHasGone() {
         play();
