@@ -1,5 +1,7 @@
 # Runs: one ask for sixteen segments
 
+This is the design of 7b5679c. [pools.md](pools.md) says what has replaced it.
+
 Figures are refused / downgraded per 100,000 in the simulator, seed 1. "Quarter" is the shared scenario with a quarter of its homes and cap.
 
 ## The problem
