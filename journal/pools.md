@@ -18,7 +18,6 @@ showed that this was no corner: in half of them, over 1% of requests were refuse
 | A full box | Is never named | Queues by deadline | Says so at once, or cuts off a lower rank |
 | The rung is chosen by | The shard | Both, in eleven places | The home, in three |
 | Scheduler datagrams a request, calm | 4.3 | 0.8 | 1.4 |
-| A scheduler's death costs | Every request until failover | The runs that begin meanwhile | Nothing for about 24 s |
 | final-big | Not run | 18,168 / 14,416 | 0 / 2,124 |
 | double-storm | Not run | 352 / 18,151 | About 10 / 10,000 |
 | homes-collapse on real processes | Not run | 9,515 refused | 1.3 refused, with the [faster origin](origin-speed.md) |
@@ -43,7 +42,7 @@ c14e706 has a switch for each, as `-Dk.NAME=0`. These are worlds 2,120 to 2,239,
 | Nothing | 9 | 48 | 20,833 | |
 | Cutting off a lower rank (`preempt`) | 14 | 176 | 23,614 | Kept |
 | Run copies (`copies`) | 9 | 885 | 24,226 | Kept: one world refuses 84% without |
-| The price (`stayPut=2 stepDown=2`) | 12 | 93 | 20,475 | Kept, and made steeper: the worst world went from 4,621 to 2,200 |
+| The price (`stayPut=2 stepDown=2`) | 12 | 93 | 20,475 | Kept. Made steeper, with a wider margin, the worst world went from 4,621 to 2,200 |
 | The ceiling after a close call (`ceiling`) | 9 | 46 | 20,742 | **Removed** |
 | Middle rungs on a narrow line (`middle`) | 12 | 47 | 19,295 | Kept |
 | Jam (`jamAlarms=999 jamTrips=999`) | 8 | 49 | 20,634 | Kept for [shared queues](backing-off.md), which no world has |
@@ -67,7 +66,7 @@ were meant to shrink, with half the constants. They grew by a fifth, and have 29
 - **Insuring with the lowest rung alongside the top,** as the sketch does, downgraded 88,466 on slow-lines. The insurance takes the line, so the top is late, so it
   insures again. Where the line is the limit there is now one source, and one late choice of whichever has less to come: 450.
 - **Naming relays evenly** gave the oldest by far the most guests. They are now drawn by their room for another, and less while they warm up.
-- **A viewer's fair share of a relay** was held to 1.5 times the rung, as for runs. That was most of final-big's downgrades: 7,900 at 1.5, 4,462 at 0.75,
+- **A viewer's fair share of a relay** was held to 1.5 times the rung, as for runs. That was most of final-big's downgrades: 4,462 at 0.75,
   2,393 at 0.4 and 2,081 at 0.15, with no refusal at any. Viewers take turns at a relay, so the share says little.
 - **Promising a newcomer the top rung for its second segment** would have met homes-live-final's mark. It made two worlds refuse, and was dropped.
 - **An origin pass for one title** cost an ask at every change of title, just when shards were busiest. A pass is now the home's.
@@ -84,6 +83,6 @@ under the 100 KB below which a channel is not striped, and whole-channel relays 
 
 Nearly every world that misses has an HLS player with no read-ahead. It must be promised a rung a segment before it asks, and then takes no other. When
 most boxes leave or slow down at once, the promises already made cannot be kept, and the bound does not know that. Promising less (a margin of 2.8 for 2, four
-holders for three, a larger fair share) moved those worlds by under a third. The rest have one rung and little to spare.
+holders for three, a larger fair share) moved those worlds by 40% at most, and mostly not at all. The rest have one rung and little to spare.
 
 A box that queues a request for a round trip, and does not refuse it, was not built.
