@@ -44,6 +44,11 @@ final class Precedence {
     /** An on-demand segment that copies still wait for, this long after one was sent it, has not spread. */
     private static final long SPREAD_US = 6_000_000;
 
+    /** Sending those again may take this share of all bytes, and save up this many. Slow boxes would otherwise take the whole cap. */
+    private static final double AGAIN_SHARE = 0.1;
+
+    private static final double MOST_AGAIN_BYTES = 4 << 20;
+
     private static final int MOST_TRIES = 3;
 
     /** In each window, a viewer's or a box's urgent transfers may have so many times its length to play. */
@@ -75,6 +80,7 @@ final class Precedence {
     private final Directory directory;
     private final SequencedMap<Part, Copies> copies = new LinkedHashMap<>();
     private final RateCounter urgentByHome = new RateCounter(WINDOW_MS * 1_000L);
+    private double againBytes;
 
     Precedence(Directory directory) {
         this.directory = directory;
@@ -103,6 +109,8 @@ final class Precedence {
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
         int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
         urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
+        double bytes = reel.bytes(reel.rung(ticket.segment())) * ticket.chunks() / Chunks.COUNT;
+        againBytes = Math.min(MOST_AGAIN_BYTES, againBytes + AGAIN_SHARE * bytes);
         if (!pass.isForCopy()) {
             return () -> {};
         }
@@ -111,6 +119,7 @@ final class Precedence {
         }
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));
         Sent here = all.byPlace.computeIfAbsent(place(pass, reel), _ -> new Sent());
+        againBytes -= level == Level.FIRST_HERE && here.count > 0 && !reel.isLive() ? bytes : 0;
         all.count++;
         here.count++;
         here.atUs = nowUs;
@@ -137,7 +146,7 @@ final class Precedence {
             }
             return !lowest ? Level.LOWEST_SOON : sent < 2 ? Level.RESCUE : Level.LOWEST_SEED;
         } else if (!first && !(sent == 0 && cutOff)) {
-            boolean stuck = here != null && nowUs - here.atUs > SPREAD_US;
+            boolean stuck = here != null && nowUs - here.atUs > SPREAD_US && againBytes > 0;
             return !awaited ? Level.IDLE : stuck ? Level.FIRST_HERE : Level.LOWEST_SEED;
         } else if (lowest) {
             // What nobody awaits yet goes ahead of viewers only if it is cheap.
