@@ -183,7 +183,7 @@ final class FileSender {
 
     private Playback.Verified fetch(Piece piece, Patience patience, Memory.Share room)
             throws Unavailable, InterruptedException {
-        Playback.Verified verified = playback.fetch(piece, patience, room);
+        Playback.Verified verified = playback.fetch(piece, request.player(), patience, room);
         if (!piece.matches(verified.fetched().content())) {
             throw new Unavailable(
                     "segment " + SegmentKey.format(playback.key(piece)) + " is not the one that the playlist named", 0);

@@ -10,6 +10,7 @@ import hearthcast.hls.Layout;
 import hearthcast.hls.Piece;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +46,7 @@ final class Playback {
         return piece.key(id);
     }
 
-    Verified fetch(Piece piece, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
+    Verified fetch(Piece piece, Player player, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
         long segment = key(piece);
         byte[] inline = piece.inline();
         if (inline != null) {
@@ -64,6 +65,11 @@ final class Playback {
         boolean isAwaited = guide.moveTo(title, piece.sequence());
         Duration attempt = Duration.ofMillis(Math.max(LEAST_ATTEMPT.toMillis(), track.segmentMs()));
         Runnable requested = () -> guide.onRequested(title, piece.track(), piece.sequence());
+        OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
+        if (trialUs.isPresent() && !isAwaited && player.takesRefusal()) {
+            Duration trial = Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(trialUs.getAsLong()));
+            return new Verified(segments.tryOnce(segment, patience.atMost(trial), room, requested), false);
+        }
         return new Verified(segments.fetch(segment, attempt, patience.left(), isAwaited, room, requested), isAwaited);
     }
 

@@ -28,6 +28,11 @@ enum Player {
         return this == SCRIPT || this == MEDIA_ELEMENT;
     }
 
+    /** Whether a 503 makes it ask again, on that rung or another, and does no lasting harm. */
+    boolean takesRefusal() {
+        return this == OTHER;
+    }
+
     /** How long it is better for it to wait than to be refused. */
     Duration patience() {
         return switch (this) {

@@ -110,6 +110,20 @@ final class Segments {
         }
     }
 
+    /** One attempt, which ends with the request, for a player that will then turn to another rung. */
+    Fetched tryOnce(long segment, Duration time, Memory.Share room, Runnable requested)
+            throws Unavailable, InterruptedException {
+        try {
+            CompletableFuture<Fetched> begun = room.keepFor(start(segment, time, false));
+            requested.run();
+            return await(begun, time.plus(GRACE));
+        } catch (TimeoutException _) {
+            throw Patience.exhausted();
+        } catch (RefusedException refused) {
+            throw Unavailable.of(refused);
+        }
+    }
+
     /**
      * Lets earlier fetches finish first. The origin sends one transfer at a time when its cap is tight, so a player that
      * asks for picture after picture would otherwise starve its own sound.

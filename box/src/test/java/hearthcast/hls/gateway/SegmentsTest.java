@@ -10,7 +10,9 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +28,7 @@ class SegmentsTest implements SegmentFetcher {
     private final CompletableFuture<Fetched> sound = new CompletableFuture<>();
     private final CountDownLatch soundAsked = new CountDownLatch(1);
     private final Memory.Share room = new Memory(1).tryTake("", 1);
+    private final List<Duration> deadlines = new CopyOnWriteArrayList<>();
     private volatile long pictureAskedNs;
 
     @Test
@@ -44,8 +47,17 @@ class SegmentsTest implements SegmentFetcher {
         }
     }
 
+    @Test
+    void aTrialDoesNotOutlastItsRequestEvenInAShortage() {
+        segments.onShortage();
+        assertThatThrownBy(() -> segments.tryOnce(REFUSED, ATTEMPT, room, () -> {}))
+                .isInstanceOf(Unavailable.class);
+        assertThat(deadlines).containsExactly(ATTEMPT);
+    }
+
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        deadlines.add(deadline);
         if (segment == REFUSED) {
             return CompletableFuture.failedFuture(new RefusedException(Refusal.NO_CAPACITY, 60_000));
         }

@@ -3,6 +3,7 @@ package hearthcast.core.gateway;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 
@@ -24,6 +25,9 @@ public final class Guide {
     /** One segment may use one part in this many of what a buffer has beyond two segments. */
     private static final int SPARE_PARTS = 4;
 
+    /** A live rung above the advised one may use one part in this many of the buffer. The rest is for a lower one. */
+    private static final int TRIAL_PARTS = 3;
+
     /** For a player still on the top rung. Advice flickers, and one fast segment undoes what three slow ones taught it. */
     private static final long WARNING_LASTS_US = 8_000_000;
 
@@ -43,6 +47,8 @@ public final class Guide {
     private volatile int advised = Track.NONE;
     private int position = -1;
     private long askedUs;
+    private Reading asked = NONE;
+    private boolean isAdaptive;
 
     /** What the player had to play at {@link #askedUs}, with that segment, had it never paused. */
     private volatile long bufferUs;
@@ -73,6 +79,23 @@ public final class Guide {
         askedUs = nowUs;
         latest = NONE;
         return isAwaited;
+    }
+
+    /**
+     * How long this request is worth trying, if the player would then be better off with a refusal. A live buffer is
+     * shorter than a player's patience, so that holds for one that is known to change rung, and asks above the advice.
+     * If it asks for the same again, it waits like any other. To be called once for a request, after {@link #moveTo}.
+     */
+    public synchronized OptionalLong trialUs(Title title, int track, int sequence) {
+        boolean isRetry = track == asked.track && sequence == asked.sequence;
+        isAdaptive |= asked.track != Track.NONE && track != asked.track;
+        asked = new Reading(sequence, track, askedUs);
+        boolean isAboveAdvice = advised != Track.NONE && title.rungsBelow(track) > title.rungsBelow(advised);
+        if (!title.live() || !isAdaptive || isRetry || !isAboveAdvice) {
+            return OptionalLong.empty();
+        }
+        long segmentUs = segmentUs(title, track);
+        return OptionalLong.of(Math.max(segmentUs, (bufferUs - segmentUs) / TRIAL_PARTS));
     }
 
     /** The viewer has just been given the request, on this track. */

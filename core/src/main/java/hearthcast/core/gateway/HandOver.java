@@ -17,6 +17,9 @@ final class HandOver {
     /** For a player that is not above the advised rung, the pace is this many times the rate of the next one up. */
     private static final double SHORT_OF_CLIMBING = 1.15;
 
+    /** Live, that leaves no margin: a rung that no relay carries may not come at all. */
+    private static final double SHORT_OF_CLIMBING_LIVE = 1;
+
     /** And for one that is above it, so far as the playing time allows. */
     private static final double TO_LEAVE = 0.75;
 
@@ -37,8 +40,9 @@ final class HandOver {
         if (above == Track.NONE) {
             return 0;
         }
+        double toStay = title.live() ? SHORT_OF_CLIMBING_LIVE : SHORT_OF_CLIMBING;
         double kbps = title.tracks().get(above).kbps()
-                * (title.rungsBelow(track) > title.rungsBelow(advised) ? TO_LEAVE : SHORT_OF_CLIMBING);
+                * (title.rungsBelow(track) > title.rungsBelow(advised) ? TO_LEAVE : toStay);
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
         double mostUs = MOST_OF_PLAYING_TIME * playingUs + Math.min((double) spareUs, playingUs);

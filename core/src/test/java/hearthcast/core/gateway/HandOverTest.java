@@ -8,6 +8,7 @@ import hearthcast.core.catalog.Track;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ class HandOverTest {
             false,
             0,
             0);
+    private static final Title CHANNEL = new Title(0, "channel", FILM.tracks(), true, 0, 0);
 
     @Test
     void nothingWaitsWhileTheTopIsAdvised() {
@@ -36,6 +38,28 @@ class HandOverTest {
     void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOne() {
         assertThat(delayUs(LOWEST, LOWEST)).isBetween(1_701_000, 1_800_000);
         assertThat(delayUs(LOWEST, MIDDLE)).isBetween(851_000, 900_000);
+    }
+
+    @Test
+    void aLivePlayerMeasuresNoMoreThanTheRungAboveTheAdvisedOne() {
+        assertThat(HandOver.delayUs(CHANNEL, LOWEST, LOWEST, 500_000, 0)).isEqualTo(2_000_000);
+    }
+
+    @Test
+    void onlyALivePlayerThatChangesRungIsRefusedEarlyAndOnlyOnceAboveTheAdvice() {
+        Guide live = new Guide(TOP, _ -> LOWEST, () -> 0);
+        assertThat(ask(live, CHANNEL, TOP, 0)).isEmpty();
+        assertThat(ask(live, CHANNEL, TOP, 1)).isEmpty();
+        assertThat(ask(live, CHANNEL, MIDDLE, 2)).hasValue(4_000_000);
+        assertThat(ask(live, CHANNEL, MIDDLE, 2)).isEmpty();
+        for (int sequence = 2; sequence < 6; sequence++) {
+            assertThat(ask(live, CHANNEL, LOWEST, sequence)).isEmpty();
+        }
+        assertThat(ask(live, CHANNEL, TOP, 6)).as("a third of six segments").hasValue(8_000_000);
+
+        Guide onDemand = new Guide(TOP, _ -> LOWEST, () -> 0);
+        ask(onDemand, FILM, TOP, 0);
+        assertThat(ask(onDemand, FILM, MIDDLE, 1)).isEmpty();
     }
 
     @Test
@@ -83,6 +107,13 @@ class HandOverTest {
         guide[0].moveTo(FILM, 0);
         guide[0].onRequested(FILM, TOP, 0);
         assertThat(second).isCompleted();
+    }
+
+    private static OptionalLong ask(Guide guide, Title title, int track, int sequence) {
+        guide.moveTo(title, sequence);
+        OptionalLong trialUs = guide.trialUs(title, track, sequence);
+        guide.onRequested(title, track, sequence);
+        return trialUs;
     }
 
     private static int delayUs(int track, int advised) {
