@@ -52,6 +52,11 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     }
 
     @Override
+    public CompletableFuture<Integer> firstMissing(long segment) {
+        return network.firstMissing(segment);
+    }
+
+    @Override
     public CompletableFuture<Integer> outlook(long segment) {
         return network.outlook(segment);
     }

@@ -176,6 +176,13 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Integer> firstMissing(long segment) {
+        Pending<Integer> pending = track();
+        loop.execute(() -> pending.complete(home().firstMissing(segment)));
+        return pending.result;
+    }
+
+    @Override
     public CompletableFuture<Integer> outlook(long segment) {
         Pending<Integer> pending = track();
         loop.execute(() -> pending.complete(home().outlook(segment)));

@@ -57,6 +57,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Integer> firstMissing(long segment) {
+        return host.firstMissing(segment);
+    }
+
+    @Override
     public CompletableFuture<Integer> outlook(long segment) {
         return host.outlook(segment);
     }

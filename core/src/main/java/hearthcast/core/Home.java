@@ -123,6 +123,11 @@ public final class Home implements Node, Viewer, Source {
     }
 
     @Override
+    public int firstMissing(long segment) {
+        return fetcher.firstMissing(segment);
+    }
+
+    @Override
     public int outlook(long segment) {
         return fetcher.outlook(segment);
     }

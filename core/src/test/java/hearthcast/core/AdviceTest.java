@@ -65,6 +65,21 @@ class AdviceTest {
         play(20, (_, _) -> 1);
     }
 
+    @Test
+    void theFirstMissingSegmentShowsThatReadingAheadHasStoppedWhileTheNextIsStillInHand() {
+        viewer.readAhead(20_000_000);
+        List<Integer> missing = new ArrayList<>();
+        for (int sequence = 0; sequence < 9; sequence++) {
+            if (sequence == 6) {
+                stage.transport.script = _ -> {};
+            }
+            viewer.request(SEGMENT + sequence, 4_000_000, sequence == 0, false, new Ending());
+            missing.add(viewer.firstMissing(SEGMENT + sequence));
+            stage.runMs(4_000);
+        }
+        assertThat(missing.subList(5, 9)).containsExactly(-1, -1, 11, 11);
+    }
+
     /** Asks for advice after each request, as the gateway does. Every request must be played. */
     private List<Integer> play(int aheadS, IntBinaryOperator choice) {
         viewer.readAhead(aheadS * 1_000_000);

@@ -11,6 +11,7 @@ import hearthcast.hls.Piece;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -46,7 +47,8 @@ final class Playback {
         return piece.key(id);
     }
 
-    Verified fetch(Piece piece, Player player, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
+    Verified fetch(Piece piece, Player player, Patience patience, Memory.Share room)
+            throws Unavailable, InterruptedException {
         long segment = key(piece);
         byte[] inline = piece.inline();
         if (inline != null) {
@@ -66,7 +68,7 @@ final class Playback {
         Duration attempt = Duration.ofMillis(Math.max(LEAST_ATTEMPT.toMillis(), track.segmentMs()));
         Runnable requested = () -> guide.onRequested(title, piece.track(), piece.sequence());
         OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
-        if (trialUs.isPresent() && !isAwaited && player.takesRefusal()) {
+        if (trialUs.isPresent() && !isAwaited && player.takesRefusal() && segments.isShortage()) {
             Duration trial = Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(trialUs.getAsLong()));
             return new Verified(segments.tryOnce(segment, patience.atMost(trial), room, requested), false);
         }
@@ -81,6 +83,9 @@ final class Playback {
         if (title == null || guide == null) {
             return Pace.NONE;
         }
+        if (isBrowser && title.rungsBelow(title.top(track)) > 0) {
+            guide.onReadAhead(title, track, answer(fetcher.firstMissing(key(piece)), -1));
+        }
         Guide.Pace whole = guide.pace(title, track, piece.sequence(), piece.length(), isBrowser);
         return new Pace(
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(whole.timeUs() * bytes / piece.length())),
@@ -89,14 +94,17 @@ final class Playback {
 
     private int outlook(long segment) {
         int top = SegmentKey.track(segment);
-        int track = fetcher.outlook(segment)
-                .exceptionally(_ -> top)
-                .completeOnTimeout(top, OUTLOOK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+        int track = answer(fetcher.outlook(segment), top);
         if (track != top) {
             segments.onShortage();
         }
         return track;
+    }
+
+    private static int answer(CompletableFuture<Integer> asked, int ifNone) {
+        return asked.exceptionally(_ -> ifNone)
+                .completeOnTimeout(ifNone, OUTLOOK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private static long nowUs() {

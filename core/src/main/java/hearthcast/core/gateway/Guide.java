@@ -25,7 +25,7 @@ public final class Guide {
     /** One segment may use one part in this many of what a buffer has beyond two segments. */
     private static final int SPARE_PARTS = 4;
 
-    /** A live rung above the advised one may use one part in this many of the buffer. The rest is for a lower one. */
+    /** An upper live rung may use one part in this many of the buffer. The rest is for a lower one. */
     private static final int TRIAL_PARTS = 3;
 
     /** For a player still on the top rung. Advice flickers, and one fast segment undoes what three slow ones taught it. */
@@ -42,6 +42,7 @@ public final class Guide {
     private final int top;
     private final LongToIntFunction outlook;
     private final LongSupplier clockUs;
+    private final Drain drain = new Drain();
     private volatile Reading latest = NONE;
     private Reading warning = NONE;
     private volatile int advised = Track.NONE;
@@ -75,6 +76,9 @@ public final class Guide {
         boolean isAwaited = position < 0 || Math.abs((long) sequence - position) > MOST_STEP;
         bufferUs =
                 isAwaited ? segmentUs : Math.max(0, bufferUs - (nowUs - askedUs)) + (sequence - position) * segmentUs;
+        if (isAwaited) {
+            drain.observe(-1, segmentUs, nowUs);
+        }
         position = sequence;
         askedUs = nowUs;
         latest = NONE;
@@ -82,16 +86,15 @@ public final class Guide {
     }
 
     /**
-     * How long this request is worth trying, if the player would then be better off with a refusal. A live buffer is
-     * shorter than a player's patience, so that holds for one that is known to change rung, and asks above the advice.
+     * How long this request is worth trying in a shortage, if the player would then be better off with a refusal. A live buffer is
+     * shorter than a player's patience, so that holds for one that is known to change rung, and has a lower one.
      * If it asks for the same again, it waits like any other. To be called once for a request, after {@link #moveTo}.
      */
     public synchronized OptionalLong trialUs(Title title, int track, int sequence) {
         boolean isRetry = track == asked.track && sequence == asked.sequence;
         isAdaptive |= asked.track != Track.NONE && track != asked.track;
         asked = new Reading(sequence, track, askedUs);
-        boolean isAboveAdvice = advised != Track.NONE && title.rungsBelow(track) > title.rungsBelow(advised);
-        if (!title.live() || !isAdaptive || isRetry || !isAboveAdvice) {
+        if (!title.live() || !isAdaptive || isRetry || title.rungsBelow(track) == 0) {
             return OptionalLong.empty();
         }
         long segmentUs = segmentUs(title, track);
@@ -108,12 +111,25 @@ public final class Guide {
         return advised;
     }
 
+    /**
+     * For a player that averages its throughput over time. The advice is the top for as long as the next segment is in
+     * hand, and such a player needs several more to step down, so it is warned once reading ahead keeps falling behind.
+     *
+     * @param firstMissing the viewer's {@link hearthcast.core.viewer.Viewer#firstMissing} for the segment being sent
+     */
+    public void onReadAhead(Title title, int track, int firstMissing) {
+        drain.observe(track == top && !title.live() ? firstMissing : -1, segmentUs(title, top), clockUs.getAsLong());
+    }
+
     /** How long after the request this segment's last byte is due, for the player to take the advised rung by itself. */
     public Pace pace(Title title, int track, int sequence, int bytes, boolean isBrowser) {
         if (title.rungsBelow(top) == 0) {
             return new Pace(0, false);
         }
         int next = advise(title, track, sequence + 1);
+        while (isBrowser && drain.isDraining() && title.rungsBelow(next) > 0) {
+            next = title.tracks().get(next).lower();
+        }
         boolean isBufferShort = bufferUs < SHORT_BUFFER_US;
         // Top segments are in hand and cost no supply, so a short buffer is kept for the rungs on the way down.
         long spareUs = !isBrowser || (isBufferShort && track == top)

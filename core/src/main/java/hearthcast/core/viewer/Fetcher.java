@@ -87,6 +87,17 @@ public final class Fetcher implements Viewer {
     }
 
     @Override
+    public int firstMissing(long segment) {
+        Reel reel = Reel.of(link.directory().catalog(), segment);
+        for (Stream stream : streams) {
+            if (reel != null && stream.carries(reel)) {
+                return stream.firstMissing(reel.rung(segment), SegmentKey.sequence(segment));
+            }
+        }
+        return -1;
+    }
+
+    @Override
     public long unplayedBytes() {
         return streams.stream().mapToLong(Stream::unplayedBytes).sum();
     }

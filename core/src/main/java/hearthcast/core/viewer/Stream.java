@@ -92,6 +92,16 @@ final class Stream {
                 .sum();
     }
 
+    /** See {@link Viewer#firstMissing}. The furthest segment has only just been listed, and does not count. */
+    int firstMissing(int rung, int sequence) {
+        int missing = position + 1;
+        for (Want want : wants) {
+            Fetch held = want.playable(false);
+            missing += want.sequence == missing && held != null && held.rung >= rung ? 1 : 0;
+        }
+        return sequence == position && missing < position + segmentsAhead() ? missing : -1;
+    }
+
     void readAhead(int durationUs) {
         aheadUs = durationUs;
     }

@@ -27,6 +27,14 @@ public interface Viewer {
         return SegmentKey.track(segment);
     }
 
+    /**
+     * The first segment after this one, the last that was requested, that is not in hand on its track or a better one.
+     * It is -1 if reading ahead is keeping up, or is not being done. Asking changes nothing.
+     */
+    default int firstMissing(long segment) {
+        return -1;
+    }
+
     /** The bytes received by reading ahead that are still held. */
     default long unplayedBytes() {
         return 0;

@@ -12,6 +12,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandOverTest {
     private static final int TOP = 0;
@@ -46,7 +48,7 @@ class HandOverTest {
     }
 
     @Test
-    void onlyALivePlayerThatChangesRungIsRefusedEarlyAndOnlyOnceAboveTheAdvice() {
+    void onlyALivePlayerThatChangesRungIsRefusedEarlyAndOnlyOnceOnAnUpperRung() {
         Guide live = new Guide(TOP, _ -> LOWEST, () -> 0);
         assertThat(ask(live, CHANNEL, TOP, 0)).isEmpty();
         assertThat(ask(live, CHANNEL, TOP, 1)).isEmpty();
@@ -60,6 +62,22 @@ class HandOverTest {
         Guide onDemand = new Guide(TOP, _ -> LOWEST, () -> 0);
         ask(onDemand, FILM, TOP, 0);
         assertThat(ask(onDemand, FILM, MIDDLE, 1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, true", "1, 3, true", "1, 1, false", "3, 3, false"})
+    void aBrowserIsWarnedWhileSegmentsAreInHandIfReadingAheadFallsBehind(int gained, int every, boolean isWarned) {
+        long[] nowUs = {0};
+        Guide guide = new Guide(TOP, _ -> TOP, () -> nowUs[0]);
+        boolean wasWarned = false;
+        for (int sequence = 0; sequence < 6; sequence++, nowUs[0] += 4_000_000) {
+            ask(guide, FILM, TOP, sequence);
+            guide.onReadAhead(FILM, TOP, 7 + sequence / every * gained);
+            wasWarned |= guide.pace(FILM, TOP, sequence, 2_000_000, true).isShort();
+        }
+        assertThat(wasWarned).isEqualTo(isWarned);
+        guide.onReadAhead(FILM, TOP, -1);
+        assertThat(guide.pace(FILM, TOP, 5, 2_000_000, true).isShort()).isFalse();
     }
 
     @Test
