@@ -80,6 +80,13 @@ class AdviceTest {
         assertThat(missing.subList(5, 9)).containsExactly(-1, -1, 11, 11);
     }
 
+    @Test
+    void aPatientPlayersSegmentIsAsUrgentAsAnyOthers() {
+        viewer.request(SegmentKey.of(0, 1, 0), 20_000_000, false, false, new Ending());
+        stage.runMs(1_000);
+        assertThat(stage.transport.transfers.getFirst().ticket.plea().dueUs()).isLessThanOrEqualTo(4_000_000);
+    }
+
     /** Asks for advice after each request, as the gateway does. Every request must be played. */
     private List<Integer> play(int aheadS, IntBinaryOperator choice) {
         viewer.readAhead(aheadS * 1_000_000);

@@ -118,7 +118,9 @@ public final class Guide {
      * @param firstMissing the viewer's {@link hearthcast.core.viewer.Viewer#firstMissing} for the segment being sent
      */
     public void onReadAhead(Title title, int track, int firstMissing) {
-        drain.observe(track == top && !title.live() ? firstMissing : -1, segmentUs(title, top), clockUs.getAsLong());
+        if (track == top && !title.live()) {
+            drain.observe(firstMissing, segmentUs(title, top), clockUs.getAsLong());
+        }
     }
 
     /** How long after the request this segment's last byte is due, for the player to take the advised rung by itself. */
@@ -127,7 +129,7 @@ public final class Guide {
             return new Pace(0, false);
         }
         int next = advise(title, track, sequence + 1);
-        while (isBrowser && drain.isDraining() && title.rungsBelow(next) > 0) {
+        while (isBrowser && drain.isDraining(clockUs.getAsLong()) && title.rungsBelow(next) > 0) {
             next = title.tracks().get(next).lower();
         }
         boolean isBufferShort = bufferUs < SHORT_BUFFER_US;

@@ -113,7 +113,8 @@ final class Stream {
         Deadline deadline = new Deadline(timeUs, now);
         reel = at;
         // A caller that allows far longer is only patient: the segment is wanted as soon as ever.
-        allowedUs = Math.min(deadline.endUs() - now, Math.max(4_000_000, 2 * reel.periodUs()));
+        long givenUs = deadline.endUs() - now;
+        allowedUs = givenUs > Math.max(4_000_000, 2 * reel.periodUs()) ? Math.max(4_000_000, reel.periodUs()) : givenUs;
         boolean sequential = sequence == position + 1 || mayDowngrade;
         position = sequence;
         positionUs = now;

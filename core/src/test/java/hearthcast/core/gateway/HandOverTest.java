@@ -76,6 +76,8 @@ class HandOverTest {
             wasWarned |= guide.pace(FILM, TOP, sequence, 2_000_000, true).isShort();
         }
         assertThat(wasWarned).isEqualTo(isWarned);
+        guide.onReadAhead(FILM, MIDDLE, -1);
+        assertThat(guide.pace(FILM, MIDDLE, 5, 1_000_000, true).isShort()).isEqualTo(isWarned);
         guide.onReadAhead(FILM, TOP, -1);
         assertThat(guide.pace(FILM, TOP, 5, 2_000_000, true).isShort()).isFalse();
     }
