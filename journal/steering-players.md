@@ -112,3 +112,48 @@ real processes, on a machine whose load ran from 15 to 90, while the core was st
 - With that corrected, 3 of 10 still stalled, so it is not shown to help Shaka. A queue at the cap is the untried cure.
 - Chromium's own player stopped for good in 4 runs of 10. It was recognised by an `Accept-Encoding` that its HLS player does not
   send, and the stand-in had never kept it waiting long enough to show that.
+
+## On pools
+
+All on real processes, on a 32-core machine whose load ran from 20 to 80. One build's runs side by side share one shortage, so they are not independent.
+
+### A live crowd
+
+Twenty scripted players join a stream of 2, 1 and 0.5 Mbps on a cap of 6.6 Mbps, for 60 s. Each chooses its rung by its last segment's speed.
+
+| Step | Homes that stalled 2 s or more, equal lines | Mixed lines and routers |
+|---|---|---|
+| Pools as they were | 2 | 8 or more |
+| No margin above the next rung's rate; an early 503 above the advised rung | 0 | 3 or 4 |
+| The early 503 on any upper rung, in a shortage | PLAIN | 0, 0, 0; and 8 or more while a build starved the homes of CPU |
+
+- Every long stall was a wait of 7 s for the middle rung, which no relay had whole. A pace of 115% of its rate invited the climb, since
+  this player wants 120% of the nominal rate, and the container adds 4%. A player that leaves the top passes through it anyway.
+- 7 s is longer than a live buffer. A player that has changed rung before is now refused after a third of its buffer. The first version
+  did that only above the advised rung, but the advice flickers, and three homes still waited 7 s. Browsers and ffmpeg are left out, since a 503
+  harms them. No real player has met this refusal yet.
+- Not cured: two shards' roots want 7 Mbps for three rungs, so neither upper rung comes reliably, and most homes end on the lowest with the cap full.
+  A first request for the top rung often gets nothing for 7 s, so starts take 3 to 12 s.
+
+### Shaka, and a shortage that outlasts reading ahead
+
+Shaka passed 40 s at once, but only because 32 s were in hand: no player reached the lowest rung. With `SHORTAGE_S` at 85:
+
+| Step | Stalled |
+|---|---|
+| Pools as they were | 10 of 10, for up to 11 s |
+| Browsers are paced once reading ahead is 3.5 segments behind the clock | 10 of 10, up to 8 s |
+| That lasts three segments after a step down; a patient request is as urgent as any | 5 of 10, up to 8 s |
+
+- The advice is the top for as long as the next segment is in hand, which suits a player that follows at once. Shaka needs three or four.
+  Counting the segments in hand would not do, since hls.js empties them in plenty too. Falling behind the clock tells the two apart.
+- The guess was that the warning would be enough. But the top segments still in hand lured Shaka back, and its first lowest segment took 4.4 to 5.7 s.
+  The gateway allows 20 s in a shortage, the viewer took that as 8 s, and a lowest rung claims its rank only in the last 2.5 s. It now takes under 2.5 s.
+- Most remaining stalls are 9 s waits for an upper rung at the cap, twice after one fast segment had made Shaka climb.
+- The price is that more players step down in a short shortage, and the slowest chose the top again after 29 s in place of 22.
+
+### hls.js after a sudden cap
+
+With rungs of 2.8 and 0.85 Mbps and the cap cut to 1.5, it steps down and plays on. If it was still being paced from its start, that takes 5 to 6 s. If
+not, it takes all that is in hand at once, and then needs two slow segments to forget that: 16 s, with half a minute buffered. Only a slower pace in calm
+times would shorten it, which was tried above and delays the return.
