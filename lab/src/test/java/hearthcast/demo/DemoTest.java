@@ -179,7 +179,7 @@ class DemoTest {
                     ProcessHandle.of(members.get(sender.get()).pid())
                             .orElseThrow()
                             .destroyForcibly();
-                    alive.remove(sender.get());
+                    alive.remove(/* element */ sender.get());
                     Thread.sleep(1000);
                     seen.putAll(uploadedBytes(alive));
                 }
