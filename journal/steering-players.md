@@ -125,7 +125,7 @@ Twenty scripted players join a stream of 2, 1 and 0.5 Mbps on a cap of 6.6 Mbps,
 |---|---|---|
 | Pools as they were | 2 | 8 or more |
 | No margin above the next rung's rate; an early 503 above the advised rung | 0 | 3 or 4 |
-| The early 503 on any upper rung, in a shortage | PLAIN | 0, 0, 0; and 8 or more while a build starved the homes of CPU |
+| The early 503 on any upper rung, in a shortage | 0, 0, 0 | 0, 0, 0; and 8 or more while a build starved the homes of CPU |
 
 - Every long stall was a wait of 7 s for the middle rung, which no relay had whole. A pace of 115% of its rate invited the climb, since
   this player wants 120% of the nominal rate, and the container adds 4%. A player that leaves the top passes through it anyway.
