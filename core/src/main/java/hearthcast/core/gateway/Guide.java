@@ -3,6 +3,7 @@ package hearthcast.core.gateway;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 
@@ -24,6 +25,9 @@ public final class Guide {
     /** One segment may use one part in this many of what a buffer has beyond two segments. */
     private static final int SPARE_PARTS = 4;
 
+    /** An upper live rung may use one part in this many of the buffer. The rest is for a lower one. */
+    private static final int TRIAL_PARTS = 3;
+
     /** For a player still on the top rung. Advice flickers, and one fast segment undoes what three slow ones taught it. */
     private static final long WARNING_LASTS_US = 8_000_000;
 
@@ -38,11 +42,14 @@ public final class Guide {
     private final int top;
     private final LongToIntFunction outlook;
     private final LongSupplier clockUs;
+    private final Drain drain = new Drain();
     private volatile Reading latest = NONE;
     private Reading warning = NONE;
     private volatile int advised = Track.NONE;
     private int position = -1;
     private long askedUs;
+    private Reading asked = NONE;
+    private boolean isAdaptive;
 
     /** What the player had to play at {@link #askedUs}, with that segment, had it never paused. */
     private volatile long bufferUs;
@@ -69,10 +76,29 @@ public final class Guide {
         boolean isAwaited = position < 0 || Math.abs((long) sequence - position) > MOST_STEP;
         bufferUs =
                 isAwaited ? segmentUs : Math.max(0, bufferUs - (nowUs - askedUs)) + (sequence - position) * segmentUs;
+        if (isAwaited) {
+            drain.observe(-1, segmentUs, nowUs);
+        }
         position = sequence;
         askedUs = nowUs;
         latest = NONE;
         return isAwaited;
+    }
+
+    /**
+     * How long this request is worth trying in a shortage, if the player would then be better off with a refusal. A live buffer is
+     * shorter than a player's patience, so that holds for one that is known to change rung, and has a lower one.
+     * If it asks for the same again, it waits like any other. To be called once for a request, after {@link #moveTo}.
+     */
+    public synchronized OptionalLong trialUs(Title title, int track, int sequence) {
+        boolean isRetry = track == asked.track && sequence == asked.sequence;
+        isAdaptive |= asked.track != Track.NONE && track != asked.track;
+        asked = new Reading(sequence, track, askedUs);
+        if (!title.live() || !isAdaptive || isRetry || title.rungsBelow(track) == 0) {
+            return OptionalLong.empty();
+        }
+        long segmentUs = segmentUs(title, track);
+        return OptionalLong.of(Math.max(segmentUs, (bufferUs - segmentUs) / TRIAL_PARTS));
     }
 
     /** The viewer has just been given the request, on this track. */
@@ -85,12 +111,27 @@ public final class Guide {
         return advised;
     }
 
+    /**
+     * For a player that averages its throughput over time. The advice is the top for as long as the next segment is in
+     * hand, and such a player needs several more to step down, so it is warned once reading ahead keeps falling behind.
+     *
+     * @param firstMissing the viewer's {@link hearthcast.core.viewer.Viewer#firstMissing} for the segment being sent
+     */
+    public void onReadAhead(Title title, int track, int firstMissing) {
+        if (track == top && !title.live()) {
+            drain.observe(firstMissing, segmentUs(title, top), clockUs.getAsLong());
+        }
+    }
+
     /** How long after the request this segment's last byte is due, for the player to take the advised rung by itself. */
     public Pace pace(Title title, int track, int sequence, int bytes, boolean isBrowser) {
         if (title.rungsBelow(top) == 0) {
             return new Pace(0, false);
         }
         int next = advise(title, track, sequence + 1);
+        while (isBrowser && drain.isDraining(clockUs.getAsLong()) && title.rungsBelow(next) > 0) {
+            next = title.tracks().get(next).lower();
+        }
         boolean isBufferShort = bufferUs < SHORT_BUFFER_US;
         // Top segments are in hand and cost no supply, so a short buffer is kept for the rungs on the way down.
         long spareUs = !isBrowser || (isBufferShort && track == top)

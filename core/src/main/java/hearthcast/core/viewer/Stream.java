@@ -92,6 +92,16 @@ final class Stream {
                 .sum();
     }
 
+    /** See {@link Viewer#firstMissing}. The furthest segment has only just been listed, and does not count. */
+    int firstMissing(int rung, int sequence) {
+        int missing = position + 1;
+        for (Want want : wants) {
+            Fetch held = want.playable(false);
+            missing += want.sequence == missing && held != null && held.rung >= rung ? 1 : 0;
+        }
+        return sequence == position && missing < position + segmentsAhead() ? missing : -1;
+    }
+
     void readAhead(int durationUs) {
         aheadUs = durationUs;
     }
@@ -103,7 +113,8 @@ final class Stream {
         Deadline deadline = new Deadline(timeUs, now);
         reel = at;
         // A caller that allows far longer is only patient: the segment is wanted as soon as ever.
-        allowedUs = Math.min(deadline.endUs() - now, Math.max(4_000_000, 2 * reel.periodUs()));
+        long givenUs = deadline.endUs() - now;
+        allowedUs = givenUs > Math.max(4_000_000, 2 * reel.periodUs()) ? Math.max(4_000_000, reel.periodUs()) : givenUs;
         boolean sequential = sequence == position + 1 || mayDowngrade;
         position = sequence;
         positionUs = now;

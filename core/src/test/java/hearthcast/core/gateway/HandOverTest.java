@@ -8,9 +8,12 @@ import hearthcast.core.catalog.Track;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandOverTest {
     private static final int TOP = 0;
@@ -24,6 +27,7 @@ class HandOverTest {
             false,
             0,
             0);
+    private static final Title CHANNEL = new Title(0, "channel", FILM.tracks(), true, 0, 0);
 
     @Test
     void nothingWaitsWhileTheTopIsAdvised() {
@@ -36,6 +40,46 @@ class HandOverTest {
     void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOne() {
         assertThat(delayUs(LOWEST, LOWEST)).isBetween(1_701_000, 1_800_000);
         assertThat(delayUs(LOWEST, MIDDLE)).isBetween(851_000, 900_000);
+    }
+
+    @Test
+    void aLivePlayerMeasuresNoMoreThanTheRungAboveTheAdvisedOne() {
+        assertThat(HandOver.delayUs(CHANNEL, LOWEST, LOWEST, 500_000, 0)).isEqualTo(2_000_000);
+    }
+
+    @Test
+    void onlyALivePlayerThatChangesRungIsRefusedEarlyAndOnlyOnceOnAnUpperRung() {
+        Guide live = new Guide(TOP, _ -> LOWEST, () -> 0);
+        assertThat(ask(live, CHANNEL, TOP, 0)).isEmpty();
+        assertThat(ask(live, CHANNEL, TOP, 1)).isEmpty();
+        assertThat(ask(live, CHANNEL, MIDDLE, 2)).hasValue(4_000_000);
+        assertThat(ask(live, CHANNEL, MIDDLE, 2)).isEmpty();
+        for (int sequence = 2; sequence < 6; sequence++) {
+            assertThat(ask(live, CHANNEL, LOWEST, sequence)).isEmpty();
+        }
+        assertThat(ask(live, CHANNEL, TOP, 6)).as("a third of six segments").hasValue(8_000_000);
+
+        Guide onDemand = new Guide(TOP, _ -> LOWEST, () -> 0);
+        ask(onDemand, FILM, TOP, 0);
+        assertThat(ask(onDemand, FILM, MIDDLE, 1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, true", "1, 3, true", "1, 1, false", "3, 3, false"})
+    void aBrowserIsWarnedWhileSegmentsAreInHandIfReadingAheadFallsBehind(int gained, int every, boolean isWarned) {
+        long[] nowUs = {0};
+        Guide guide = new Guide(TOP, _ -> TOP, () -> nowUs[0]);
+        boolean wasWarned = false;
+        for (int sequence = 0; sequence < 6; sequence++, nowUs[0] += 4_000_000) {
+            ask(guide, FILM, TOP, sequence);
+            guide.onReadAhead(FILM, TOP, 7 + sequence / every * gained);
+            wasWarned |= guide.pace(FILM, TOP, sequence, 2_000_000, true).isShort();
+        }
+        assertThat(wasWarned).isEqualTo(isWarned);
+        guide.onReadAhead(FILM, MIDDLE, -1);
+        assertThat(guide.pace(FILM, MIDDLE, 5, 1_000_000, true).isShort()).isEqualTo(isWarned);
+        guide.onReadAhead(FILM, TOP, -1);
+        assertThat(guide.pace(FILM, TOP, 5, 2_000_000, true).isShort()).isFalse();
     }
 
     @Test
@@ -83,6 +127,13 @@ class HandOverTest {
         guide[0].moveTo(FILM, 0);
         guide[0].onRequested(FILM, TOP, 0);
         assertThat(second).isCompleted();
+    }
+
+    private static OptionalLong ask(Guide guide, Title title, int track, int sequence) {
+        guide.moveTo(title, sequence);
+        OptionalLong trialUs = guide.trialUs(title, track, sequence);
+        guide.onRequested(title, track, sequence);
+        return trialUs;
     }
 
     private static int delayUs(int track, int advised) {
