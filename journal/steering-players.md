@@ -133,7 +133,7 @@ Twenty scripted players join a stream of 2, 1 and 0.5 Mbps on a cap of 6.6 Mbps,
   did that only above the advised rung, but the advice flickers, and three homes still waited 7 s. Browsers and ffmpeg are left out, since a 503
   harms them. No real player has met this refusal yet.
 - Not cured: two shards' roots want 7 Mbps for three rungs, so neither upper rung comes reliably, and most homes end on the lowest with the cap full.
-  A first request for the top rung often gets nothing for 7 s, so starts take 3 to 12 s.
+  A first request for the top rung often gets nothing for 7 s, so starts take 3 to 13 s. Before these steps, half of the segments on equal lines ended on the middle rung.
 
 ### Shaka, and a shortage that outlasts reading ahead
 
