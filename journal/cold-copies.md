@@ -11,6 +11,10 @@ Figures are refused per 100,000 in the simulator. Each fault was found in a swee
 **Wrong guesses.** For 2040 I first ranked all of a crowded run's missing segments as urgent at the origin. It changed nothing: the origin was not the limit. Putting
 copies before viewers for any crowd of three then made 2 of 600 random runs refuse for good, hence the 20. Limiting a starving copy to eight boxes saved no time, and was dropped.
 
+**Sending again needs a bound.** The fresh sweep had a cold world, 70252, whose 5 MB segments take its boxes 20 s to pass on. Every one looked stuck, and copies took the whole cap: 99,637 refused.
+With 35%, 20%, 8% and none of the origin's bytes allowed for it, that world refused 97,700, 80,872, 64,528 and, with no urgency for a crowd's copies either, 58,596, while 2392 refused
+nothing until the last. It is now a tenth: 70252 refuses 68,886, 2040 refuses 183, and launch-day still nothing. The published sweep was not rerun.
+
 **Not solved.** World 2683 has a surge on a one-rung title in a warm fleet with full, small caches, and refuses 23,314. Putting copies first there gave 22,670 to 23,853.
 
 A random run also caught a box offering a segment that it no longer had. A shelf had come to cover a copy that was partly in, and took those segments with it when it was displaced.

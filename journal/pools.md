@@ -20,7 +20,7 @@ showed that this was no corner: in half of them, over 1% of requests were refuse
 | Scheduler datagrams a request, calm | 4.3 | 0.8 | 1.4 |
 | final-big | Not run | 18,168 / 14,416 | 0 / 2,124 |
 | double-storm | Not run | 352 / 18,151 | About 10 / 10,000 |
-| homes-collapse on real processes | Not run | 9,515 refused | 1.3 refused, with the [faster origin](origin-speed.md) |
+| homes-collapse on real processes | Not run | 9,515 refused | 1.3 and 3.2 refused, with the [faster origin](origin-speed.md) |
 | Slots that one home can hold | 30 | About 176 | About 90, which others can cut off |
 | Lines in the viewer, scheduler and box | | 9,740 | 11,640 |
 
@@ -79,10 +79,17 @@ were meant to shrink, with half the constants. They grew by a fifth, and have 29
 final-big on ten machines refused 0.8 but downgraded 26,512, against 2,124: the whole crowd stayed on the lowest rung. The drill was wrong. `--shrink 64` took segments
 under the 100 KB below which a channel is not striped, and whole-channel relays are too slow for the top rung. A small copy recovered at `--shrink 6`. The threshold now goes by bit rate.
 
+Striped, the same ten machines downgraded about 5% and refused nothing for 140 s. Then their load rose from 46% to 80%, and 12,341 were refused in all. The rise comes
+as the crowd's first grants are renewed, which I suspect but did not confirm. A stripe costs four transfers a segment, and the simulator charges nothing for a home's CPU.
+
 ## What still refuses
 
-Nearly every world that misses has an HLS player with no read-ahead. It must be promised a rung a segment before it asks, and then takes no other. When
+Most worlds that miss by a little have an HLS player with no read-ahead. It must be promised a rung a segment before it asks, and then takes no other. When
 most boxes leave or slow down at once, the promises already made cannot be kept, and the bound does not know that. Promising less (a margin of 2.8 for 2, four
-holders for three, a larger fair share) moved those worlds by 40% at most, and mostly not at all. The rest have one rung and little to spare.
+holders for three, a larger fair share) moved those worlds by 40% at most, and mostly not at all.
+
+The five worst fresh worlds, which refuse 23,000 to 99,600, all have a lowest rung of 4.8 Mbps or more. In one, each run sits on two to four boxes of 2 Mbps, for a rung of 12.
+The bound adds up all boxes, and does not ask who holds what. A copy cannot help, since it comes from the same few boxes; striping runs across boxes, as channels are, might.
+None of the 700 or so worlds that we tuned on showed this so plainly, and the rivals collapse there too, though in three of four by less.
 
 A box that queues a request for a round trip, and does not refuse it, was not built.
