@@ -13,9 +13,10 @@
     <module>core</module>
     <module>transport</module>
     <module>client</module>
-    <module>box</module>
+    <module>daemon</module>
     <module>raft</module>
     <module>server</module>
+    <module>box</module>
     <module>lab</module>
   </modules>
 

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-client</artifactId>
+      <artifactId>hearthcast-daemon</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -37,6 +37,27 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Tests play what the real publisher stores. -->
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-server</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-raft</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
@@ -54,7 +75,7 @@
         <configuration>
           <archive>
             <manifest>
-              <mainClass>hearthcast.cli.BoxMain</mainClass>
+              <mainClass>hearthcast.box.cli.BoxMain</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-protocol</artifactId>
+      <artifactId>hearthcast-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

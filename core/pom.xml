@@ -8,7 +8,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>hearthcast-core</artifactId>
-  <description>Scheduler, viewer, box, origin and ledger logic, without I/O.</description>
+  <description>The catalogue, and scheduler, viewer, box, origin and ledger logic, without I/O.</description>
 
   <dependencies>
     <dependency>

@@ -90,7 +90,7 @@
       <resource>
         <directory>${checkout}/scenarios</directory>
         <includes><include>town-*.toml</include></includes>
-        <targetPath>hearthcast/demo</targetPath>
+        <targetPath>hearthcast/lab/demo</targetPath>
       </resource>
     </resources>
     <plugins>
@@ -99,7 +99,7 @@
         <configuration>
           <archive>
             <manifest>
-              <mainClass>hearthcast.cli.Main</mainClass>
+              <mainClass>hearthcast.lab.cli.Main</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>

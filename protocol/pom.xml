@@ -8,7 +8,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>hearthcast-protocol</artifactId>
-  <description>Ids, keys, the catalogue and wire formats.</description>
+  <description>Ids, keys and wire formats.</description>
 
   <properties>
     <wire.sources>${project.build.directory}/generated-sources/sbe</wire.sources>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-client</artifactId>
+      <artifactId>hearthcast-daemon</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram: an envelope, one message, an 8-byte MAC, then optional zero padding. See docs/protocols.md. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.wire" id="1" version="3" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="hearthcast.protocol.message" id="1" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>

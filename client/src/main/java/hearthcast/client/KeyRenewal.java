@@ -1,8 +1,8 @@
 package hearthcast.client;
 
 import hearthcast.BadInput;
-import hearthcast.core.auth.Credentials;
-import hearthcast.directory.HomeDirectory;
+import hearthcast.client.directory.HomeDirectory;
+import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

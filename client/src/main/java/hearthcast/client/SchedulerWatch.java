@@ -1,7 +1,7 @@
 package hearthcast.client;
 
 import hearthcast.core.viewer.Refusal;
-import hearthcast.net.Loop;
+import hearthcast.transport.net.Loop;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,14 +1,14 @@
 package hearthcast.client;
 
 import hearthcast.BadInput;
-import hearthcast.cluster.JoinFile;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.common.process.FolderLock;
+import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;
-import hearthcast.net.Addresses;
-import hearthcast.net.DatagramSocket;
-import hearthcast.net.Loop;
-import hearthcast.process.FolderLock;
-import hearthcast.process.Resources;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

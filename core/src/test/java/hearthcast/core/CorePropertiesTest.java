@@ -2,9 +2,9 @@ package hearthcast.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Mac;
 import hearthcast.core.origin.EgressLimiter;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Mac;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Random;

@@ -1,8 +1,8 @@
 package hearthcast.core;
 
-import hearthcast.core.transfer.Segment;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
+import hearthcast.protocol.transfer.Segment;
 import java.util.ArrayList;
 import java.util.List;
 

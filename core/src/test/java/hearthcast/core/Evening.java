@@ -8,9 +8,9 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.core.transfer.Segment;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
+import hearthcast.protocol.transfer.Segment;
 import java.util.List;
 
 /** A town that watches one film through a {@link Bottleneck}, with boxes to spare. */

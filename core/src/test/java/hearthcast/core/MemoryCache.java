@@ -4,7 +4,7 @@ import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.transfer.Segment;
+import hearthcast.protocol.transfer.Segment;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -4,14 +4,14 @@ import static hearthcast.core.Stage.LEASE_MS;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.auth.Mac;
-import hearthcast.core.auth.Receipt;
-import hearthcast.core.auth.Run;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.auth.Worth;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.auth.Worth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,25 +3,26 @@ package hearthcast.core;
 import static hearthcast.core.Stage.SHARD_A;
 
 import hearthcast.core.Stage.Datagram;
-import hearthcast.core.auth.Grant;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Pass;
-import hearthcast.core.auth.Plea;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.wire.Fields;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.AskEncoder;
-import hearthcast.wire.GreetEncoder;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.wire.Outcome;
-import hearthcast.wire.ReportEncoder;
-import hearthcast.wire.Router;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.Node;
+import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Pass;
+import hearthcast.protocol.auth.Plea;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.AnswerDecoder;
+import hearthcast.protocol.message.AskEncoder;
+import hearthcast.protocol.message.GreetEncoder;
+import hearthcast.protocol.message.HaveDecoder;
+import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.ReportEncoder;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Source;
+import hearthcast.protocol.wire.Fields;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -133,7 +134,7 @@ final class Puppet implements Node {
                 .holder(granted.grant.holder())
                 .stampUs(greetedUs)
                 .token(granted.token)
-                .stage(hearthcast.wire.Stage.PLAYING)
+                .stage(hearthcast.protocol.message.Stage.PLAYING)
                 .rungs(1)
                 .sequence(SegmentKey.sequence(granted.grant.segment()))
                 .shardIsYoung((short) 0);

@@ -11,7 +11,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
-import hearthcast.wire.OrderDecoder;
+import hearthcast.protocol.message.OrderDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,6 +1,7 @@
 package hearthcast.core;
 
-import hearthcast.wire.Router;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.message.Router;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -9,7 +9,7 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.ledger.MemoryReceiptStore;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.scheduler.Shard;
-import hearthcast.wire.Outcome;
+import hearthcast.protocol.message.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

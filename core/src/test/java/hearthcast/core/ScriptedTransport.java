@@ -1,13 +1,13 @@
 package hearthcast.core;
 
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.transfer.Assembly;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.transfer.Transfer;
-import hearthcast.core.transfer.Transport;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Assembly;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.transfer.Source;
+import hearthcast.protocol.transfer.Transfer;
+import hearthcast.protocol.transfer.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,8 +2,8 @@ package hearthcast.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.transfer.Source;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Source;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.Puppet.Bid;
 import hearthcast.core.Puppet.Granted;
 import hearthcast.core.box.Offer;
+import hearthcast.protocol.Tuning;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -43,7 +44,7 @@ class SlotsTest {
         Granted granted = holder.meet(SEGMENT);
         stage.runMs(2_000);
         Bid bid = holder.bid(granted, SEGMENT);
-        holder.greet(granted, greet -> greet.stage(hearthcast.wire.Stage.LEFT));
+        holder.greet(granted, greet -> greet.stage(hearthcast.protocol.message.Stage.LEFT));
         stage.runMs(2_000);
         assertThat(bid.isLeased() && !bid.cutOff).isTrue();
         assertThat(holder.bid(holder.meet(SEGMENT), SEGMENT).isLeased()).isFalse();

@@ -1,25 +1,25 @@
 package hearthcast.core.box;
 
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
 import hearthcast.core.pool.Pools;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.reach.Reach;
-import hearthcast.core.transfer.Source;
-import hearthcast.core.transfer.Transport;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import hearthcast.wire.AckDecoder;
-import hearthcast.wire.BeatEncoder;
-import hearthcast.wire.FillDecoder;
-import hearthcast.wire.NoticeDecoder;
-import hearthcast.wire.OrderDecoder;
-import hearthcast.wire.PublishedDecoder;
-import hearthcast.wire.Stage;
-import hearthcast.wire.WelcomeDecoder;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.AckDecoder;
+import hearthcast.protocol.message.BeatEncoder;
+import hearthcast.protocol.message.FillDecoder;
+import hearthcast.protocol.message.NoticeDecoder;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.message.PublishedDecoder;
+import hearthcast.protocol.message.Stage;
+import hearthcast.protocol.message.WelcomeDecoder;
+import hearthcast.protocol.transfer.Source;
+import hearthcast.protocol.transfer.Transport;
+import hearthcast.protocol.wire.Inbound;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a box, and hands each message to the part that it is for. */

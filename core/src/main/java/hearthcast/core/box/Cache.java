@@ -1,6 +1,6 @@
 package hearthcast.core.box;
 
-import hearthcast.core.transfer.Segment;
+import hearthcast.protocol.transfer.Segment;
 import java.util.List;
 import java.util.Map;
 

@@ -1,10 +1,10 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.wire.HomeLink;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.transfer.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

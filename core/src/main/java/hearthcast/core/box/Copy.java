@@ -2,8 +2,8 @@ package hearthcast.core.box;
 
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
-import hearthcast.core.transfer.Segment;
-import hearthcast.wire.OrderDecoder;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.transfer.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,9 +1,9 @@
 package hearthcast.core.box;
 
-import hearthcast.core.Times;
-import hearthcast.core.auth.Rank;
 import hearthcast.core.pool.Download;
 import hearthcast.core.pool.Pool;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Rank;
 
 /** A download for the box's own cache or for a relay. It is never too late, so it keeps to few sources and is patient. */
 final class Copying extends Download {

@@ -1,14 +1,14 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Times;
-import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Pool;
-import hearthcast.core.wire.HomeLink;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Rank;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 

@@ -1,19 +1,19 @@
 package hearthcast.core.box;
 
-import hearthcast.core.Times;
-import hearthcast.core.auth.Grant;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Run;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.reach.Punching;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.GreetDecoder;
-import hearthcast.wire.HaveEncoder;
-import hearthcast.wire.PunchEncoder;
-import hearthcast.wire.Stage;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Run;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.GreetDecoder;
+import hearthcast.protocol.message.HaveEncoder;
+import hearthcast.protocol.message.PunchEncoder;
+import hearthcast.protocol.message.Stage;
+import hearthcast.protocol.wire.Sizes;
 import org.jspecify.annotations.Nullable;
 
 /** A grant that the box has heard of: the way to its holder, what the holder wants, and what it has used. */

@@ -1,17 +1,17 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Times;
-import hearthcast.core.auth.Grant;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.ledger.Outbox;
-import hearthcast.core.wire.Fields;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.GreetDecoder;
-import hearthcast.wire.NoticeDecoder;
-import hearthcast.wire.Stage;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.message.GreetDecoder;
+import hearthcast.protocol.message.NoticeDecoder;
+import hearthcast.protocol.message.Stage;
+import hearthcast.protocol.wire.Fields;
+import hearthcast.protocol.wire.Inbound;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package hearthcast.core.box;
 
-import hearthcast.core.Times;
-import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.pool.Edge;
 import hearthcast.core.pool.Pool;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Segment;
-import hearthcast.wire.OrderDecoder;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
 
 /**
  * Passes on one stripe of a channel, from memory, so that it never wears the flash. It carries the lowest rung, and the

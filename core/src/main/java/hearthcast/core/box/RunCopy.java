@@ -1,13 +1,13 @@
 package hearthcast.core.box;
 
-import hearthcast.core.Times;
-import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.pool.Pool;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Segment;
-import hearthcast.wire.OrderDecoder;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
 
 /**
  * A copy of one run that is thin, hot or cold: its lowest rung first, and perhaps an upper one. It serves each segment as

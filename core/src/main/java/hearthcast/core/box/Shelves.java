@@ -1,14 +1,14 @@
 package hearthcast.core.box;
 
-import hearthcast.core.HomeCounter;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.StripedShelf;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.StockEncoder;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.message.StockEncoder;
+import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 package hearthcast.core.box;
 
-import hearthcast.core.Tuning;
-import hearthcast.core.Witness;
+import hearthcast.protocol.Tuning;
+import hearthcast.protocol.Witness;
 
 /**
  * Promise 3: the box alone issues leases, and only here, one for each free slot.

@@ -3,9 +3,9 @@ package hearthcast.core.box;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Pools;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.wire.HomeLink;
+import hearthcast.protocol.transfer.Segment;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package hearthcast.core.guard;
 
-import hearthcast.core.Scatter;
+import hearthcast.protocol.Scatter;
 import java.util.function.LongUnaryOperator;
 
 /**

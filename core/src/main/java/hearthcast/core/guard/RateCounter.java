@@ -1,6 +1,6 @@
 package hearthcast.core.guard;
 
-import hearthcast.core.Scatter;
+import hearthcast.protocol.Scatter;
 
 /** Counts the events of the present window for each of the most frequent keys, in fixed memory (a hashed majority vote). */
 public final class RateCounter {

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 public final class Accounts {
     private final AccountTable table = new AccountTable();
     private final List<Scan> scans = new ArrayList<>();
-    private final Entry.Decoded entry = new Entry.Decoded();
-    private final int[] slots = new int[Entry.MAX_CLAIMS];
+    private final LedgerEntry.Decoded entry = new LedgerEntry.Decoded();
+    private final int[] slots = new int[LedgerEntry.MAX_CLAIMS];
     private Periods periods;
 
     private Doubt doubt;
@@ -42,7 +42,7 @@ public final class Accounts {
     }
 
     /**
-     * For accounts from a backup. No period closes until an {@link Entry#reconciling} entry says what was paid since.
+     * For accounts from a backup. No period closes until an {@link LedgerEntry#reconciling} entry says what was paid since.
      *
      * @param knowsPaidLeases whether {@link #rememberPaid} is about to be given the latest close, if there was a later one
      */

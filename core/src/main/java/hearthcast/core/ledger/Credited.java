@@ -1,7 +1,7 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.auth.Run;
 import hearthcast.core.ledger.Account.Outcome;
+import hearthcast.protocol.auth.Run;
 
 /**
  * The memory of which leases were credited: a flyweight over four words and one more that holds two ints. It takes one of

@@ -1,7 +1,7 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.Env;
-import hearthcast.wire.RedirectDecoder;
+import hearthcast.protocol.Env;
+import hearthcast.protocol.message.RedirectDecoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

@@ -1,21 +1,21 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.Counters;
-import hearthcast.core.Env;
-import hearthcast.core.Node;
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.auth.Keyring;
-import hearthcast.core.auth.Mac;
-import hearthcast.core.auth.Receipt;
-import hearthcast.core.auth.Run;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Outbound;
-import hearthcast.wire.RecallDecoder;
-import hearthcast.wire.RecalledEncoder;
-import hearthcast.wire.RedirectEncoder;
-import hearthcast.wire.SettledEncoder;
-import hearthcast.wire.SubmitDecoder;
-import hearthcast.wire.Verdict;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.Env;
+import hearthcast.protocol.Node;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
+import hearthcast.protocol.message.RecallDecoder;
+import hearthcast.protocol.message.RecalledEncoder;
+import hearthcast.protocol.message.RedirectEncoder;
+import hearthcast.protocol.message.SettledEncoder;
+import hearthcast.protocol.message.SubmitDecoder;
+import hearthcast.protocol.message.Verdict;
+import hearthcast.protocol.wire.Inbound;
+import hearthcast.protocol.wire.Outbound;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -52,7 +52,7 @@ public final class Front implements Node {
     private final RecalledEncoder recalled = new RecalledEncoder();
     private final RedirectEncoder redirect = new RedirectEncoder();
     private final Mac mac = new Mac();
-    private final Entry entry = new Entry();
+    private final LedgerEntry entry = new LedgerEntry();
 
     private Waiting gathering = new Waiting();
     private long appendAtUs;
@@ -82,7 +82,7 @@ public final class Front implements Node {
         } else {
             onSubmit(from, keyring);
         }
-        if (gathering.size() > Entry.MAX_CLAIMS - SubmitDecoder.ReceiptsDecoder.countMaxValue()) {
+        if (gathering.size() > LedgerEntry.MAX_CLAIMS - SubmitDecoder.ReceiptsDecoder.countMaxValue()) {
             append();
         }
     }

@@ -1,6 +1,6 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.auth.Receipt;
+import hearthcast.protocol.auth.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.auth.Receipt;
-import hearthcast.core.auth.Run;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -76,7 +76,7 @@ final class OpenRuns {
 
     /** A run's last proof may come a little after its end, and then has to ripen. */
     void expire(long nowUs) {
-        open.values().removeIf(run -> nowUs - run.untilUs >= 2 * Backlog.RIPE_US);
+        open.values().removeIf(run -> nowUs - run.untilUs >= 2 * UnansweredReceipts.RIPE_US);
     }
 
     /**
@@ -92,8 +92,8 @@ final class OpenRuns {
                 && sent.stream().anyMatch(each -> each.top.term == id.term && id.grant <= each.top.grant)) {
             return false;
         }
-        Open run = open.computeIfAbsent(id, _ -> new Open(nowUs - Backlog.RIPE_US));
-        run.untilUs = Math.max(run.untilUs, nowUs - Backlog.RIPE_US);
+        Open run = open.computeIfAbsent(id, _ -> new Open(nowUs - UnansweredReceipts.RIPE_US));
+        run.untilUs = Math.max(run.untilUs, nowUs - UnansweredReceipts.RIPE_US);
         run.isHeard = true;
         return run.lastSent <= receipt.number();
     }

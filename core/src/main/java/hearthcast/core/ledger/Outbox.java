@@ -1,16 +1,16 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.Env;
-import hearthcast.core.Witness;
-import hearthcast.core.auth.Credentials;
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.auth.Receipt;
 import hearthcast.core.catalog.Directory;
-import hearthcast.core.wire.Inbound;
-import hearthcast.wire.RecalledDecoder;
-import hearthcast.wire.RedirectDecoder;
-import hearthcast.wire.SettledDecoder;
-import hearthcast.wire.Verdict;
+import hearthcast.protocol.Env;
+import hearthcast.protocol.Witness;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.message.RecalledDecoder;
+import hearthcast.protocol.message.RedirectDecoder;
+import hearthcast.protocol.message.SettledDecoder;
+import hearthcast.protocol.message.Verdict;
+import hearthcast.protocol.wire.Inbound;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,7 +30,7 @@ public final class Outbox {
     public static final long MOST_HOLD_US = 28_000_000;
 
     /** How long a receipt is kept back in case an earlier lease's is still to come. */
-    public static final long RIPE_US = Backlog.RIPE_US;
+    public static final long RIPE_US = UnansweredReceipts.RIPE_US;
 
     private static final int ROOM_FOR_OPEN_UPLOADS = 512;
     private static final long RESTART_SPREAD_US = 10_000_000;
@@ -44,7 +44,7 @@ public final class Outbox {
     private final Directory directory;
     private final ReceiptStore store;
     private final Witness witness;
-    private final Backlog backlog = new Backlog();
+    private final UnansweredReceipts backlog = new UnansweredReceipts();
     private final OpenRuns runs = new OpenRuns();
     private final TermIds terms;
     private final Errand submission;

@@ -1,13 +1,13 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.Env;
-import hearthcast.core.auth.Credentials;
-import hearthcast.core.auth.Mac;
-import hearthcast.core.auth.Receipt;
-import hearthcast.core.wire.Outbound;
-import hearthcast.wire.RecallEncoder;
-import hearthcast.wire.RecalledEncoder;
-import hearthcast.wire.SubmitEncoder;
+import hearthcast.protocol.Env;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.message.RecallEncoder;
+import hearthcast.protocol.message.RecalledEncoder;
+import hearthcast.protocol.message.SubmitEncoder;
+import hearthcast.protocol.wire.Outbound;
 import java.util.List;
 
 /** Seals a box's requests to the ledger and sends them. One thread owns an instance. */

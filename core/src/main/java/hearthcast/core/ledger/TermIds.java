@@ -1,6 +1,6 @@
 package hearthcast.core.ledger;
 
-import hearthcast.core.Env;
+import hearthcast.protocol.Env;
 
 /**
  * Names a box's terms so that the ledger can tell each from all that came before.

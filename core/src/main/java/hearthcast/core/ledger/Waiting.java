@@ -1,6 +1,6 @@
 package hearthcast.core.ledger;
 
-import hearthcast.wire.Verdict;
+import hearthcast.protocol.message.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package hearthcast.core.origin;
 
-import hearthcast.core.auth.HomeId;
-import hearthcast.core.auth.Pass;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.guard.RateCounter;
-import hearthcast.core.transfer.Chunks;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.auth.Pass;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Chunks;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

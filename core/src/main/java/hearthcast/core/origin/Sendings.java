@@ -1,8 +1,8 @@
 package hearthcast.core.origin;
 
-import hearthcast.core.Counters;
-import hearthcast.core.transfer.Honoured;
-import hearthcast.core.transfer.Source;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.transfer.Honoured;
+import hearthcast.protocol.transfer.Source;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

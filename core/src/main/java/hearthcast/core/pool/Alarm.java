@@ -1,6 +1,6 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Env;
+import hearthcast.protocol.Env;
 
 /**
  * The viewer's timer, and how late it has been ringing. On a host that is short of CPU, bytes and answers wait unread

@@ -1,14 +1,14 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Backoff;
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Times;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.transfer.Assembly;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.transfer.Transfer;
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Assembly;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Times;
+import hearthcast.protocol.Times;
 
 /** The newest segment of a channel that a home knows of, and so when the next ones are to be expected. */
 public final class Edge {

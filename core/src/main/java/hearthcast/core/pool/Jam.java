@@ -1,7 +1,7 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Backoff;
-import hearthcast.core.Times;
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Times;
 import java.util.random.RandomGenerator;
 
 /**

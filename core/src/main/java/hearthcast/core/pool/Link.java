@@ -1,24 +1,24 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Times;
-import hearthcast.core.auth.Grant;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Plea;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Run;
-import hearthcast.core.auth.Ticket;
 import hearthcast.core.reach.Punching;
 import hearthcast.core.reach.Way;
-import hearthcast.core.wire.Fields;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.GreetEncoder;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.wire.Outcome;
-import hearthcast.wire.PunchDecoder;
-import hearthcast.wire.Stage;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Plea;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Run;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.AnswerDecoder;
+import hearthcast.protocol.message.GreetEncoder;
+import hearthcast.protocol.message.HaveDecoder;
+import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.PunchDecoder;
+import hearthcast.protocol.message.Stage;
+import hearthcast.protocol.wire.Fields;
+import hearthcast.protocol.wire.Inbound;
+import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
 
 /** One box of a pool: the grant, the way to it, what it has, and how it has done. */

@@ -1,6 +1,6 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Times;
+import hearthcast.protocol.Times;
 
 /** What a home has learned about boxes in general, and expects of one that it has not tried. */
 final class Neighbours {

@@ -1,15 +1,15 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Backoff;
-import hearthcast.core.Times;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Pass;
-import hearthcast.core.auth.Plea;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerDecoder;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Pass;
+import hearthcast.protocol.auth.Plea;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.AnswerDecoder;
+import hearthcast.protocol.wire.Sizes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

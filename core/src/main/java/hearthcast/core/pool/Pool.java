@@ -1,14 +1,14 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Times;
-import hearthcast.core.auth.Grant;
-import hearthcast.core.auth.Rank;
 import hearthcast.core.catalog.Reel;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerDecoder;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.wire.Stage;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.message.AnswerDecoder;
+import hearthcast.protocol.message.HaveDecoder;
+import hearthcast.protocol.message.Stage;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,13 +1,13 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
-import hearthcast.core.transfer.Transport;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
-import hearthcast.wire.HaveDecoder;
-import hearthcast.wire.PunchDecoder;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.message.HaveDecoder;
+import hearthcast.protocol.message.PunchDecoder;
+import hearthcast.protocol.transfer.Transport;
+import hearthcast.protocol.wire.Inbound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

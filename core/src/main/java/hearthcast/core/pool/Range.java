@@ -1,10 +1,10 @@
 package hearthcast.core.pool;
 
-import hearthcast.core.Tuning;
-import hearthcast.core.auth.Rank;
-import hearthcast.core.auth.Ticket;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.transfer.Transfer;
+import hearthcast.protocol.Tuning;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Transfer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package hearthcast.core.reach;
 
-import hearthcast.core.Address;
-import hearthcast.core.Scatter;
 import hearthcast.core.catalog.Region;
-import hearthcast.core.wire.HomeLink;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.Scatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

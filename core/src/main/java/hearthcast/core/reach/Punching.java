@@ -1,7 +1,7 @@
 package hearthcast.core.reach;
 
-import hearthcast.core.Address;
-import hearthcast.wire.Router;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.message.Router;
 
 /**
  * The rules of a hole punch, which both homes start when the shard introduces them. Each first sends a datagram that only

@@ -1,14 +1,14 @@
 package hearthcast.core.reach;
 
-import hearthcast.core.Address;
-import hearthcast.core.Backoff;
-import hearthcast.core.wire.Fields;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.CandidatesEncoder;
-import hearthcast.wire.HelloEncoder;
-import hearthcast.wire.Router;
-import hearthcast.wire.WelcomeDecoder;
+import hearthcast.core.link.HomeLink;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.message.CandidatesEncoder;
+import hearthcast.protocol.message.HelloEncoder;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.message.WelcomeDecoder;
+import hearthcast.protocol.wire.Fields;
+import hearthcast.protocol.wire.Sizes;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package hearthcast.core.reach;
 
-import hearthcast.core.Address;
+import hearthcast.protocol.Address;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 

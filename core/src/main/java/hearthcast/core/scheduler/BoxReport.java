@@ -1,6 +1,6 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.wire.Router;
+import hearthcast.protocol.message.Router;
 
 /**
  * What one shard thinks of a box.

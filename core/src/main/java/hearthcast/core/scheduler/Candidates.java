@@ -1,12 +1,12 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Address;
 import hearthcast.core.reach.Punching;
-import hearthcast.core.wire.Fields;
-import hearthcast.wire.CandidatesDecoder;
-import hearthcast.wire.EndpointDecoder;
-import hearthcast.wire.EndpointEncoder;
-import hearthcast.wire.Router;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.message.CandidatesDecoder;
+import hearthcast.protocol.message.EndpointDecoder;
+import hearthcast.protocol.message.EndpointEncoder;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.wire.Fields;
 
 /** How a home can be reached: where its datagrams come from, and what it says about its router and other addresses. */
 final class Candidates {

@@ -1,7 +1,7 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Counters;
-import hearthcast.wire.Router;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.message.Router;
 
 /** What the shard's usable boxes add up to, counted afresh about every two seconds. */
 final class Census {

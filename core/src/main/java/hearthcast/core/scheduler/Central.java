@@ -1,10 +1,10 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Scatter;
-import hearthcast.core.Times;
-import hearthcast.core.wire.ServerLink;
-import hearthcast.wire.CapacityDecoder;
-import hearthcast.wire.PollEncoder;
+import hearthcast.protocol.Scatter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.message.CapacityDecoder;
+import hearthcast.protocol.message.PollEncoder;
+import hearthcast.protocol.wire.ServerLink;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

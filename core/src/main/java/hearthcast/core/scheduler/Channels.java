@@ -3,7 +3,7 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
-import hearthcast.core.transfer.Chunks;
+import hearthcast.protocol.transfer.Chunks;
 
 /**
  * Names relays of a live channel, and enlists more as its audience grows. A relay costs as much as a viewer, so a stripe

@@ -1,10 +1,10 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.wire.Sizes;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
-import hearthcast.core.transfer.Chunks;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.BeatDecoder;
+import hearthcast.protocol.message.BeatDecoder;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.wire.PublishedDecoder;
+import hearthcast.protocol.message.PublishedDecoder;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Batch;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.guard.ReplayGuard;
-import hearthcast.core.wire.Inbound;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AskDecoder;
-import hearthcast.wire.ReportDecoder;
-import hearthcast.wire.StockDecoder;
+import hearthcast.protocol.Batch;
+import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.ReportDecoder;
+import hearthcast.protocol.message.StockDecoder;
+import hearthcast.protocol.wire.Inbound;
+import hearthcast.protocol.wire.Sizes;
 import org.agrona.DirectBuffer;
 
 /**

@@ -1,15 +1,15 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Counters;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.reach.Punching;
-import hearthcast.core.wire.ServerLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.FillEncoder;
-import hearthcast.wire.OrderEncoder;
-import hearthcast.wire.PublishedEncoder;
-import hearthcast.wire.Router;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.message.FillEncoder;
+import hearthcast.protocol.message.OrderEncoder;
+import hearthcast.protocol.message.PublishedEncoder;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.wire.ServerLink;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;

@@ -1,11 +1,11 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Counters;
-import hearthcast.core.Scatter;
-import hearthcast.core.auth.Pass;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.RateCounter;
-import hearthcast.core.wire.Sizes;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.Scatter;
+import hearthcast.protocol.auth.Pass;
+import hearthcast.protocol.wire.Sizes;
 import org.jspecify.annotations.Nullable;
 
 /**

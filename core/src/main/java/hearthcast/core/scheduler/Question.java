@@ -1,11 +1,11 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.wire.ServerLink;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.AnswerEncoder;
-import hearthcast.wire.AskDecoder;
-import hearthcast.wire.AskFlagsDecoder;
+import hearthcast.protocol.message.AnswerEncoder;
+import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.AskFlagsDecoder;
+import hearthcast.protocol.wire.ServerLink;
+import hearthcast.protocol.wire.Sizes;
 
 /** An ask, read out of its datagram. The placement path reuses one. The fields are described in the wire schema. */
 final class Question {

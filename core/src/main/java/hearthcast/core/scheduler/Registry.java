@@ -1,19 +1,19 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Counters;
-import hearthcast.core.Tuning;
-import hearthcast.core.auth.Key;
-import hearthcast.core.auth.Mac;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.predict.StayPredictor;
-import hearthcast.core.wire.ServerLink;
-import hearthcast.wire.AckEncoder;
-import hearthcast.wire.BeatDecoder;
-import hearthcast.wire.HabitsDecoder;
-import hearthcast.wire.HelloDecoder;
-import hearthcast.wire.JoinDecoder;
-import hearthcast.wire.Standing;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.Tuning;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.message.AckEncoder;
+import hearthcast.protocol.message.BeatDecoder;
+import hearthcast.protocol.message.HabitsDecoder;
+import hearthcast.protocol.message.HelloDecoder;
+import hearthcast.protocol.message.JoinDecoder;
+import hearthcast.protocol.message.Standing;
+import hearthcast.protocol.wire.ServerLink;
 import org.jspecify.annotations.Nullable;
 
 /**

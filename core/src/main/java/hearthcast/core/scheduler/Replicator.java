@@ -2,7 +2,7 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.wire.Router;
+import hearthcast.protocol.message.Router;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,11 +1,11 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Counters;
-import hearthcast.core.auth.Mac;
 import hearthcast.core.guard.RateCounter;
-import hearthcast.core.wire.ServerLink;
-import hearthcast.wire.Outcome;
-import hearthcast.wire.ReviewDecoder;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.ReviewDecoder;
+import hearthcast.protocol.wire.ServerLink;
 
 /**
  * Learns boxes' speed and integrity from viewers' reviews.

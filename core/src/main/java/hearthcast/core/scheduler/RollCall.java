@@ -1,8 +1,8 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.Counters;
-import hearthcast.core.Times;
-import hearthcast.wire.Standing;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.message.Standing;
 import java.util.ArrayDeque;
 
 /**

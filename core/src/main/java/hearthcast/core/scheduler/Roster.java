@@ -1,7 +1,7 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.guard.HomeTable;
-import hearthcast.core.wire.Sizes;
+import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;

@@ -1,6 +1,6 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.wire.Router;
+import hearthcast.protocol.message.Router;
 
 /** What a shard counts. Names that start with {@code NOW_} are gauges. */
 public enum ShardCounter {

@@ -2,7 +2,7 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.wire.StockDecoder;
+import hearthcast.protocol.message.StockDecoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.auth.Keyring;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.reach.Punching;
-import hearthcast.core.wire.Sizes;
-import hearthcast.wire.Router;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.wire.Sizes;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

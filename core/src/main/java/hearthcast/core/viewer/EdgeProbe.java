@@ -1,7 +1,7 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
-import hearthcast.core.wire.HomeLink;
 import java.util.List;
 
 /** A request for a live rendition's highest sequence number, which only asks where the edge is and is always refused. */

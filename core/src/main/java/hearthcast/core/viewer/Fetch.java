@@ -1,11 +1,11 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.auth.Rank;
 import hearthcast.core.pool.Download;
 import hearthcast.core.pool.Line;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
-import hearthcast.core.transfer.Chunks;
+import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.transfer.Chunks;
 
 /** A download for the player. It spreads a segment over a part of its time, and tries harder as that runs out. */
 final class Fetch extends Download {

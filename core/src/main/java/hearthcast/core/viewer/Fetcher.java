@@ -1,16 +1,16 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.HomeCounter;
-import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
 import hearthcast.core.pool.Pools;
-import hearthcast.core.transfer.Segment;
-import hearthcast.core.transfer.Transport;
-import hearthcast.core.wire.HomeLink;
-import hearthcast.core.wire.Inbound;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.transfer.Transport;
+import hearthcast.protocol.wire.Inbound;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.transfer.Segment;
+import hearthcast.protocol.transfer.Segment;
 
 /** Hears how one request went. Exactly one of played and refused is called, before the deadline. */
 public interface Requester {

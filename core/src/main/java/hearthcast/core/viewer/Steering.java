@@ -1,9 +1,9 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.Times;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
+import hearthcast.protocol.Times;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package hearthcast.core.viewer;
 
-import hearthcast.core.Times;
 import hearthcast.core.pool.Line;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
+import hearthcast.protocol.Times;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

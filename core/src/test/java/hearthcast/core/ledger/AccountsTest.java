@@ -3,8 +3,8 @@ package hearthcast.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.core.auth.Run;
 import hearthcast.core.ledger.Account.Outcome;
+import hearthcast.protocol.auth.Run;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class AccountsTest {
-    private final Entry entry = new Entry();
+    private final LedgerEntry entry = new LedgerEntry();
 
     private record Lease(long box, long term, int number) {}
 
@@ -74,9 +74,9 @@ class AccountsTest {
             close(accounts, "next");
             assertThat(accounts.periods().knows("next")).isFalse();
 
-            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid, Doubt.Carried.UNKNOWN)));
+            accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(paid, Doubt.Carried.UNKNOWN)));
             claim(accounts, 1, 1, 2);
-            accounts.apply(ByteBuffer.wrap(Entry.reconciling(paid, Doubt.Carried.UNKNOWN)));
+            accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(paid, Doubt.Carried.UNKNOWN)));
             for (String name : paid) {
                 close(accounts, name);
             }
@@ -118,7 +118,7 @@ class AccountsTest {
                 }
                 case 2 -> {
                     teach(accounts, latestClose);
-                    accounts.apply(ByteBuffer.wrap(Entry.reconciling(names, Doubt.Carried.CHECKED)));
+                    accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(names, Doubt.Carried.CHECKED)));
                     names.add("p" + step);
                     close(accounts, names.getLast());
                     latestClose = copy(accounts);
@@ -152,9 +152,9 @@ class AccountsTest {
                 claim(second.doubted(false), 1, 1, 2);
 
                 Doubt.Carried tooLittle = hadNotes ? Doubt.Carried.UNKNOWN : Doubt.Carried.CHECKED;
-                second.apply(ByteBuffer.wrap(Entry.reconciling(List.of("lost"), tooLittle)));
+                second.apply(ByteBuffer.wrap(LedgerEntry.reconciling(List.of("lost"), tooLittle)));
                 assertThat(second.periods().inDoubt()).isTrue();
-                second.apply(ByteBuffer.wrap(Entry.reconciling(List.of("lost"), word)));
+                second.apply(ByteBuffer.wrap(LedgerEntry.reconciling(List.of("lost"), word)));
                 close(second, "next");
                 assertThat(receiptsIn(second, "next")).isEqualTo(word == Doubt.Carried.PAID ? 1 : 2);
             }
@@ -167,12 +167,12 @@ class AccountsTest {
             Accounts accounts = new Accounts().doubted(knows);
             for (int number = 0; number < Doubt.MAX_NOTES; number++) {
                 entry.claim(1, 1, 0, number, 100, false, false);
-                if ((number + 1) % Entry.MAX_CLAIMS == 0) {
+                if ((number + 1) % LedgerEntry.MAX_CLAIMS == 0) {
                     accounts.apply(ByteBuffer.wrap(entry.take()));
                 }
             }
             assertThat(claim(accounts, 2, 1, 0)).isEqualTo(knows ? Outcome.FRESH : Outcome.NOT_NOW);
-            accounts.apply(ByteBuffer.wrap(Entry.reconciling(List.of(), Doubt.Carried.UNKNOWN)));
+            accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(List.of(), Doubt.Carried.UNKNOWN)));
             assertThat(claim(accounts, 2, 1, 0)).isEqualTo(knows ? Outcome.REPEAT : Outcome.FRESH);
         }
     }
@@ -289,7 +289,7 @@ class AccountsTest {
         claim(accounts, 1, 1, 0);
         for (int number = 1; number < 30; number++) {
             if (random.nextBoolean()) {
-                byte[] closing = Entry.closing(new Periods.Closed("p" + number, number, 1));
+                byte[] closing = LedgerEntry.closing(new Periods.Closed("p" + number, number, 1));
                 accounts.apply(ByteBuffer.wrap(closing));
                 accounts.apply(ByteBuffer.wrap(closing));
                 expected.add(0);
@@ -329,12 +329,13 @@ class AccountsTest {
     }
 
     private static void close(Accounts accounts, String name) {
-        accounts.apply(ByteBuffer.wrap(Entry.closing(new Periods.Closed(name, 0, 1))));
+        accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed(name, 0, 1))));
     }
 
     private static void teach(Accounts accounts, Accounts latestClose) {
         if (latestClose.periods().hasMoreThan(accounts.periods())) {
-            accounts.apply(ByteBuffer.wrap(Entry.remembering(latestClose.scan().next())));
+            accounts.apply(
+                    ByteBuffer.wrap(LedgerEntry.remembering(latestClose.scan().next())));
         }
     }
 

@@ -5,10 +5,10 @@ import static hearthcast.core.ledger.LedgerWorld.ofRun;
 import static hearthcast.core.ledger.LedgerWorld.proven;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.auth.Receipt;
-import hearthcast.core.auth.Run;
 import hearthcast.core.ledger.LedgerWorld.Box;
-import hearthcast.wire.Verdict;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
+import hearthcast.protocol.message.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;

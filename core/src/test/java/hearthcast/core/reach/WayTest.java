@@ -2,7 +2,7 @@ package hearthcast.core.reach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.Address;
+import hearthcast.protocol.Address;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

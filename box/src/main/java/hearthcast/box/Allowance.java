@@ -1,0 +1,195 @@
+package hearthcast.box;
+
+import hearthcast.daemon.MirroredFile;
+import hearthcast.protocol.Tuning;
+import hearthcast.transport.net.Budget;
+import hearthcast.transport.net.Rate;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.LocalTime;
+import java.time.YearMonth;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a box to its household's rate, hours and monthly bytes. Thread-safe.
+ *
+ * <p>As a {@link Budget} it is a hard stop. Viewers should never meet that stop, so {@link #pause} takes the slots off
+ * offer early enough for the last term and its leases to run out first.
+ *
+ * <p>Under a monthly limit, bytes are counted on disk before they are sent, a step at a time. So neither a crash nor a
+ * disk that takes no writes lets more out than the limit; a crash forfeits at most one step. A count that is
+ * lost forfeits the rest of the month.
+ */
+final class Allowance implements Budget {
+    /** Why the box is lending nothing. */
+    enum Pause {
+        OUTSIDE_HOURS,
+        MONTHLY_LIMIT,
+        /** The month's count cannot be written. */
+        UNCOUNTED
+    }
+
+    static final int NOTICE_S = Tuning.DEFAULT.maxLeaseUs() / 1_000_000 + 6;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Allowance.class);
+
+    /** A small monthly limit is not all given up to the notice. */
+    private static final int MOST_RESERVED_PARTS = 10;
+
+    private static final int STEP_S = 20;
+    private static final int LEAST_STEPS_A_MONTH = 100;
+    private static final int LEAST_STEP_BYTES = 1 << 20;
+
+    private final Household household;
+    private final Clock clock;
+    private final Path file;
+    private final Executor saver;
+    private final Rate rate;
+    private final boolean isLimited;
+    private final long stepBytes;
+
+    private Usage usage = new Usage();
+
+    /** The total that the disk has. */
+    private long savedBytes;
+
+    private boolean isSaving;
+    private @Nullable String trouble;
+
+    /** Reads the file, and blocks to write it once. Later writes run on {@code saver}, which must take them. */
+    Allowance(Household household, Clock clock, Path file, Executor saver) {
+        this.household = household;
+        this.clock = clock;
+        this.file = file;
+        this.saver = saver;
+        rate = new Rate(household.uploadBytesPerS());
+        isLimited = household.monthlyBytes() != Household.UNLIMITED;
+        stepBytes = Math.max(
+                LEAST_STEP_BYTES,
+                Math.min(household.uploadBytesPerS() * STEP_S, household.monthlyBytes() / LEAST_STEPS_A_MONTH));
+        try {
+            usage = Usage.read(file);
+        } catch (IOException e) {
+            usage.moveTo(YearMonth.now(clock));
+            usage.add(isLimited ? household.monthlyBytes() : 0);
+            LOG.warn(
+                    "Cannot read {} ({}); {}",
+                    file,
+                    e.getMessage(),
+                    isLimited ? "uploading nothing until next month, to keep the monthly limit" : "counting from 0");
+        }
+        save(0);
+    }
+
+    synchronized long monthBytes() {
+        if (usage.moveTo(YearMonth.now(clock))) {
+            savedBytes = Math.min(savedBytes, usage.totalBytes()); // What was saved ahead stands in the other month.
+        }
+        return usage.monthBytes();
+    }
+
+    /** Why the monthly limit cannot be kept except by uploading nothing, if that is so. */
+    synchronized @Nullable String trouble() {
+        return isLimited ? trouble : null;
+    }
+
+    synchronized @Nullable Pause pause() {
+        LocalTime now = LocalTime.now(clock);
+        if (trouble() != null) {
+            return Pause.UNCOUNTED;
+        }
+        if (!household.hours().contains(now) || !household.hours().contains(now.plusSeconds(NOTICE_S))) {
+            return Pause.OUTSIDE_HOURS;
+        }
+        long reserve = Math.min(household.uploadBytesPerS() * NOTICE_S, household.monthlyBytes() / MOST_RESERVED_PARTS);
+        return monthBytes() >= household.monthlyBytes() - reserve ? Pause.MONTHLY_LIMIT : null;
+    }
+
+    /** Whether an upload may begin. */
+    synchronized boolean mayUpload() {
+        return trouble() == null && leftBytes() > 0;
+    }
+
+    /** Call every few seconds: tries a failed write again, and saves a count that no limit needed saved ahead. */
+    synchronized void checkpoint() {
+        if (trouble != null || savedBytes < usage.totalBytes()) {
+            saveSoon(Math.max(0, savedBytes - usage.totalBytes()));
+        }
+    }
+
+    /** Saves the exact count. Call once nothing is sent or being saved any more. */
+    void close() {
+        save(0);
+    }
+
+    @Override
+    public synchronized long take(long wanted, long nowUs) {
+        long allowed = Math.min(wanted, leftBytes());
+        if (isLimited && allowed > 0) {
+            if (trouble == null && savedBytes - usage.totalBytes() < stepBytes / 2) {
+                saveSoon(stepBytes);
+            }
+            allowed = Math.min(allowed, Math.max(0, savedBytes - usage.totalBytes()));
+        }
+        long taken = rate.take(allowed, nowUs);
+        usage.add(taken);
+        return taken;
+    }
+
+    @Override
+    public long bytesPerS() {
+        return household.uploadBytesPerS();
+    }
+
+    @Override
+    public synchronized void onIdle(long nowUs) {
+        rate.onIdle(nowUs);
+    }
+
+    private long leftBytes() {
+        return household.hours().contains(LocalTime.now(clock))
+                ? Math.max(0, household.monthlyBytes() - monthBytes())
+                : 0;
+    }
+
+    private void saveSoon(long aheadBytes) {
+        if (!isSaving) {
+            isSaving = true;
+            saver.execute(() -> save(aheadBytes));
+        }
+    }
+
+    private void save(long aheadBytes) {
+        byte[] content;
+        long totalBytes;
+        synchronized (this) {
+            monthBytes();
+            content = usage.toBytes(aheadBytes);
+            totalBytes = usage.totalBytes() + aheadBytes;
+        }
+        try {
+            MirroredFile.write(file, content);
+            onSaved(totalBytes);
+        } catch (IOException e) {
+            report("cannot write " + file + " (" + e.getMessage() + ")");
+        }
+    }
+
+    private synchronized void onSaved(long totalBytes) {
+        savedBytes = totalBytes;
+        isSaving = false;
+        trouble = null;
+    }
+
+    private synchronized void report(String problem) {
+        if (trouble == null) {
+            LOG.warn(isLimited ? "Uploading nothing, to keep the monthly limit: {}" : "{}", problem);
+        }
+        trouble = problem;
+        isSaving = false;
+    }
+}

@@ -1,0 +1,272 @@
+package hearthcast.box;
+
+import hearthcast.core.box.Cache;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.daemon.DiskThreads;
+import hearthcast.daemon.SegmentFiles;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.ReadBuffers;
+import hearthcast.transport.media.SegmentCodec;
+import hearthcast.transport.media.SegmentStore;
+import hearthcast.transport.media.Stretch;
+import hearthcast.transport.media.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A box's segments: shelves and runs on disk, within a hard limit, and relayed parts in memory. Thread-safe, and only opening and
+ * closing block.
+ *
+ * <p>What is in memory is the truth, and the disk follows it. Nothing on disk is trusted. Opening drops whatever a shelf or run
+ * no longer has complete, and every read is checked against the signed manifest, so a failing disk costs the box its copy
+ * and not its good name.
+ */
+final class DiskCache implements Cache, SegmentStore, AutoCloseable {
+    private static final int MAX_QUEUED_READS = 256;
+
+    /** Relayed parts may take one part in this many of the heap. */
+    private static final int RELAY_PARTS = 8;
+
+    private final SegmentFiles files;
+    private final Supplier<Catalog> catalog;
+    private final CacheRoom room;
+    private final SavedShelves shelves;
+    private final CacheWriter writer;
+    private final ReadBuffers buffers = new ReadBuffers();
+    private final RelayedParts relayed;
+    private final DiskThreads readers = new DiskThreads("cache-read", 2, MAX_QUEUED_READS);
+
+    private long lostSegments;
+    private LongConsumer onLost = _ -> {};
+
+    DiskCache(Path folder, long limitBytes, Verifier verifier, Supplier<Catalog> catalog) throws IOException {
+        this(folder, limitBytes, Runtime.getRuntime().maxMemory() / RELAY_PARTS, verifier, catalog);
+    }
+
+    DiskCache(Path folder, long limitBytes, long relayBytes, Verifier verifier, Supplier<Catalog> catalog)
+            throws IOException {
+        this.catalog = catalog;
+        relayed = new RelayedParts(relayBytes);
+        Path shelfFile = folder.resolve("shelves");
+        Path runFile = folder.resolve("runs");
+        files = new SegmentFiles(folder.resolve("segments"), verifier);
+        room = new CacheRoom(limitBytes);
+        shelves = new SavedShelves(ShelfFile.read(shelfFile), ShelfFile.read(runFile), catalog);
+        writer = new CacheWriter(
+                files,
+                new CacheWriter.Listing(shelfFile, this::shelfEntries),
+                new CacheWriter.Listing(runFile, this::runEntries),
+                this::onFull);
+        recover();
+    }
+
+    /** The listener hears, on any thread, of each segment that the core put here and that is gone. */
+    synchronized void onLost(LongConsumer listener) {
+        onLost = listener;
+    }
+
+    /** The size to advertise. */
+    synchronized long offerBytes() {
+        return room.offerBytes();
+    }
+
+    synchronized boolean isInTrouble() {
+        return room.isInTrouble();
+    }
+
+    synchronized long usedBytes() {
+        return room.usedBytes();
+    }
+
+    synchronized int segments() {
+        return room.segments();
+    }
+
+    synchronized long lostSegments() {
+        return lostSegments;
+    }
+
+    long relayedBytes() {
+        return relayed.bytes();
+    }
+
+    synchronized boolean has(long segment) {
+        return room.bytes(segment) >= 0;
+    }
+
+    @Override
+    public synchronized Map<Integer, Integer> shelves() {
+        return shelves.copy();
+    }
+
+    @Override
+    public synchronized void saveShelf(int shelf, int titles) {
+        removeAll(shelves.set(shelf, titles));
+        writer.onShelvesChanged(shelves.count());
+    }
+
+    @Override
+    public List<Long> runs() {
+        return LongStream.of(runEntries()).boxed().toList();
+    }
+
+    @Override
+    public synchronized void saveRun(long firstSegment, boolean kept) {
+        if (shelves.setRun(firstSegment, kept)) {
+            writer.onRunsChanged();
+        }
+    }
+
+    @Override
+    public synchronized void put(long segment, Segment content) {
+        if (has(segment)) {
+            return;
+        }
+        if (!room.fits(SegmentCodec.bytes(content))) {
+            onFull(segment);
+        } else if (writer.write(segment, content)) {
+            room.add(segment, SegmentCodec.bytes(content));
+        } else {
+            lose(segment);
+        }
+    }
+
+    @Override
+    public synchronized void remove(long segment) {
+        if (room.remove(segment)) {
+            writer.delete(segment);
+        }
+    }
+
+    @Override
+    public synchronized void relay(long segment, int first, int end, Segment part) {
+        relayed.add(segment, first, end, part).forEach(onLost::accept);
+    }
+
+    @Override
+    public void unrelay(long segment, int first) {
+        relayed.remove(segment, first);
+    }
+
+    /** Deletes the segments of titles that have left the catalogue, whatever the core thinks of them. */
+    void dropUnpublished() {
+        int[] titles;
+        synchronized (this) {
+            titles = room.keys().mapToInt(SegmentKey::title).distinct().toArray();
+        }
+        IntHashSet gone = new IntHashSet();
+        Catalog current = catalog.get();
+        IntStream.of(titles).filter(title -> current.title(title) == null).forEach(gone::add);
+        if (!gone.isEmpty()) {
+            synchronized (this) {
+                removeAll(room.keys().filter(key -> gone.contains(SegmentKey.title(key))));
+            }
+        }
+    }
+
+    @Override
+    public void read(long segment, Consumer<@Nullable Segment> done) {
+        Segment waiting = writer.waiting(segment);
+        if (waiting != null || !has(segment)) {
+            done.accept(waiting);
+        } else {
+            readers.<Segment>read(() -> loseIfNull(segment, files.read(segment)), done);
+        }
+    }
+
+    @Override
+    public Reader reader(long segment, int first, int end) {
+        Stretch part = relayed.find(segment, first, end);
+        if (part != null) {
+            return (Consumer<@Nullable Stretch> done) -> done.accept(part);
+        }
+        if (writer.waiting(segment) != null || !has(segment)) {
+            return SegmentStore.super.reader(segment, first, end);
+        }
+        Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end, buffers::take);
+        return new Reader() {
+            @Override
+            public void next(Consumer<@Nullable Stretch> done) {
+                readers.<Stretch>read(() -> loseIfNull(segment, cursor.get()), done);
+            }
+
+            @Override
+            public void release(Stretch stretch) {
+                buffers.giveBack(stretch.bytes());
+            }
+        };
+    }
+
+    @Override
+    public boolean isBusy() {
+        return writer.isBusy();
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+        writer.close();
+    }
+
+    private synchronized long[] shelfEntries() {
+        return shelves.shelfEntries();
+    }
+
+    private synchronized long[] runEntries() {
+        return shelves.runEntries();
+    }
+
+    private synchronized <T> @Nullable T loseIfNull(long key, @Nullable T read) {
+        if (read == null && has(key) && writer.waiting(key) == null) {
+            lose(key);
+        }
+        return read;
+    }
+
+    private synchronized void onFull(long key) {
+        lose(key);
+        room.onFull();
+    }
+
+    private void lose(long key) {
+        remove(key);
+        lostSegments++;
+        onLost.accept(key);
+    }
+
+    private void removeAll(LongStream keys) {
+        for (long key : keys.toArray()) {
+            remove(key);
+        }
+    }
+
+    private synchronized void recover() throws IOException {
+        files.takeStock(room::add);
+        shelves.keepComplete(key -> room.bytes(key) >= Manifest.BYTES);
+        removeAll(room.keys().filter(key -> !shelves.covers(key)));
+        for (long first : runs()) {
+            if (!room.fits(0)) {
+                saveRun(first, false);
+                removeAll(Reel.run(catalog.get(), first).filter(key -> !shelves.covers(key)));
+            }
+        }
+        Iterator<Integer> highestFirst = shelves.copy().descendingKeySet().iterator();
+        while (!room.fits(0) && highestFirst.hasNext()) {
+            saveShelf(highestFirst.next(), 0);
+        }
+        writer.onShelvesChanged(shelves.count());
+    }
+}

@@ -1,0 +1,153 @@
+package hearthcast.box;
+
+import hearthcast.box.receipts.FileReceiptStore;
+import hearthcast.client.HomeHost;
+import hearthcast.common.process.Resources;
+import hearthcast.core.Home;
+import hearthcast.core.box.Offer;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.daemon.DiskThreads;
+import hearthcast.daemon.MirroredFile;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Source;
+import hearthcast.transport.media.Verifier;
+import hearthcast.transport.net.Loop;
+import hearthcast.transport.peer.Supply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.ZoneId;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The uploading half of a box: its cache, receipts and history on disk, and an offer that follows its limits. */
+final class Lender implements Source {
+    private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
+    private static final String RECEIPTS = "receipts";
+    private static final long REVIEW_EVERY_US = 1_000_000;
+
+    private static final int REVIEWS_PER_USAGE_SAVE = 10;
+    private static final int REVIEWS_PER_HISTORY_SAVE = 60;
+
+    private final Loop loop;
+    private final HomeHost host;
+    private final Household household;
+    private final Path historyFile;
+    private final DiskCache cache;
+    private final FileReceiptStore receipts;
+    private final UptimeHistory history;
+    private final Allowance allowance;
+    private final DiskThreads saver;
+    private final LongAdder uploadedBytes = new LongAdder();
+
+    // The loop's own.
+    private Offer advertised;
+    private long reviews;
+
+    Lender(Resources resources, Loop loop, HomeHost host, Verifier verifier, BoxSettings settings) throws IOException {
+        this.loop = loop;
+        this.host = host;
+        Path dataDir = settings.dataDir();
+        household = settings.household();
+        historyFile = dataDir.resolve("uptime");
+        history = readHistory(historyFile);
+        saver = new DiskThreads("box-state", 1, 4);
+        allowance =
+                new Allowance(household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), saver::offer);
+        cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
+        receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
+        resources.add(() -> {
+            allowance.close();
+            saveHistory(history.toBytes());
+        });
+        resources.add(saver);
+        advertised = offer();
+    }
+
+    /** A box with no slots only plays, unless it used to upload and may still have credit to claim. */
+    static boolean isNeeded(BoxSettings settings) {
+        return settings.household().slots() > 0
+                || Files.exists(settings.dataDir().resolve(RECEIPTS));
+    }
+
+    /** Call once the core is running. */
+    void start() {
+        cache.onLost(segment -> loop.execute(() -> host.home().onLost(segment)));
+        host.directory().onChange(cache::dropUnpublished);
+        loop.run(() -> host.serve(new Supply(this, cache, allowance.metered(uploadedBytes::add))));
+        loop.execute(this::review);
+    }
+
+    Home.Box box() {
+        return new Home.Box(advertised, cache, history, receipts);
+    }
+
+    DiskCache cache() {
+        return cache;
+    }
+
+    Allowance allowance() {
+        return allowance;
+    }
+
+    long uploadedBytes() {
+        return uploadedBytes.sum();
+    }
+
+    int heldReceipts() {
+        return receipts.load().size();
+    }
+
+    int slots() {
+        return allowance.pause() == null ? household.slots() : 0;
+    }
+
+    @Override
+    public @Nullable Secret secret(Ticket presented) {
+        return host.home().secret(presented);
+    }
+
+    @Override
+    public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
+        return allowance.mayUpload() ? host.home().open(ticket, first, end, cutOff) : null;
+    }
+
+    private Offer offer() {
+        return new Offer(slots(), household.uploadBytesPerS(), cache.offerBytes());
+    }
+
+    private void review() {
+        Offer offer = offer();
+        if (!offer.equals(advertised)) {
+            LOG.info("now offering {} slots and {} bytes of cache", offer.slots(), offer.cacheBytes());
+            advertised = offer;
+            host.advertise(offer);
+        }
+        if (reviews % REVIEWS_PER_USAGE_SAVE == 0) {
+            allowance.checkpoint();
+        }
+        if (reviews++ % REVIEWS_PER_HISTORY_SAVE == 0) {
+            byte[] bytes = history.toBytes();
+            saver.offer(() -> saveHistory(bytes));
+        }
+        loop.after(REVIEW_EVERY_US, this::review);
+    }
+
+    /** Version 0.2.0 wrote the bare history, which checks its own length. */
+    private static UptimeHistory readHistory(Path file) throws IOException {
+        byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        return UptimeHistory.fromBytes(Objects.requireNonNullElse(MirroredFile.content(stored), stored));
+    }
+
+    private void saveHistory(byte[] bytes) {
+        try {
+            MirroredFile.write(historyFile, bytes);
+        } catch (IOException e) {
+            LOG.warn("cannot write {}: {}", historyFile, e.toString());
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package hearthcast.box;
+
+import hearthcast.client.Fetched;
+import hearthcast.client.HomeHost;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.transfer.Segment;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Plays from the box's own disk what it happens to hold, and the rest from the network, unless that is cut off and there is a fallback. */
+record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metrics) implements SegmentFetcher {
+    /** A slow disk gets one part in this many of the deadline. */
+    private static final int DISK_PARTS = 4;
+
+    @Override
+    public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        return metrics.observe(segment, fromEither(segment, deadline, startup, mayDowngrade));
+    }
+
+    private CompletableFuture<Fetched> fromEither(
+            long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        if (cache == null || !cache.has(segment) || catalog().title(SegmentKey.title(segment)) == null) {
+            return fromNetwork(segment, deadline, startup, mayDowngrade);
+        }
+        onPlayedFromCache(segment);
+        long dueNs = System.nanoTime() + deadline.toNanos();
+        CompletableFuture<Optional<Segment>> read = new CompletableFuture<>();
+        cache.read(segment, stored -> read.complete(Optional.ofNullable(stored)));
+        return read.completeOnTimeout(Optional.empty(), deadline.toNanos() / DISK_PARTS, TimeUnit.NANOSECONDS)
+                .thenCompose(stored -> stored.isPresent()
+                        ? CompletableFuture.completedFuture(
+                                new Fetched(segment, stored.get().content(), Fetched.From.CACHE))
+                        : fromNetwork(
+                                segment,
+                                Duration.ofNanos(Math.max(1, dueNs - System.nanoTime())),
+                                startup,
+                                mayDowngrade));
+    }
+
+    private CompletableFuture<Fetched> fromNetwork(
+            long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        var fetch = network.fetch(segment, deadline, startup, mayDowngrade);
+        return network.directory().listing().fallback(SegmentKey.title(segment)) == null
+                ? fetch
+                : network.unlessCutOff(fetch);
+    }
+
+    @Override
+    public CompletableFuture<Integer> firstMissing(long segment) {
+        return network.firstMissing(segment);
+    }
+
+    @Override
+    public CompletableFuture<Integer> outlook(long segment) {
+        return network.outlook(segment);
+    }
+
+    @Override
+    public void readAhead(Duration duration) {
+        network.readAhead(duration);
+    }
+
+    @Override
+    public CompletableFuture<Integer> liveEdge(int rendition) {
+        return network.liveEdge(rendition);
+    }
+
+    @Override
+    public @Nullable Title findTitle(String name) {
+        return network.findTitle(name);
+    }
+
+    @Override
+    public void refreshCatalog() {
+        network.refreshCatalog();
+    }
+
+    @Override
+    public void onPlayedFromCache(long segment) {
+        network.onPlayedFromCache(segment);
+    }
+
+    @Override
+    public Catalog catalog() {
+        return network.catalog();
+    }
+}

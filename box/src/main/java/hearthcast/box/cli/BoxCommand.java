@@ -1,0 +1,136 @@
+package hearthcast.box.cli;
+
+import hearthcast.BadInput;
+import hearthcast.box.BoxProcess;
+import hearthcast.box.BoxSettings;
+import hearthcast.box.HeapKeeper;
+import hearthcast.box.Hours;
+import hearthcast.box.Household;
+import hearthcast.box.gateway.GatewaySettings;
+import hearthcast.common.cli.Signals;
+import hearthcast.common.io.Json;
+import hearthcast.common.io.Mbps;
+import hearthcast.core.box.Offer;
+import hearthcast.daemon.cli.Options;
+import hearthcast.transport.net.Addresses;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "box",
+        sortOptions = false,
+        description = "Runs a home box, which plays through its gateway and uploads to other homes.",
+        footer = "%nOnce running, it prints its id and addresses as JSON and writes them to DIR/box.json.")
+public final class BoxCommand implements Callable<Integer> {
+    private static final long MAX_MBPS = 100_000;
+    private static final long MAX_GB = 1_000_000;
+
+    @Option(names = "--join", required = true, paramLabel = "FILE", description = "The cluster's join.json.")
+    Path join;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its identity, cache and receipts.")
+    Path data;
+
+    @Option(names = "--region", paramLabel = "NAME", description = "Where to enrol. Default: the first region.")
+    @Nullable
+    String region;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "The one UDP socket, for servers and peers. Default: any port, on all addresses.")
+    String listen = "[::]:0";
+
+    @Option(names = "--gateway", paramLabel = "HOST:PORT", description = "Serves HLS to players here. Default: off.")
+    @Nullable
+    String gateway;
+
+    @Option(
+            names = "--gateway-origin",
+            paramLabel = "URL",
+            description = "Lets web pages of this origin play, as https://tv.example.com. Repeatable.")
+    List<String> gatewayOrigins = new ArrayList<>();
+
+    @Option(
+            names = "--gateway-host",
+            paramLabel = "NAME",
+            description = "A name that players use for the gateway, besides localhost and addresses. Repeatable.")
+    List<String> gatewayHosts = new ArrayList<>();
+
+    @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serves /health and /metrics. Default: off.")
+    @Nullable
+    String metrics;
+
+    @Option(
+            names = "--slots",
+            paramLabel = "N",
+            description = "Uploads at once; 0 only plays. Default: ${DEFAULT-VALUE}.")
+    int slots = 4;
+
+    @Option(names = "--upload-mbps", paramLabel = "MBPS", description = "Upload rate. Default: ${DEFAULT-VALUE}.")
+    BigDecimal uploadMbps = BigDecimal.valueOf(20);
+
+    @Option(names = "--cache-gb", paramLabel = "GB", description = "Disk for segments. Default: ${DEFAULT-VALUE}.")
+    BigDecimal cacheGb = BigDecimal.valueOf(8);
+
+    @Option(names = "--hours", paramLabel = "FROM-TO", description = "Uploads only then, local time: 22:00-07:00.")
+    @Nullable
+    String hours;
+
+    @Option(names = "--monthly-gb", paramLabel = "GB", description = "Uploads at most this in a calendar month.")
+    @Nullable
+    BigDecimal monthlyGb;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Options.requireWithin("--slots", slots, 0, Offer.MAX_SLOTS);
+        Options.requireWithin("--upload-mbps", uploadMbps, 0, MAX_MBPS);
+        if (Mbps.toBytesPerS(uploadMbps) == 0) {
+            throw new BadInput("--upload-mbps must be above 0; to upload nothing, give --slots 0");
+        }
+        Household household = new Household(
+                slots,
+                Mbps.toBytesPerS(uploadMbps),
+                bytes("--cache-gb", cacheGb),
+                hours == null ? Hours.ALWAYS : Options.parse("--hours", hours, Hours::parse),
+                monthlyGb == null ? Household.UNLIMITED : bytes("--monthly-gb", monthlyGb));
+        HeapKeeper.start();
+        BoxProcess box = BoxProcess.start(new BoxSettings(
+                join,
+                data,
+                region,
+                Addresses.of(Options.address("--listen", listen)),
+                gatewaySettings(),
+                socket("--metrics", metrics),
+                household));
+        System.out.println(Json.MAPPER.writeValueAsString(box.info()));
+        return Signals.runUntilSignalled(box::close);
+    }
+
+    private @Nullable GatewaySettings gatewaySettings() {
+        if (gateway == null) {
+            return null;
+        }
+        List<String> hosts = new ArrayList<>(gatewayHosts);
+        InetSocketAddress address = Options.address("--gateway", gateway);
+        hosts.add(gateway);
+        return new GatewaySettings(address, gatewayOrigins, hosts);
+    }
+
+    private static @Nullable InetSocketAddress socket(String option, @Nullable String address) {
+        return address == null ? null : Options.address(option, address);
+    }
+
+    private static long bytes(String option, BigDecimal gigabytes) {
+        Options.requireWithin(option, gigabytes, 0, MAX_GB);
+        return gigabytes.scaleByPowerOfTen(9).longValue();
+    }
+}

@@ -1,0 +1,81 @@
+package hearthcast.box.gateway;
+
+import hearthcast.BadInput;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.NetUtil;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps web pages out, unless the operator has listed them. A page has three ways in: a script's request, which names
+ * its origin; a media element's, which does not; and a name of its own that it points at the gateway's address.
+ */
+record Admission(List<String> origins, List<String> hosts) {
+    private static final String AUTHORITY = "([a-z0-9._-]+|\\[[0-9a-f:.]+])(?::([0-9]{1,5}))?";
+    private static final Pattern HOST = Pattern.compile(AUTHORITY);
+    private static final Pattern ORIGIN = Pattern.compile("([a-z][a-z0-9+.-]*)://" + AUTHORITY + "/?");
+    private static final String EXPOSED =
+            Gateway.SOURCE_HEADER + ", Content-Length, Content-Range, Accept-Ranges, Retry-After, ETag";
+
+    /** The origin as a browser would name it. */
+    static String origin(String text) {
+        Matcher url = ORIGIN.matcher(text.toLowerCase(Locale.ROOT));
+        if (!url.matches()) {
+            throw new BadInput("'" + text + "' is not a web origin; give a scheme, host and port and nothing else,"
+                    + " as in https://tv.example.com");
+        }
+        String port = url.group(3);
+        boolean implied = port == null || List.of("http:80", "https:443").contains(url.group(1) + ":" + port);
+        return url.group(1) + "://" + url.group(2) + (implied ? "" : ":" + port);
+    }
+
+    /** The name without its port. */
+    static String host(String text) {
+        String name = nameIn(text);
+        if (name == null) {
+            throw new BadInput("'" + text + "' is not a host name");
+        }
+        return name;
+    }
+
+    /** Sets the headers that tell a browser what its page may do. Returns why the request is refused, if it is. */
+    @Nullable
+    String check(Request request, HttpHeaders reply) {
+        reply.set("Vary", "Origin, Referer").set("Cross-Origin-Resource-Policy", "same-origin");
+        String host = request.header("Host");
+        if (host != null && !isOurs(nameIn(host))) {
+            return "this gateway does not go by that host name; list it with --gateway-host";
+        }
+        String origin = request.header("Origin");
+        if (origin == null) {
+            String page = request.header("Referer");
+            if (page != null && origins.stream().anyMatch(listed -> page.startsWith(listed + "/"))) {
+                reply.set("Cross-Origin-Resource-Policy", "cross-origin");
+            }
+        } else if (origins.contains(origin)) {
+            reply.set("Access-Control-Allow-Origin", origin)
+                    .set("Access-Control-Allow-Credentials", "true")
+                    .set("Access-Control-Expose-Headers", EXPOSED)
+                    .set("Timing-Allow-Origin", origin);
+        } else if (!origin.equals("http://" + host)) {
+            return "pages of that origin may not play; list it with --gateway-origin";
+        }
+        return null;
+    }
+
+    private boolean isOurs(@Nullable String name) {
+        return name != null
+                && (name.equals("localhost")
+                        || NetUtil.isValidIpV4Address(name)
+                        || NetUtil.isValidIpV6Address(name)
+                        || hosts.contains(name));
+    }
+
+    private static @Nullable String nameIn(String hostAndPort) {
+        Matcher host = HOST.matcher(hostAndPort.toLowerCase(Locale.ROOT));
+        return host.matches() ? host.group(1).replaceFirst("\\.$", "") : null;
+    }
+}

@@ -1,0 +1,32 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.hls.TitleIndex;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** An index in memory, with those of its playlists that have been made ready to send. Thread-safe. */
+final class Contents {
+    private final TitleIndex index;
+    private final long heapBytes;
+    private final Map<String, Document> documents = new ConcurrentHashMap<>();
+
+    Contents(TitleIndex index, long heapBytes) {
+        this.index = index;
+        this.heapBytes = heapBytes;
+    }
+
+    TitleIndex index() {
+        return index;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    @Nullable
+    Document document(String path) {
+        String text = index.playlists().get(path);
+        return text == null ? null : documents.computeIfAbsent(path, _ -> Document.of(text));
+    }
+}

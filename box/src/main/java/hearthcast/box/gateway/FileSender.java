@@ -1,0 +1,247 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.Fetched.From;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.gateway.Guide;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one file, or a range of it, from verified segments. It holds one segment at a time, and gives even that up if
+ * the player is not reading and another request needs the room. The segment is then fetched again when the player goes on.
+ */
+final class FileSender {
+    /** The segments that end within this much of a range are verified before the answer starts. */
+    private static final int LEAD_BYTES = 4 << 20;
+
+    /** How long a player may keep a segment waiting while its room is wanted. */
+    private static final Duration LINGER = Duration.ofMillis(500);
+
+    private static final Duration LONGEST_HOLD = Duration.ofMinutes(1);
+
+    /** A paced segment goes in at least this many slices, so that the player sees a steady rate. */
+    private static final int LEAST_SLICES = 32;
+
+    /** Each review waits for the viewer's thread, so one for every slice would hold the answer far past its time. */
+    private static final Duration REVIEW = Duration.ofNanos(Guide.REVIEW_US * 1_000L);
+
+    private final Request request;
+    private final Reply reply;
+    private final Memory memory;
+    private final ObjLongConsumer<GatewayCounter> counters;
+    private final Playback playback;
+    private final List<Piece> pieces;
+    private final String contentType;
+    private final long size;
+
+    private @Nullable ByteRange range;
+    private From from = From.CACHE;
+
+    FileSender(
+            OpenTitles.Found.File file,
+            Request request,
+            Reply reply,
+            Memory memory,
+            ObjLongConsumer<GatewayCounter> counters) {
+        this.request = request;
+        this.reply = reply;
+        this.memory = memory;
+        this.counters = counters;
+        playback = file.playback();
+        pieces = file.pieces();
+        contentType = file.contentType();
+        size = size(pieces);
+    }
+
+    static long size(List<Piece> pieces) {
+        return pieces.isEmpty() ? 0 : pieces.getLast().end();
+    }
+
+    void send() throws IOException, InterruptedException, Unavailable {
+        String tag = entityTag();
+        if (isHeldByPlayer(tag)) {
+            describe();
+            reply.start(HttpResponseStatus.NOT_MODIFIED, size);
+            reply.finish();
+            return;
+        }
+        range = request.range(size, tag);
+        ByteRange wanted = range == null ? new ByteRange(0, size) : range;
+        List<Piece> needed = covering(wanted);
+        if (range != null && range.length() == 0) {
+            reply.unsatisfiable(size);
+        } else if (needed.stream().mapToLong(piece -> overlap(piece, wanted)).sum() != wanted.length()) {
+            counters.accept(GatewayCounter.NOT_FOUND, 1);
+            reply.text(HttpResponseStatus.NOT_FOUND, "part of this range has left the live window");
+        } else {
+            send(needed, wanted);
+        }
+    }
+
+    private void send(List<Piece> needed, ByteRange wanted) throws IOException, InterruptedException, Unavailable {
+        int lead = (int) needed.stream()
+                .takeWhile(piece -> piece.end() - wanted.from() <= LEAD_BYTES)
+                .count();
+        for (Piece piece : lead > 1 ? needed.subList(0, lead) : List.<Piece>of()) {
+            try (Memory.Share room = roomFor(piece, request.patience())) {
+                fetch(piece, request.patience(), room);
+            }
+        }
+        for (Piece piece : needed) {
+            int at = (int) Math.max(0, wanted.from() - piece.offset());
+            for (int end = at + overlap(piece, wanted); at < end; reply.drain()) {
+                at = sendPart(piece, at, end, needed.size() == 1);
+            }
+            if (isHead()) {
+                break;
+            }
+        }
+        start();
+        reply.finish();
+    }
+
+    /** Returns how far it got. */
+    private int sendPart(Piece piece, int first, int end, boolean mayPace)
+            throws IOException, InterruptedException, Unavailable {
+        boolean isFirst = !reply.isStarted();
+        Patience patience = isFirst ? request.patience() : new Patience();
+        try (Memory.Share room = roomFor(piece, patience)) {
+            Playback.Verified verified = fetch(piece, patience, room);
+            start();
+            if (isHead()) {
+                return end;
+            }
+            return write(
+                    verified.fetched().content(),
+                    first,
+                    end,
+                    mayPace && isFirst && !verified.isAwaited() ? piece : null);
+        }
+    }
+
+    /**
+     * Stops early if the player has kept the bytes waiting too long.
+     *
+     * @param paced the piece, if its bytes may be spread over time
+     */
+    private int write(byte[] content, int first, int end, @Nullable Piece paced)
+            throws IOException, InterruptedException {
+        Playback.Pace pace = paced == null ? Playback.Pace.NONE : pace(paced, end - first);
+        counters.accept(GatewayCounter.STEERED_DOWN, pace.isShort() ? 1 : 0);
+        int sliceBytes = pace.time().isPositive()
+                ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES)
+                : Reply.SLICE_BYTES;
+        long waitedNs = 0;
+        long reviewNs = System.nanoTime() + REVIEW.toNanos();
+        for (int at = first; at < end; ) {
+            int length = Math.min(end - at, sliceBytes);
+            if (at > first && paced != null) {
+                // A shortage may end in mid-segment, and the sooner the player sees that, the sooner it climbs.
+                if (pace.isShort() && System.nanoTime() - reviewNs >= 0) {
+                    pace = pace(paced, end - first);
+                    reviewNs = System.nanoTime() + REVIEW.toNanos();
+                }
+                long leftNs = request.patience().startNs()
+                        + pace.time().minus(request.target().waited()).toNanos()
+                        - System.nanoTime();
+                TimeUnit.NANOSECONDS.sleep((long) ((double) leftNs * length / (end - at)));
+            }
+            reply.write(content, at, length);
+            counters.accept(GatewayCounter.BYTES_SENT, length);
+            at += length;
+            for (boolean taken = false; !taken; ) {
+                long sinceNs = System.nanoTime();
+                taken = reply.drain(LINGER);
+                waitedNs += System.nanoTime() - sinceNs;
+                if (waitedNs >= (memory.isWanted() ? LINGER : LONGEST_HOLD).toNanos()) {
+                    return at;
+                }
+            }
+        }
+        return end;
+    }
+
+    private Playback.Pace pace(Piece piece, int bytes) throws InterruptedException {
+        return playback.pace(piece, bytes, request.player().isBrowser());
+    }
+
+    private Memory.Share roomFor(Piece piece, Patience patience) throws Unavailable, InterruptedException {
+        return memory.take(playback.key(piece), piece.length(), patience.left());
+    }
+
+    private Playback.Verified fetch(Piece piece, Patience patience, Memory.Share room)
+            throws Unavailable, InterruptedException {
+        Playback.Verified verified = playback.fetch(piece, request.player(), patience, room);
+        if (!piece.matches(verified.fetched().content())) {
+            throw new Unavailable(
+                    "segment " + SegmentKey.format(playback.key(piece)) + " is not the one that the playlist named", 0);
+        }
+        From next = verified.fetched().from();
+        from = from == next || next == From.CACHE ? from : from == From.CACHE ? next : From.MIXED;
+        return verified;
+    }
+
+    private void start() {
+        if (!reply.isStarted()) {
+            describe();
+            counters.accept(GatewayCounter.valueOf("FROM_" + from), 1);
+            reply.start(range, size);
+        }
+    }
+
+    private void describe() {
+        boolean secret = !pieces.isEmpty() && pieces.getFirst().track() == TrackLayout.KEY_TRACK;
+        reply.headers()
+                .set("Content-Type", contentType)
+                .set("Cache-Control", secret ? "no-store" : "no-cache")
+                .set("ETag", entityTag())
+                .set(Gateway.SOURCE_HEADER, from.name().toLowerCase(Locale.ROOT));
+    }
+
+    private boolean isHead() {
+        return request.method().equals(HttpMethod.HEAD);
+    }
+
+    private boolean isHeldByPlayer(String tag) {
+        String tags = request.header("If-None-Match");
+        return tags != null
+                && Arrays.stream(tags.split(","))
+                        .map(one -> one.strip().replaceFirst("^W/", ""))
+                        .anyMatch(one -> one.equals(tag) || one.equals("*"));
+    }
+
+    /** Title ids are never reused and a segment never changes, so the last segment's key names the content. */
+    private String entityTag() {
+        Piece last = pieces.isEmpty() ? new Piece(0, 0, 0, 0) : pieces.getLast();
+        return "\"" + Long.toHexString(playback.key(last)) + "-" + last.end() + "\"";
+    }
+
+    private List<Piece> covering(ByteRange wanted) {
+        return wanted.length() == 0
+                ? List.of()
+                : pieces.subList(Math.max(0, lastFrom(wanted.from())), lastFrom(wanted.to() - 1) + 1);
+    }
+
+    /** The last piece that starts at or before this offset, or -1. */
+    private int lastFrom(long offset) {
+        int found =
+                Collections.binarySearch(pieces, new Piece(offset, 0, 0, 0), Comparator.comparingLong(Piece::offset));
+        return found >= 0 ? found : -found - 2;
+    }
+
+    private static int overlap(Piece piece, ByteRange range) {
+        return (int) Math.max(0, Math.min(piece.end(), range.to()) - Math.max(piece.offset(), range.from()));
+    }
+}

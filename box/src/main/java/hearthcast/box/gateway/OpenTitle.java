@@ -1,0 +1,183 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.RefusedException;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edition that this home is playing, and how its index is kept up to date. Thread-safe; calls block.
+ *
+ * <p>A live title has a new index after every change. To find the newest, the gateway asks for one that cannot exist
+ * yet. The refusal moves no bytes and tells the home where the live edge is, so a late joiner needs one question and one
+ * fetch, and a reload that finds nothing new needs only the question.
+ */
+final class OpenTitle {
+    static final Duration INDEX_DEADLINE = Duration.ofSeconds(2);
+    private static final Duration PROBE_DEADLINE = Duration.ofSeconds(1);
+    private static final Duration PROBE_PAUSE = Duration.ofMillis(200);
+
+    /** A player's audio, video and subtitle playlists reload together and share one probe. */
+    private static final long FRESH_NS = Duration.ofMillis(200).toNanos();
+
+    /** After this long without news, an old live playlist would only hide the outage from the player. */
+    private static final long STALE_NS = Duration.ofSeconds(15).toNanos();
+
+    private static final long MOST_BETWEEN_DOUBTS_NS = Duration.ofMinutes(1).toNanos();
+
+    private final int id;
+    private final long segmentNs;
+    private final boolean isLive;
+    private final SegmentFetcher fetcher;
+    private final IndexSource source;
+    private final Playback playback;
+
+    private final ReentrantLock refreshing = new ReentrantLock();
+
+    private volatile @Nullable Contents index;
+    private int indexSequence = -1;
+    private volatile long confirmedNs;
+    private @Nullable Unavailable failure;
+    private long failedNs;
+    private long movedNs = System.nanoTime();
+    private long doubtAfterNs;
+
+    /** Fetches and reads one of a title's indexes. */
+    @FunctionalInterface
+    interface IndexSource {
+        Contents load(long segment, Duration patience, boolean startup) throws Unavailable, InterruptedException;
+    }
+
+    OpenTitle(Title title, SegmentFetcher fetcher, IndexSource source, Playback playback) {
+        this.id = title.id();
+        this.segmentNs = TimeUnit.MILLISECONDS.toNanos(title.tracks().getFirst().segmentMs());
+        this.isLive = title.live();
+        this.fetcher = fetcher;
+        this.source = source;
+        this.playback = playback;
+    }
+
+    Playback playback() {
+        return playback;
+    }
+
+    long heapBytes() {
+        Contents known = index;
+        return known == null ? 0 : known.heapBytes();
+    }
+
+    /** The index that is at hand, unless it may be badly out of date. */
+    @Nullable
+    Contents knownIndex() {
+        return isLive && isStale() ? null : index;
+    }
+
+    /** The newest index that can be had. Requests that queued behind a failure share it. */
+    Contents currentIndex(Patience patience) throws Unavailable, InterruptedException {
+        if (!refreshing.tryLock(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
+            throw Patience.exhausted();
+        }
+        try {
+            return refreshUnlessJustFailed(patience);
+        } finally {
+            refreshing.unlock();
+        }
+    }
+
+    private Contents refreshUnlessJustFailed(Patience patience) throws Unavailable, InterruptedException {
+        if (failure != null && System.nanoTime() - failedNs < FRESH_NS) {
+            throw failure;
+        }
+        try {
+            return refresh(patience);
+        } catch (Unavailable e) {
+            failure = e;
+            failedNs = System.nanoTime();
+            throw e;
+        }
+    }
+
+    private boolean isStale() {
+        return System.nanoTime() - confirmedNs > STALE_NS;
+    }
+
+    private Contents refresh(Patience patience) throws Unavailable, InterruptedException {
+        Contents known = index;
+        doubtIfStill(known);
+        if (known == null) {
+            return load(isLive ? awaitLiveEdge(patience) : 0, patience.left());
+        }
+        if (!isLive || System.nanoTime() - confirmedNs < FRESH_NS) {
+            return known;
+        }
+        try {
+            int edge = probe(patience);
+            if (edge > indexSequence) {
+                return load(edge, patience.atMost(INDEX_DEADLINE));
+            }
+            confirmedNs = System.nanoTime();
+        } catch (Unavailable e) {
+            if (isStale()) {
+                throw e;
+            }
+        }
+        return known;
+    }
+
+    private Contents load(int sequence, Duration patience) throws Unavailable, InterruptedException {
+        Contents loaded = source.load(SegmentKey.of(id, TrackLayout.INDEX_TRACK, sequence), patience, index == null);
+        index = loaded;
+        indexSequence = sequence;
+        confirmedNs = System.nanoTime();
+        movedNs = confirmedNs;
+        doubtAfterNs = 0;
+        return loaded;
+    }
+
+    /**
+     * A channel that stands still may have gone on in a new edition, and in a large fleet the next poll of the catalogue
+     * is minutes away. The whole audience asks, so each does it less and less often.
+     */
+    private void doubtIfStill(@Nullable Contents known) {
+        long stillNs = System.nanoTime() - movedNs;
+        if (isLive
+                && stillNs > Math.max(2 * segmentNs, doubtAfterNs)
+                && (known == null || !known.index().hasEnded())) {
+            doubtAfterNs = stillNs + Math.min(stillNs / 2, MOST_BETWEEN_DOUBTS_NS);
+            fetcher.refreshCatalog();
+        }
+    }
+
+    private int awaitLiveEdge(Patience patience) throws Unavailable, InterruptedException {
+        while (true) {
+            try {
+                return probe(patience);
+            } catch (Unavailable e) {
+                if (patience.left().compareTo(Patience.LONGEST_SILENCE.dividedBy(2)) < 0) {
+                    throw e;
+                }
+                Thread.sleep(PROBE_PAUSE);
+            }
+        }
+    }
+
+    private int probe(Patience patience) throws Unavailable, InterruptedException {
+        long beyond = SegmentKey.of(id, TrackLayout.INDEX_TRACK, Integer.MAX_VALUE);
+        try {
+            Segments.await(fetcher.fetch(beyond, patience.atMost(PROBE_DEADLINE), false, false));
+            throw new IllegalStateException("a probe has to end in a refusal");
+        } catch (RefusedException refused) {
+            int edge = Segments.await(fetcher.liveEdge(SegmentKey.rendition(beyond)));
+            if (edge < 0 || refused.reason() != Refusal.NOT_PUBLISHED) {
+                throw Unavailable.of(refused);
+            }
+            return edge;
+        }
+    }
+}

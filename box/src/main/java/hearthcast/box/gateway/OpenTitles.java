@@ -1,0 +1,154 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.hls.Uris;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
+final class OpenTitles {
+    private static final int MAX_OPEN = 8;
+    private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
+
+    /** Holds nothing else of the index, which may be dropped while the answer is under way. */
+    sealed interface Found {
+        /** A playlist or MPD, and the query for the URIs in it. */
+        record Text(Document document, String query) implements Found {}
+
+        record File(Playback playback, String contentType, List<Piece> pieces) implements Found {}
+
+        record Redirect(String location) implements Found {}
+
+        record Nothing(String why) implements Found {}
+    }
+
+    private final SegmentFetcher fetcher;
+    private final Segments segments;
+    private final Memory memory;
+    private final long capacityBytes;
+    private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
+    private final Object unpacking = new Object();
+
+    /**
+     * @param memory for segments on their way
+     * @param capacityBytes for all the indexes
+     */
+    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes) {
+        this.fetcher = fetcher;
+        this.segments = new Segments(fetcher);
+        this.memory = memory;
+        this.capacityBytes = capacityBytes;
+    }
+
+    Found find(Title title, Request request) throws Unavailable, InterruptedException {
+        Target target = request.target();
+        OpenTitle opened = open(title);
+        Contents contents = opened.knownIndex();
+        if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
+            contents = opened.currentIndex(request.patience());
+            trim();
+        }
+        Document document = contents.document(target.path());
+        List<Piece> pieces = contents.index().files().get(target.file());
+        if (document != null) {
+            // A live stream that is published anew goes on in the new edition, which its players have to follow.
+            String edition =
+                    title.live() && document.listsPlaylists() ? "" : TrackLayout.EDITION_PARAMETER + "=" + title.id();
+            String between = edition.isEmpty() || target.token().isEmpty() ? "" : "&";
+            return new Found.Text(document, target.token() + between + edition);
+        }
+        if (pieces != null) {
+            return new Found.File(opened.playback(), ContentTypes.of(target.path()), pieces);
+        }
+        if (target.path().isEmpty()) {
+            String entry = "/"
+                    + Uris.encodePath(target.title() + "/" + contents.index().entry());
+            return new Found.Redirect(target.token().isEmpty() ? entry : Uris.withQuery(entry, target.token()));
+        }
+        return new Found.Nothing("the title has no such file");
+    }
+
+    boolean isShortage() {
+        return segments.isShortage();
+    }
+
+    /** A file's size, if the index that is at hand has it, or else -1. Fetches nothing. */
+    synchronized long knownSize(Title title, Target target) {
+        OpenTitle opened = open.get(title.id());
+        Contents contents = opened == null ? null : opened.knownIndex();
+        List<Piece> pieces = contents == null ? null : contents.index().files().get(target.file());
+        return pieces == null ? -1 : FileSender.size(pieces);
+    }
+
+    @Nullable
+    Title title(Target target) {
+        if (target.edition().isEmpty()) {
+            return target.title().isEmpty() ? null : fetcher.findTitle(target.title());
+        }
+        Title title = ID.matcher(target.edition()).matches()
+                ? fetcher.catalog().title(Integer.parseInt(target.edition()))
+                : null;
+        return title != null && title.name().equals(target.title()) ? title : null;
+    }
+
+    /** Whether a known file, which may be growing, already has the first byte that is asked for. */
+    private static boolean holds(@Nullable List<Piece> pieces, Request request) {
+        if (pieces == null) {
+            return false;
+        }
+        ByteRange range = ByteRange.parse(request.header("Range"), FileSender.size(pieces));
+        return range == null || range.length() > 0;
+    }
+
+    private synchronized OpenTitle open(Title title) {
+        OpenTitle found = open.get(title.id());
+        if (found == null) {
+            found = new OpenTitle(title, fetcher, this::load, new Playback(title.id(), fetcher, segments));
+        }
+        open.putLast(title.id(), found);
+        trim();
+        return found;
+    }
+
+    private synchronized void trim() {
+        while (open.size() > MAX_OPEN
+                || open.values().stream().mapToLong(OpenTitle::heapBytes).sum() > capacityBytes) {
+            open.pollFirstEntry();
+        }
+    }
+
+    private Contents load(long segment, Duration patience, boolean startup) throws Unavailable, InterruptedException {
+        Track track = fetcher.catalog().track(segment);
+        long startNs = System.nanoTime();
+        try (Memory.Share room = memory.take(segment, track == null ? 0 : track.segmentBytes(), patience)) {
+            Duration left = patience.minusNanos(System.nanoTime() - startNs);
+            return unpack(segments.fetch(segment, OpenTitle.INDEX_DEADLINE, left, startup, room)
+                    .content());
+        } catch (IOException e) {
+            throw new Unavailable(
+                    "the index of edition " + SegmentKey.title(segment) + " cannot be read: " + e.getMessage(), 0);
+        }
+    }
+
+    /** One at a time, since an index is many times larger unpacked. */
+    private Contents unpack(byte[] packed) throws IOException {
+        synchronized (unpacking) {
+            long heapBytes = TitleIndex.heapBytes(packed, capacityBytes);
+            if (heapBytes > capacityBytes) {
+                throw new IOException("it lists more segments than this box has memory for");
+            }
+            return new Contents(TitleIndex.fromBytes(packed), heapBytes);
+        }
+    }
+}

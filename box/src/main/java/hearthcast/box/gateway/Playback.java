@@ -1,0 +1,113 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.Fetched;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.gateway.Guide;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** How one edition's segments are asked for, and how fast they go to the player. Thread-safe; calls block. */
+final class Playback {
+    private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(4);
+
+    /** A viewer that has not answered by then is taken to see no shortage. */
+    private static final Duration OUTLOOK_WAIT = Duration.ofSeconds(1);
+
+    private final int id;
+    private final SegmentFetcher fetcher;
+    private final Segments segments;
+
+    /** By each ladder's top track. */
+    private final Map<Integer, Guide> guides = new ConcurrentHashMap<>();
+
+    /** @param isAwaited whether a person is waiting for it, at the start or after a seek */
+    record Verified(Fetched fetched, boolean isAwaited) {}
+
+    /** @param isShort whether a lower rung than the top is advised */
+    record Pace(Duration time, boolean isShort) {
+        static final Pace NONE = new Pace(Duration.ZERO, false);
+    }
+
+    Playback(int id, SegmentFetcher fetcher, Segments segments) {
+        this.id = id;
+        this.fetcher = fetcher;
+        this.segments = segments;
+    }
+
+    long key(Piece piece) {
+        return piece.key(id);
+    }
+
+    Verified fetch(Piece piece, Player player, Patience patience, Memory.Share room)
+            throws Unavailable, InterruptedException {
+        long segment = key(piece);
+        byte[] inline = piece.inline();
+        if (inline != null) {
+            return new Verified(new Fetched(segment, inline, Fetched.From.CACHE), true);
+        }
+        Title title = fetcher.catalog().title(id);
+        Track track = title == null ? null : title.track(piece.track());
+        if (title == null
+                || track == null
+                || piece.track() < TrackLayout.FIRST_MEDIA_TRACK
+                || piece.track() == TrackLayout.KEY_TRACK) {
+            return new Verified(segments.fetch(segment, LEAST_ATTEMPT, patience.left(), true, room), true);
+        }
+        Guide guide =
+                guides.computeIfAbsent(title.top(piece.track()), top -> new Guide(top, this::outlook, Playback::nowUs));
+        boolean isAwaited = guide.moveTo(title, piece.sequence());
+        Duration attempt = Duration.ofMillis(Math.max(LEAST_ATTEMPT.toMillis(), track.segmentMs()));
+        Runnable requested = () -> guide.onRequested(title, piece.track(), piece.sequence());
+        OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
+        if (trialUs.isPresent() && !isAwaited && player.takesRefusal() && segments.isShortage()) {
+            Duration trial = Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(trialUs.getAsLong()));
+            return new Verified(segments.tryOnce(segment, patience.atMost(trial), room, requested), false);
+        }
+        return new Verified(segments.fetch(segment, attempt, patience.left(), isAwaited, room, requested), isAwaited);
+    }
+
+    /** How long after the request these bytes of the piece should have been handed over. */
+    Pace pace(Piece piece, int bytes, boolean isBrowser) {
+        Title title = fetcher.catalog().title(id);
+        int track = piece.track();
+        Guide guide = title == null || track >= title.tracks().size() ? null : guides.get(title.top(track));
+        if (title == null || guide == null) {
+            return Pace.NONE;
+        }
+        if (isBrowser && title.rungsBelow(title.top(track)) > 0) {
+            guide.onReadAhead(title, track, answer(fetcher.firstMissing(key(piece)), -1));
+        }
+        Guide.Pace whole = guide.pace(title, track, piece.sequence(), piece.length(), isBrowser);
+        return new Pace(
+                Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(whole.timeUs() * bytes / piece.length())),
+                whole.isShort());
+    }
+
+    private int outlook(long segment) {
+        int top = SegmentKey.track(segment);
+        int track = answer(fetcher.outlook(segment), top);
+        if (track != top) {
+            segments.onShortage();
+        }
+        return track;
+    }
+
+    private static int answer(CompletableFuture<Integer> asked, int ifNone) {
+        return asked.exceptionally(_ -> ifNone)
+                .completeOnTimeout(ifNone, OUTLOOK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private static long nowUs() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+    }
+}

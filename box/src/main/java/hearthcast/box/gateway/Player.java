@@ -1,0 +1,46 @@
+package hearthcast.box.gateway;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
+import java.util.List;
+
+/** The kinds of player that a shortage affects differently. */
+enum Player {
+    /** hls.js, Shaka Player and the like. */
+    SCRIPT,
+    /** A browser's own player. */
+    MEDIA_ELEMENT,
+    FFMPEG,
+    OTHER;
+
+    static Player of(HttpHeaders headers) {
+        String agent = headers.get("User-Agent", "");
+        if (agent.startsWith("Mozilla/")) {
+            // Browsers name the destination only to loopback and HTTPS. Elsewhere, an open range tells them apart.
+            boolean isElement = List.of("video", "audio").contains(headers.get("Sec-Fetch-Dest", ""))
+                    || headers.get("Range", "").endsWith("-");
+            return isElement ? MEDIA_ELEMENT : SCRIPT;
+        }
+        return agent.startsWith("Lavf/") ? FFMPEG : OTHER;
+    }
+
+    boolean isBrowser() {
+        return this == SCRIPT || this == MEDIA_ELEMENT;
+    }
+
+    /** Whether a 503 makes it ask again, on that rung or another, and does no lasting harm. */
+    boolean takesRefusal() {
+        return this == OTHER;
+    }
+
+    /** How long it is better for it to wait than to be refused. */
+    Duration patience() {
+        return switch (this) {
+            // They wait 10 s for a first byte, and hold an error against its rung.
+            case SCRIPT -> Duration.ofMillis(9_500);
+            // At a 503 one stops for good, and the other skips the segment. ffmpeg follows 8 redirects.
+            case MEDIA_ELEMENT, FFMPEG -> Patience.LONGEST_SILENCE.multipliedBy(7);
+            case OTHER -> Patience.LONGEST_SILENCE;
+        };
+    }
+}

@@ -1,0 +1,154 @@
+package hearthcast.box.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One player's connection. The event loop parses its requests, and a virtual thread answers them in order. */
+final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(PlayerConnection.class);
+    private static final int MAX_HEAD_BYTES = 16 << 10;
+    private static final int MAX_HEADERS = 100;
+    private static final int IDLE_S = 120;
+
+    /** For all the requests that wait for an answer. Any one head fits. */
+    private static final int MAX_WAITING_BYTES = 3 * MAX_HEAD_BYTES;
+
+    private static final int OBJECT_BYTES = 128;
+
+    private static final HttpHeadersFactory FEW_HEADERS = new HttpHeadersFactory() {
+        @Override
+        public HttpHeaders newHeaders() {
+            return new DefaultHttpHeaders() {
+                @Override
+                public HttpHeaders add(CharSequence name, Object value) {
+                    if (size() >= MAX_HEADERS) {
+                        throw new IllegalArgumentException("too many headers");
+                    }
+                    return super.add(name, value);
+                }
+            };
+        }
+
+        @Override
+        public HttpHeaders newEmptyHeaders() {
+            return newHeaders();
+        }
+    };
+
+    private final Channel channel;
+    private final Responder responder;
+    private final ExecutorService worker =
+            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    private final AtomicInteger waitingBytes = new AtomicInteger();
+
+    private volatile @Nullable Reply reply;
+    private volatile long answeredNs = System.nanoTime();
+
+    PlayerConnection(Channel channel, Responder responder) {
+        this.channel = channel;
+        this.responder = responder;
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_HEAD_BYTES)
+                .setMaxHeaderSize(MAX_HEAD_BYTES)
+                .setHeadersFactory(FEW_HEADERS)
+                .setTrailersFactory(FEW_HEADERS);
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(0, 0, IDLE_S),
+                        new HttpServerCodec(limits),
+                        new HttpServerKeepAliveHandler(),
+                        this);
+    }
+
+    /** How long the player has neither asked nor read, or less than 0 if it is waiting for the gateway. */
+    long idleNs(long nowNs) {
+        Reply current = reply;
+        return current != null ? current.unreadNs(nowNs) : waitingBytes.get() > 0 ? -1 : nowNs - answeredNs;
+    }
+
+    void drop() {
+        var _ = channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (message instanceof HttpRequest head && channel.isOpen()) {
+            int bytes = heapBytes(head);
+            if (waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES) {
+                drop();
+            } else {
+                worker.execute(() -> {
+                    answer(head);
+                    waitingBytes.addAndGet(-bytes);
+                });
+            }
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && waitingBytes.get() == 0) {
+            drop();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        worker.shutdownNow();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Dropping a player's connection", cause);
+        }
+        drop();
+    }
+
+    private void answer(HttpRequest head) {
+        Reply current = new Reply(channel);
+        reply = current;
+        try {
+            if (head.decoderResult().isFailure()) {
+                current.text(HttpResponseStatus.BAD_REQUEST, "malformed request, or one with a head over 16 KiB");
+                drop();
+            } else {
+                responder.respond(Request.of(head), current);
+            }
+        } catch (IOException | InterruptedException _) {
+            drop();
+        } catch (RuntimeException e) {
+            LOG.error("Could not answer a player", e);
+            drop();
+        }
+        answeredNs = System.nanoTime();
+        reply = null;
+    }
+
+    private static int heapBytes(HttpRequest head) {
+        int bytes = OBJECT_BYTES + head.uri().length();
+        for (var header : head.headers()) {
+            bytes += OBJECT_BYTES + header.getKey().length() + header.getValue().length();
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,34 @@
+package hearthcast.box.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import org.jspecify.annotations.Nullable;
+
+/** A request's head, with what it names and the time that is left to answer it. */
+record Request(HttpRequest head, Target target, Player player, Patience patience) {
+    static Request of(HttpRequest head) {
+        // Netty reads the request line as Latin-1, and some players send UTF-8 unescaped.
+        Target target = Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
+        Player player = Player.of(head.headers());
+        return new Request(head, target, player, new Patience(target.waited(), player.patience()));
+    }
+
+    HttpMethod method() {
+        return head.method();
+    }
+
+    @Nullable
+    String header(String name) {
+        return head.headers().get(name);
+    }
+
+    /** What it asks of a file; null for all of it. */
+    @Nullable
+    ByteRange range(long size, @Nullable String entityTag) {
+        String condition = header("If-Range");
+        return condition == null || condition.equals(entityTag) ? ByteRange.parse(header("Range"), size) : null;
+    }
+}

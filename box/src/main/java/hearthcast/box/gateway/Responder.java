@@ -1,0 +1,171 @@
+package hearthcast.box.gateway;
+
+import hearthcast.box.gateway.OpenTitles.Found;
+import hearthcast.client.CutOffException;
+import hearthcast.client.RefusedException;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.directory.Played.Count;
+import hearthcast.client.hls.FallbackUrl;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.protocol.Counters;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests for {@code /TITLE/path}. Each runs on a thread of its own, and blocks. */
+final class Responder {
+    private static final String METHODS = "GET, HEAD, OPTIONS";
+    private static final int PREFLIGHT_LASTS_S = 7200;
+
+    // The heap's parts. With one more index being unpacked, and full connections, the gateway takes about two thirds.
+    private static final int SEGMENT_PARTS = 6;
+    private static final int INDEX_PARTS = 8;
+    private static final int DOCUMENT_PARTS = 16;
+    private static final long MOST_SEGMENT_BYTES = 64 << 20;
+
+    private final Admission admission;
+    private final Memory forSegments;
+    private final Memory forDocuments;
+    private final OpenTitles titles;
+    private final Pilot pilot;
+    private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
+
+    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings) {
+        this.pilot = pilot;
+        admission = new Admission(settings.origins(), settings.hosts());
+        forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
+        forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
+        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS);
+    }
+
+    Counters<GatewayCounter> counters() {
+        return counters;
+    }
+
+    /** Throws {@link IOException} if the connection has to be dropped. */
+    void respond(Request request, Reply reply) throws IOException, InterruptedException {
+        String refusal = admission.check(request, reply.headers());
+        HttpMethod method = request.method();
+        if (refusal != null) {
+            count(GatewayCounter.FORBIDDEN, 1);
+            reply.text(HttpResponseStatus.FORBIDDEN, refusal);
+        } else if (method.equals(HttpMethod.OPTIONS)) {
+            reply.headers()
+                    .set("Access-Control-Allow-Methods", METHODS)
+                    .set(
+                            "Access-Control-Allow-Headers",
+                            Objects.requireNonNullElse(request.header("Access-Control-Request-Headers"), "Range"))
+                    .set("Access-Control-Allow-Private-Network", "true")
+                    .set("Access-Control-Max-Age", PREFLIGHT_LASTS_S);
+            reply.noContent();
+        } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
+            try {
+                get(request, reply);
+            } catch (Unavailable e) {
+                refuse(e, request, reply);
+            }
+        } else {
+            reply.headers().set("Allow", METHODS);
+            reply.text(HttpResponseStatus.METHOD_NOT_ALLOWED, "use " + METHODS);
+        }
+    }
+
+    /** Only a home that is left out or cut off uses the fallback. A refusal never leads there, or a storm would melt it. */
+    private void get(Request request, Reply reply) throws IOException, InterruptedException, Unavailable {
+        Target target = request.target();
+        Title title = titles.title(target);
+        if (title == null) {
+            notFound(
+                    target.edition().isEmpty()
+                            ? "no such title; titles play at /NAME/PLAYLIST"
+                            : "this edition has gone; start again from the top playlist",
+                    reply);
+            return;
+        }
+        FallbackUrl fallback = pilot.fallbacks().apply(title.id());
+        String elsewhere = fallback == null ? null : target.at(fallback);
+        if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
+            count(GatewayCounter.LEFT_OUT, 1);
+            sendAway(elsewhere, title, request, reply);
+            return;
+        }
+        try {
+            send(titles.find(title, request), fallback, request, reply);
+        } catch (CutOffException _) {
+            if (elsewhere == null || reply.isStarted()) {
+                throw Unavailable.of(new RefusedException(Refusal.NO_SCHEDULER, 0));
+            }
+            count(GatewayCounter.CUT_OFF, 1);
+            sendAway(elsewhere, title, request, reply);
+        }
+    }
+
+    private void send(Found found, @Nullable FallbackUrl fallback, Request request, Reply reply)
+            throws IOException, InterruptedException, Unavailable {
+        switch (found) {
+            case Found.Text(Document document, String query) -> {
+                // Waiting for room would itself keep the text in memory.
+                try (var _ = forDocuments.take(document, document.heapBytes(), Duration.ZERO)) {
+                    count(GatewayCounter.PLAYLISTS, 1);
+                    // A player takes a long refusal for a dead box, so one that joins a shortage gets no second choice.
+                    Document sent = fallback == null || titles.isShortage()
+                            ? document
+                            : Backups.addTo(document, fallback, request);
+                    DocumentSender.send(sent, query, request, reply);
+                }
+            }
+            case Found.File file -> {
+                try {
+                    new FileSender(file, request, reply, forSegments, this::count).send();
+                } finally {
+                    if (Count.CACHE.label().equals(reply.headers().get(Gateway.SOURCE_HEADER))) {
+                        pilot.played().add(Count.CACHE, reply.bodyBytes());
+                    }
+                }
+            }
+            case Found.Redirect(String location) -> reply.redirect(HttpResponseStatus.FOUND, location);
+            case Found.Nothing(String why) -> notFound(why, reply);
+        }
+    }
+
+    private void sendAway(String location, Title title, Request request, Reply reply)
+            throws IOException, InterruptedException {
+        long size = titles.knownSize(title, request.target());
+        if (size < 0) {
+            pilot.played().add(Count.HANDOVERS, 1);
+        } else if (request.method().equals(HttpMethod.GET)) {
+            ByteRange range = ByteRange.parse(request.header("Range"), size);
+            pilot.played().add(Count.FALLBACK, range == null ? size : range.length());
+        }
+        reply.headers().set(Gateway.SOURCE_HEADER, Count.FALLBACK.label());
+        reply.redirect(HttpResponseStatus.FOUND, location);
+    }
+
+    private void notFound(String why, Reply reply) throws IOException, InterruptedException {
+        count(GatewayCounter.NOT_FOUND, 1);
+        reply.text(HttpResponseStatus.NOT_FOUND, why);
+    }
+
+    private void refuse(Unavailable cause, Request request, Reply reply) throws IOException, InterruptedException {
+        Duration waited = reply.isStarted() ? null : request.patience().awaitNextRound();
+        if (waited != null) {
+            reply.redirect(
+                    HttpResponseStatus.TEMPORARY_REDIRECT, request.target().again(waited));
+            return;
+        }
+        count(GatewayCounter.UNAVAILABLE, 1);
+        if (reply.isStarted()) {
+            throw new IOException(cause);
+        }
+        reply.headers().set("Retry-After", Math.max(1, Math.ceilDiv(cause.retryAfterMs(), 1000)));
+        reply.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "not available now: " + cause.getMessage());
+    }
+
+    private synchronized void count(GatewayCounter counter, long amount) {
+        counters.add(counter, amount);
+    }
+}

@@ -1,0 +1,79 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.hls.Uris;
+import java.time.Duration;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request's URL names.
+ *
+ * @param path under the title, decoded
+ * @param edition the title's id as the URL gives it, or empty for the newest
+ * @param version which of a live name's contents is meant, or empty
+ * @param token the viewer's own part of the query, safe to write into a playlist
+ * @param waited how long the player has waited for this in earlier requests
+ */
+record Target(String title, String path, String edition, String version, String token, Duration waited) {
+    private static final String WAITED = "hearthcast-waited-ms=";
+    private static final Pattern WAITED_PAIR = Pattern.compile(WAITED + "[0-9]{1,9}");
+
+    static Target parse(String uri) {
+        String rawPath = Uris.path(uri);
+        String[] steps = Uris.decode(rawPath).split("/+", 3);
+        String edition = "";
+        String version = "";
+        Duration waited = Duration.ZERO;
+        StringJoiner token = new StringJoiner("&");
+        String query = uri.startsWith("?", rawPath.length()) ? uri.substring(rawPath.length() + 1) : "";
+        for (String pair : query.split("&", -1)) {
+            if (pair.startsWith(TrackLayout.EDITION_PARAMETER + "=")) {
+                edition = pair.substring(TrackLayout.EDITION_PARAMETER.length() + 1);
+            } else if (pair.startsWith(TrackLayout.VERSION_PARAMETER + "=")) {
+                version = pair.substring(TrackLayout.VERSION_PARAMETER.length() + 1);
+            } else if (WAITED_PAIR.matcher(pair).matches()) {
+                waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
+            } else if (!pair.isEmpty() && !pair.startsWith("_HLS_")) {
+                token.add(Uris.escapeQuery(pair));
+            }
+        }
+        return new Target(
+                steps.length > 1 ? steps[1] : "",
+                steps.length > 2 ? steps[2].replaceAll("/+", "/") : "",
+                edition,
+                version,
+                token.toString(),
+                waited);
+    }
+
+    /** The URL of the same thing, for a player that has waited so long. */
+    String again(Duration waitedInAll) {
+        StringJoiner query = new StringJoiner("&", "/" + Uris.encodePath(title + "/" + path) + "?", "");
+        Stream.of(token, pair(TrackLayout.EDITION_PARAMETER, edition), pair(TrackLayout.VERSION_PARAMETER, version))
+                .filter(part -> !part.isEmpty())
+                .forEach(query::add);
+        return query.add(WAITED + waitedInAll.toMillis()).toString();
+    }
+
+    /** The same file's URL at the fallback, with the viewer's token, or null if the fallback cannot have it. */
+    @Nullable
+    String at(FallbackUrl fallback) {
+        boolean isThere = path.isEmpty()
+                ? fallback.namesManifest()
+                : !TrackLayout.hasOwnNames(path) && !("/" + path + "/").contains("/../");
+        return isThere ? fallback.of(Uris.encodePath(path), token) : null;
+    }
+
+    /** The file's name in the title's index. */
+    String file() {
+        return version.isEmpty() ? path : TrackLayout.versioned(path, version);
+    }
+
+    private static String pair(String name, String value) {
+        return value.isEmpty() ? "" : name + "=" + Uris.escapeQuery(value);
+    }
+}

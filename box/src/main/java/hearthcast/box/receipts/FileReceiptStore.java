@@ -1,0 +1,142 @@
+package hearthcast.box.receipts;
+
+import hearthcast.BadInput;
+import hearthcast.box.receipts.ReceiptJournal.Change;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.protocol.auth.Receipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A real box's receipts, in a journal that its own thread appends to, syncs, and rewrites when it is mostly history.
+ * While the disk fails, receipts stay in memory and are still submitted; each later change tries the disk again.
+ */
+public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileReceiptStore.class);
+
+    /** Also bounds the changes that wait in memory: past it they are dropped in favour of a rewrite. */
+    private static final int MAX_OBSOLETE_CHANGES = 4_096;
+
+    private final Path file;
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("receipts").daemon().factory());
+
+    // Guarded by this.
+    private final Set<Receipt> held;
+    private final List<Change> unwritten = new ArrayList<>();
+    private long highestTerm;
+    private int journalled;
+    private boolean needsRewrite;
+    private boolean flushQueued;
+
+    // The writer's own.
+    private boolean failing;
+
+    private FileReceiptStore(Path file, ReceiptJournal.Contents contents) {
+        this.file = file;
+        this.held = contents.held();
+        this.highestTerm = contents.highestTerm();
+        this.needsRewrite = true; // so that nothing is appended to a torn tail
+    }
+
+    public static FileReceiptStore open(Path file) {
+        try {
+            byte[] journal = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+            ReceiptJournal.Contents contents = ReceiptJournal.replay(journal, file);
+            if (contents.damaged() > 0) {
+                LOG.warn("{} has {} damaged records; each may have been an unsent receipt", file, contents.damaged());
+            }
+            return new FileReceiptStore(file, contents);
+        } catch (IOException e) {
+            throw new BadInput("cannot read the receipts in " + file + ": " + e, e);
+        }
+    }
+
+    @Override
+    public synchronized List<Receipt> load() {
+        return List.copyOf(held);
+    }
+
+    @Override
+    public synchronized long highestTerm() {
+        return highestTerm;
+    }
+
+    @Override
+    public synchronized void add(Receipt receipt) {
+        highestTerm = Math.max(highestTerm, receipt.term());
+        held.add(receipt);
+        journal(new Change(receipt, true));
+    }
+
+    @Override
+    public synchronized void remove(List<Receipt> settled) {
+        for (Receipt receipt : settled) {
+            held.remove(receipt);
+            journal(new Change(receipt, false));
+        }
+    }
+
+    /** Waits until the changes so far are on disk. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            queueFlush();
+            writer.shutdown();
+        }
+        writer.close();
+    }
+
+    private void journal(Change change) {
+        needsRewrite |= ++journalled > held.size() + MAX_OBSOLETE_CHANGES;
+        if (!needsRewrite) {
+            unwritten.add(change);
+        }
+        queueFlush();
+    }
+
+    private void queueFlush() {
+        if (!flushQueued && !writer.isShutdown()) {
+            flushQueued = true;
+            writer.execute(this::flush);
+        }
+    }
+
+    private void flush() {
+        boolean rewrite;
+        byte[] bytes;
+        synchronized (this) {
+            rewrite = needsRewrite;
+            bytes = rewrite ? ReceiptJournal.whole(held, highestTerm) : ReceiptJournal.tail(unwritten);
+            journalled = rewrite ? held.size() : journalled;
+            unwritten.clear();
+            needsRewrite = false;
+            flushQueued = false;
+        }
+        try {
+            if (rewrite) {
+                DurableFiles.write(file, bytes);
+            } else {
+                DurableFiles.append(file, bytes);
+            }
+            failing = false;
+        } catch (IOException e) {
+            if (!failing) {
+                LOG.warn("cannot write {}, so a restart would lose unsent receipts: {}", file, e.toString());
+            }
+            failing = true;
+            synchronized (this) {
+                needsRewrite = true;
+            }
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/** The HTTP server on a home that gives an unmodified player the titles, from verified segments. */
-@NullMarked
-package hearthcast.hls.gateway;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,166 @@
+package hearthcast.box;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.transport.net.Loop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AllowanceTest {
+    private static final Household NIGHTS = new Household(4, 1_000, 0, Hours.parse("22:00-7:00"), Household.UNLIMITED);
+    private static final Household METERED = new Household(4, 1_000_000, 0, Hours.ALWAYS, 1_000);
+    private static final Household LARGE = new Household(4, 1L << 40, 0, Hours.ALWAYS, 60_000_000);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void slotsComeOffOfferBeforeTheHoursEndAndBytesStopWhenTheyDo() {
+        assertThat(at(NIGHTS, "2027-01-04T21:59:59Z").pause()).isEqualTo(Allowance.Pause.OUTSIDE_HOURS);
+        assertThat(at(NIGHTS, "2027-01-04T22:00:00Z").pause()).isNull();
+        assertThat(at(NIGHTS, "2027-01-04T23:59:59Z").pause()).isNull();
+
+        Allowance closing = at(NIGHTS, "2027-01-05T06:59:50Z");
+        assertThat(closing.pause()).isEqualTo(Allowance.Pause.OUTSIDE_HOURS);
+        assertThat(take(closing, 100)).isEqualTo(100);
+        assertThat(take(at(NIGHTS, "2027-01-05T07:00:00Z"), 100)).isZero();
+    }
+
+    @Test
+    void theMonthlyLimitIsExactSurvivesARestartAndLiftsNextMonth() {
+        assertThat(run("2027-01", 950)).isEqualTo(950);
+        assertThat(at(METERED, "2027-01-30T12:00:00Z").pause()).isEqualTo(Allowance.Pause.MONTHLY_LIMIT);
+        assertThat(run("2027-01", 950)).isEqualTo(50);
+        assertThat(at(METERED, "2027-02-01T00:00:00Z").pause()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01", "2026-12", "2037-01"})
+    void aWrongCalendarNeitherLiftsTheLimitNorHoldsUpLaterMonths(String wrong) {
+        assertThat(run("2027-01", 600)).isEqualTo(600);
+        assertThat(run(wrong, 300)).isEqualTo(300);
+        assertThat(run(wrong, 300)).isEqualTo(100);
+        assertThat(run("2027-01", 300)).isZero();
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+        assertThat(run(wrong, 0)).isZero();
+        assertThat(run("2027-03", 2_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    void crashesNeverLetMoreOutThanTheLimitAndForfeitLittle() {
+        long sent = 0;
+        for (int crashes = 0; crashes < 4; crashes++) {
+            Allowance allowance = at(LARGE, "2027-01-10T00:00:00Z");
+            for (int i = 0; i < 200; i++) {
+                sent += take(allowance, 100_000);
+            }
+        }
+        assertThat(sent).isBetween(56_000_000L, 60_000_000L);
+    }
+
+    @Test
+    void aCountThatCannotBeWrittenStopsUploadsUntilItCan() throws IOException {
+        Allowance allowance = at(LARGE, "2027-01-10T00:00:00Z");
+        Files.delete(file());
+        Path obstacle = Files.createDirectories(file().resolve("obstacle"));
+
+        assertThat(take(allowance, 100)).isZero();
+        assertThat(allowance.pause()).isEqualTo(Allowance.Pause.UNCOUNTED);
+        assertThat(allowance.trouble()).contains("cannot write");
+
+        Files.delete(obstacle);
+        Files.delete(file());
+        allowance.checkpoint();
+        assertThat(allowance.pause()).isNull();
+        assertThat(take(allowance, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void anyFlippedBitIsRepaired() throws IOException {
+        run("2027-01", 600);
+        byte[] whole = Files.readAllBytes(file());
+        for (int bit = 0; bit < whole.length * Byte.SIZE; bit++) {
+            byte[] damaged = whole.clone();
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThat(Usage.read(Files.write(file(), damaged)).monthBytes()).isEqualTo(600);
+        }
+        run("2027-01", 0);
+        assertThat(file()).hasBinaryContent(whole);
+    }
+
+    @Test
+    void aCountThatIsCutShortAnywhereKeepsTheLimitAndLendsAgainNextMonth() throws IOException {
+        run("2027-01", 600);
+        byte[] whole = Files.readAllBytes(file());
+        for (int kept = 0; kept < whole.length; kept++) {
+            Files.write(file(), Arrays.copyOf(whole, kept));
+            assertThat(run("2027-01", 2_000)).isEqualTo(kept < whole.length / 2 ? 0 : 400);
+            assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+        }
+    }
+
+    @Test
+    void aCountDamagedBeyondRepairStopsUploadsUntilTheMonthTurns() throws IOException {
+        Files.write(file(), new byte[40]);
+        assertThat(run("2027-01", 600)).isZero();
+        assertThat(at(METERED, "2027-01-31T00:00:00Z").pause()).isEqualTo(Allowance.Pause.MONTHLY_LIMIT);
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+
+        Files.write(file(), new byte[40]);
+        assertThat(at(NIGHTS, "2027-01-10T00:00:00Z").pause())
+                .as("without a monthly limit")
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2027, 2037})
+    void theCountOfVersionOneCarriesOverEvenFromAStuckMonth(int year) throws IOException {
+        Files.write(
+                file(),
+                ByteBuffer.allocate(16)
+                        .put(new byte[] {'H', 'C', 'U', 1})
+                        .putInt(year * 12 + 1)
+                        .putLong(700)
+                        .array());
+        assertThat(run("2027-01", 2_000)).isEqualTo(300);
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "22:00", "25:00-07:00", "10pm-7am", "1:00-2:00-3:00"})
+    void badHoursAreNamed(String text) {
+        assertThatThrownBy(() -> Hours.parse(text)).isInstanceOf(BadInput.class).hasMessageContaining("'" + text + "'");
+    }
+
+    private static long take(Allowance allowance, long bytes) {
+        return allowance.take(bytes, Loop.nowUs() + 1_000_000);
+    }
+
+    /** Starts, sends what it may, and stops. */
+    private long run(String month, long bytes) {
+        Allowance allowance = at(METERED, month + "-15T12:00:00Z");
+        long taken = take(allowance, bytes);
+        allowance.close();
+        return taken;
+    }
+
+    private Allowance at(Household household, String time) {
+        return new Allowance(household, Clock.fixed(Instant.parse(time), ZoneOffset.UTC), file(), Runnable::run);
+    }
+
+    private Path file() {
+        return folder.resolve("usage");
+    }
+}

@@ -1,0 +1,348 @@
+package hearthcast.box;
+
+import static hearthcast.transport.media.TestSegments.VERIFIER;
+import static hearthcast.transport.media.TestSegments.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.control.TestCluster;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.SegmentStore;
+import hearthcast.transport.media.Stretch;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskCacheTest {
+    private static final int SIZE = 1_000;
+    private static final int FILE_BYTES = SIZE + Manifest.BYTES;
+    private static final long ROOMY = 1 << 20;
+
+    /** Each title has two segments on each shelf of the striped layout, and a run on each of the first others. */
+    private static final Catalog CATALOG = Catalog.of(List.of(title(0), title(1)));
+
+    @TempDir
+    Path folder;
+
+    private volatile Catalog catalog = CATALOG;
+    private final List<Long> lost = new CopyOnWriteArrayList<>();
+
+    @Test
+    void shelvesSurviveARestartAndTemporaryCopiesDoNot() throws IOException {
+        long temporary = keys(9, 0).getFirst();
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            cache.put(temporary, segment(temporary, SIZE));
+            assertThat(read(cache, temporary)).isNotNull();
+        }
+        Files.writeString(folder.resolve("segments/0/0/.draft-123"), "half a segment");
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11));
+            long key = keys(3, 1).getLast();
+            assertThat(read(cache, key).content()).isEqualTo(segment(key, SIZE).content());
+            assertThat(read(cache, temporary)).isNull();
+        }
+        assertThat(files()).isEqualTo(4);
+        assertThat(lost).isEmpty();
+    }
+
+    @Test
+    void aTitleThatLeavesAShelfIsDeleted() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            fill(cache, 4);
+            cache.saveShelf(3, 0b10);
+            cache.saveShelf(4, 0);
+            assertThat(cache.usedBytes()).isEqualTo(2 * FILE_BYTES);
+        }
+        assertThat(files()).isEqualTo(2);
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b10));
+        }
+    }
+
+    @Test
+    void aSegmentStaysUntilNoShelfOfEitherLayoutCoversIt() throws IOException {
+        long shared = keys(3, 0).getFirst();
+        int shelf = Shelf.of(shared);
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            Shelf.forEachSegment(shelf, 1, CATALOG, key -> cache.put(key, segment(key, SIZE)));
+            cache.saveShelf(shelf, 1);
+        }
+        assertThat(files()).isEqualTo(Shelf.RUN + 3);
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11, shelf, 1));
+            cache.saveShelf(3, 0);
+            assertThat(read(cache, shared)).isNotNull();
+        }
+        assertThat(files()).isEqualTo(Shelf.RUN);
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(shelf, 1));
+            cache.saveShelf(shelf, 0);
+        }
+        assertThat(files()).isZero();
+    }
+
+    @Test
+    void aMissingFileCostsOnlyItsTitleAndADamagedOneIsNeverServed() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+        }
+        Files.delete(file(keys(3, 0).getFirst()));
+        long rotten = keys(3, 1).getFirst();
+        byte[] bytes = Files.readAllBytes(file(rotten));
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(file(rotten), bytes);
+
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b10));
+            assertThat(read(cache, rotten)).isNull();
+            assertThat(lost).containsExactly(rotten);
+
+            cache.put(rotten, segment(rotten, SIZE));
+        }
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(read(cache, rotten)).isNotNull();
+        }
+    }
+
+    @Test
+    void anUploadReadsALittleAtATimeAndStopsAtTheDamage() throws Exception {
+        Segment big = segment(7, 2_000_000);
+        DiskCache cache = open(4 * ROOMY);
+        cache.put(7, big);
+        TestCluster.eventually("the segment is on disk", () -> !cache.isBusy());
+        byte[] bytes = Files.readAllBytes(file(7));
+        bytes[Manifest.BYTES + 1_000_001] ^= 1;
+        Files.write(file(7), bytes);
+
+        SegmentStore.Reader reader = cache.reader(7, 2, 32);
+        ByteArrayOutputStream sent = new ByteArrayOutputStream();
+        for (Stretch stretch = next(reader); stretch != null; stretch = next(reader)) {
+            assertThat(stretch.bytes().length).isLessThanOrEqualTo(128 << 10);
+            sent.write(stretch.bytes(), stretch.offset(), stretch.length());
+        }
+        cache.close();
+        assertThat(sent.toByteArray()).isEqualTo(Arrays.copyOfRange(big.content(), 125_000, 1_000_000));
+        assertThat(lost).containsExactly(7L);
+    }
+
+    @Test
+    void aDamagedShelfFileStartsAnEmptyCache() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+        }
+        byte[] bytes = Files.readAllBytes(folder.resolve("shelves"));
+        bytes[7] ^= 1;
+        Files.write(folder.resolve("shelves"), bytes);
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEmpty();
+        }
+        assertThat(files()).isZero();
+    }
+
+    @Test
+    void theLimitHoldsWhateverTheCoreAsksAndAfterItIsLowered() throws IOException {
+        try (DiskCache cache = open(8L * FILE_BYTES)) {
+            fill(cache, 3);
+            fill(cache, 4);
+            long extra = keys(5, 0).getFirst();
+            cache.put(extra, segment(extra, SIZE));
+            assertThat(lost).containsExactly(extra);
+            assertThat(cache.offerBytes()).isLessThan(cache.usedBytes());
+        }
+        assertThat(files()).isEqualTo(8);
+        try (DiskCache cache = open(5L * FILE_BYTES)) {
+            assertThat(cache.shelves()).hasSize(1);
+        }
+        assertThat(files()).isEqualTo(4);
+    }
+
+    @Test
+    void aFailedWriteIsReportedAndLowersTheOffer() throws IOException {
+        long key = keys(3, 0).getFirst();
+        DiskCache cache = open(ROOMY);
+        Files.writeString(folder.resolve("segments/0"), "a file where a folder belongs");
+        cache.put(key, segment(key, SIZE));
+        cache.close();
+
+        assertThat(lost).containsExactly(key);
+        assertThat(cache.isInTrouble()).isTrue();
+        assertThat(cache.offerBytes()).isZero();
+    }
+
+    @Test
+    void relayedChunksAreServedFromMemoryAndNeverWritten() throws IOException {
+        Segment whole = segment(7, 32_000);
+        try (DiskCache cache = open(ROOMY)) {
+            cache.relay(7, 8, 16, new Segment(whole.manifest(), Arrays.copyOfRange(whole.content(), 8_000, 16_000)));
+
+            Stretch some = next(cache.reader(7, 10, 12));
+            assertThat(Arrays.copyOfRange(some.bytes(), some.offset(), some.offset() + some.length()))
+                    .isEqualTo(Arrays.copyOfRange(whole.content(), 10_000, 12_000));
+            assertThat(some.segmentBytes()).isEqualTo(32_000);
+            assertThat(next(cache.reader(7, 10, 17))).isNull();
+            assertThat(cache.usedBytes()).isZero();
+
+            cache.unrelay(7, 8);
+            assertThat(next(cache.reader(7, 10, 12))).isNull();
+            assertThat(cache.relayedBytes()).isZero();
+        }
+        assertThat(files()).isZero();
+    }
+
+    @Test
+    void relayedChunksPastTheirLimitPushTheOldestOutAndTheCoreIsTold() throws IOException {
+        try (DiskCache cache = new DiskCache(folder, ROOMY, 2 * SIZE, VERIFIER, () -> catalog)) {
+            cache.onLost(lost::add);
+            for (long key = 0; key < 3; key++) {
+                cache.relay(key, 0, 32, segment(key, SIZE));
+            }
+            assertThat(cache.relayedBytes()).isEqualTo(2 * SIZE);
+            assertThat(next(cache.reader(0, 0, 32))).isNull();
+            assertThat(next(cache.reader(1, 0, 32))).isNotNull();
+            assertThat(lost).containsExactly(0L);
+        }
+    }
+
+    @Test
+    void aSavedRunOutlastsARestartAndItsShelf() throws IOException {
+        long kept = SegmentKey.of(0, 0, Shelf.RUN);
+        long released = SegmentKey.of(1, 0, Shelf.RUN);
+        try (DiskCache cache = open(ROOMY)) {
+            copy(cache, kept);
+            copy(cache, released);
+            cache.saveRun(released, false);
+            cache.saveShelf(Shelf.of(kept), 1);
+            cache.saveShelf(Shelf.of(kept), 0);
+        }
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.runs()).containsExactly(kept);
+            assertThat(read(cache, kept + Shelf.RUN - 1)).isNotNull();
+        }
+        assertThat(files()).isEqualTo(Shelf.RUN);
+    }
+
+    @Test
+    void runsGoIfIncompleteOrPastALoweredLimitOrTheirListIsDamagedAndShelvesStay() throws IOException {
+        List<Long> runs = List.of(0L, 16L, 32L);
+        try (DiskCache cache = open(ROOMY)) {
+            Shelf.forEachSegment(Shelf.of(48), 1, CATALOG, key -> cache.put(key, segment(key, SIZE)));
+            cache.saveShelf(Shelf.of(48), 1);
+            runs.forEach(first -> copy(cache, first));
+        }
+        Files.delete(file(40));
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.runs()).containsExactly(0L, 16L);
+        }
+        try (DiskCache cache = open(2L * Shelf.RUN * FILE_BYTES)) {
+            assertThat(cache.runs()).containsExactly(16L);
+        }
+        byte[] bytes = Files.readAllBytes(folder.resolve("runs"));
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(folder.resolve("runs"), bytes);
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.runs()).isEmpty();
+            assertThat(cache.shelves()).isEqualTo(Map.of(Shelf.of(48), 1));
+        }
+        assertThat(files()).isEqualTo(Shelf.RUN);
+    }
+
+    @Test
+    void aShelfFileOfAnEarlierReleaseOpensAndIsWrittenBackTheSame() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+        }
+        ByteBuffer released = ByteBuffer.allocate(16)
+                .put(new byte[] {'H', 'C', 'S', 1})
+                .putInt(3)
+                .putInt(0b11);
+        CRC32C checksum = new CRC32C();
+        checksum.update(released.array(), 0, 12);
+        released.putInt((int) checksum.getValue());
+        assertThat(folder.resolve("shelves")).hasBinaryContent(released.array());
+        assertThat(folder.resolve("runs")).doesNotExist();
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11));
+        }
+    }
+
+    @Test
+    void aTitleThatLeavesTheCatalogueLeavesTheDisk() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            catalog = Catalog.of(List.of(title(1)));
+            cache.dropUnpublished();
+        }
+        assertThat(files()).isEqualTo(2);
+    }
+
+    private DiskCache open(long limitBytes) throws IOException {
+        DiskCache cache = new DiskCache(folder, limitBytes, VERIFIER, () -> catalog);
+        cache.onLost(lost::add);
+        return cache;
+    }
+
+    private static void fill(DiskCache cache, int shelf) {
+        for (int title = 0; title < 2; title++) {
+            keys(shelf, title).forEach(key -> cache.put(key, segment(key, SIZE)));
+        }
+        cache.saveShelf(shelf, 0b11);
+    }
+
+    private static void copy(DiskCache cache, long first) {
+        Reel.run(CATALOG, first).forEach(key -> cache.put(key, segment(key, SIZE)));
+        cache.saveRun(first, true);
+    }
+
+    private static Segment read(DiskCache cache, long key) {
+        CompletableFuture<Segment> done = new CompletableFuture<>();
+        cache.read(key, done::complete);
+        return done.join();
+    }
+
+    private static Stretch next(SegmentStore.Reader reader) {
+        CompletableFuture<Stretch> done = new CompletableFuture<>();
+        reader.next(done::complete);
+        return done.join();
+    }
+
+    private static List<Long> keys(int shelf, int title) {
+        List<Long> keys = new ArrayList<>();
+        Shelf.forEachSegment(shelf, 1 << title, CATALOG, keys::add);
+        return keys;
+    }
+
+    private static Title title(int id) {
+        return new Title(id, "t" + id, List.of(new Track(2, SIZE, 4_000, 256, Track.NONE)), false, 0.5, 0);
+    }
+
+    private Path file(long key) {
+        return folder.resolve("segments").resolve(SegmentKey.format(key));
+    }
+
+    private long files() throws IOException {
+        try (Stream<Path> tree = Files.walk(folder.resolve("segments"))) {
+            return tree.filter(Files::isRegularFile).count();
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package hearthcast.box;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.client.Fetched;
+import hearthcast.client.HomeHost;
+import hearthcast.client.RefusedException;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.ViewerClient;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.BusyTitles;
+import hearthcast.client.example.SaveTrack;
+import hearthcast.common.io.Json;
+import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.server.control.ControlClient;
+import hearthcast.server.scheduler.Neighbourhood;
+import hearthcast.server.scheduler.SchedulerClient;
+import hearthcast.server.scheduler.Wiring;
+import hearthcast.transport.media.SegmentCodec;
+import hearthcast.transport.media.TestSegments;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The scheduler, the origin and the viewer library together. No box lends, so everything comes from central. */
+class RolesTest {
+    private static final Duration DEADLINE = Duration.ofSeconds(4);
+
+    @TempDir
+    static Path folder;
+
+    private static Neighbourhood cluster;
+    private static ViewerClient viewer;
+    private static int film;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new Neighbourhood(folder.resolve("cluster"), Wiring.DIRECT);
+        film = cluster.publish("film", 3, false);
+        viewer = ViewerClient.connect(cluster.dir().joinFile(), folder.resolve("viewer"), "north");
+        awaitPlayable(viewer, SegmentKey.of(film, 0, 0));
+    }
+
+    @AfterAll
+    static void stop() {
+        viewer.close();
+        cluster.close();
+    }
+
+    @Test
+    void theDocumentedExampleSavesATrack() throws Exception {
+        Path saved = folder.resolve("film.ts");
+        SaveTrack.main(new String[] {
+            cluster.dir().joinFile().toString(), folder.resolve("example").toString(), "film", saved.toString()
+        });
+
+        ByteArrayOutputStream published = new ByteArrayOutputStream();
+        for (int sequence = 0; sequence < 3; sequence++) {
+            published.write(Neighbourhood.content(SegmentKey.of(film, 0, sequence)));
+        }
+        assertThat(saved).hasBinaryContent(published.toByteArray());
+        String source = Files.readString(Path.of("client/src/test/java/hearthcast/client/example/SaveTrack.java"));
+        assertThat(Files.readString(Path.of("docs/library.md"))).contains(source.substring(source.indexOf("import ")));
+    }
+
+    @Test
+    void aViewerIsRefusedWithAReasonAndAClosedOneFailsAtOnce() throws Exception {
+        assertThatThrownBy(() -> fetch(viewer, SegmentKey.of(9_999, 0, 0)))
+                .cause()
+                .isInstanceOfSatisfying(
+                        RefusedException.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(Refusal.UNKNOWN_TITLE));
+        assertThatThrownBy(() -> ViewerClient.connect(cluster.dir().joinFile(), folder.resolve("viewer"), null))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("in use");
+
+        ViewerClient closed = ViewerClient.connect(cluster.dir().joinFile(), folder.resolve("closed"), null);
+        closed.close();
+        assertThatThrownBy(() -> fetch(closed, SegmentKey.of(film, 0, 0))).hasRootCauseMessage("the viewer is closed");
+    }
+
+    @Test
+    void theOriginTakesOnlyThePublishersSegmentsFromAnOperatorAndEachKeyOnce() throws IOException {
+        long key = SegmentKey.of(film, 0, 1);
+        cluster.publisher().put(List.of(cluster.sign(key, Neighbourhood.content(key))));
+        var genuine = List.of(cluster.sign(key + 9, new byte[5]));
+
+        assertThatThrownBy(() -> cluster.publisher().put(List.of(cluster.sign(key, new byte[5]))))
+                .hasMessageContaining("already published");
+        assertThatThrownBy(() -> cluster.publisher().put(List.of(TestSegments.segment(key + 9, 5))))
+                .hasMessageContaining("not signed");
+        try (AdminClient tokenless = AdminClient.server(cluster.dir())) {
+            assertThatThrownBy(() ->
+                            tokenless.send(cluster.origin(), "PUT", "/origin/segments", SegmentCodec.encode(genuine)))
+                    .hasMessageContaining("token");
+        }
+        assertThat(fetch(viewer, key).content()).isEqualTo(Neighbourhood.content(key));
+    }
+
+    @Test
+    void aLiveTitleIsAnnouncedTrimmedAndPurgedAcrossAnOriginRestart() throws Exception {
+        int match = cluster.publish("match", 2, true);
+        awaitPlayable(viewer, SegmentKey.of(match, 0, 1));
+        long third = SegmentKey.of(match, 0, 2);
+        cluster.publisher().put(List.of(cluster.sign(third, Neighbourhood.content(third))));
+        awaitPlayable(viewer, third);
+
+        // As if the origin had died between storing a segment and announcing it.
+        Path stored = cluster.dir().dataDir(cluster.origin()).resolve("segments/" + match);
+        long fourth = third + 1;
+        Files.write(
+                stored.resolve("0/3"),
+                SegmentCodec.encode(List.of(cluster.sign(fourth, Neighbourhood.content(fourth)))));
+        cluster.restartOrigin();
+        awaitPlayable(viewer, fourth);
+        assertThat(viewer.liveEdge(SegmentKey.rendition(fourth)).join()).isEqualTo(3);
+
+        cluster.publisher().trim(match, 0, 3);
+        assertThat(stored.resolve("0").toFile().list()).containsExactly("3");
+        cluster.cluster().control().purge("match");
+        eventually("the purged title is deleted", () -> !Files.exists(stored));
+    }
+
+    @Test
+    void aReplacedEditionThatPlaysOnlyFromTheHomesOwnDiskCountsAsInUse() throws Exception {
+        int old = cluster.publish("serial", 1, false);
+        int current = cluster.publish("serial", 1, false);
+        try (Resources resources = new Resources()) {
+            Loop loop = resources.add(new Loop("home"));
+            HomeHost home = resources.add(new HomeHost(
+                    loop,
+                    DatagramSocket.bind(loop, Addresses.LOOPBACK),
+                    cluster.dir().join(),
+                    null,
+                    Files.createDirectory(folder.resolve("home"))));
+            home.start(HomeHost.Extras.NONE);
+            eventually("the home has both editions", () -> home.catalog().title(current) != null);
+            DiskCache cache = resources.add(new DiskCache(
+                    folder.resolve("cache"), 10_000_000, home.directory().verifier(), home::catalog));
+            LocalFirst player = new LocalFirst(home, cache, new BoxMetrics(null, home, null, loop));
+            AdminClient admin = resources.add(AdminClient.server(cluster.dir()));
+            for (long key : List.of(SegmentKey.of(current, 0, 0), SegmentKey.of(old, 0, 0))) {
+                cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
+                assertThat(fetch(player, key).from()).isEqualTo(Fetched.From.CACHE);
+            }
+
+            Set<Integer> busy = new HashSet<>();
+            eventually("the scheduler tells control so", () -> {
+                busy.addAll(List.of(admin.get(cluster.scheduler(), BusyTitles.PATH, Integer[].class)));
+                return busy.contains(old);
+            });
+            assertThat(busy).doesNotContain(current);
+        }
+    }
+
+    @Test
+    void theCapFollowsTheDirectoryAndShardsExplainThemselves() throws Exception {
+        cluster.cluster().control().setCap(30_000_000);
+        eventually(
+                "the cap rises",
+                () -> cluster.status(cluster.origin()).sum("origin_cap_bytes_per_second") == 30_000_000);
+        try (SchedulerClient schedulers = new SchedulerClient(cluster.dir())) {
+            assertThat(schedulers.explainTitle(film))
+                    .singleElement()
+                    .satisfies(answer -> assertThat(answer.report().published()).isTrue());
+            assertThat(schedulers.explainBox(1)).hasSize(1);
+        }
+        assertThat(cluster.status(cluster.scheduler()).problems()).isEmpty();
+    }
+
+    @Test
+    void aBoxWithoutSlotsPlaysAndReportsWhereItsBytesCameFrom() throws Exception {
+        BoxSettings settings = new BoxSettings(
+                cluster.dir().joinFile(),
+                folder.resolve("box"),
+                null,
+                Addresses.LOOPBACK,
+                null,
+                Addresses.toSocket(Addresses.LOOPBACK),
+                new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED));
+        try (BoxProcess box = BoxProcess.start(settings)) {
+            awaitPlayable(box.fetcher(), SegmentKey.of(film, 0, 2));
+            try (InputStream metrics = URI.create(box.info().metrics()).toURL().openStream()) {
+                assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
+                        .contains("hearthcast_viewer_bytes_total{source=\"central\"} 200000.0")
+                        .contains("hearthcast_viewer_segments_total{kbps=\"400\"} 1.0");
+            }
+        }
+    }
+
+    @Test
+    void aViewerRenewsItsKeyAndPlaysOnOnceTheOldOneIsRetired() throws Exception {
+        ControlClient control = cluster.cluster().control();
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        eventually(
+                "the viewer has its new key",
+                () -> Json.MAPPER
+                                .readTree(folder.resolve("viewer/identity.json"))
+                                .at("/credentials/epoch")
+                                .asInt()
+                        == 1);
+        long retired = control.retireEpochs(false);
+        for (Server server : List.of(cluster.scheduler(), cluster.origin())) {
+            eventually(server.name() + " knows", () -> cluster.status(server).sum("directory_version") >= retired);
+        }
+        awaitPlayable(viewer, SegmentKey.of(film, 0, 0));
+    }
+
+    private static Fetched fetch(SegmentFetcher from, long key) {
+        return from.fetch(key, DEADLINE, true, false).join();
+    }
+
+    private static void awaitPlayable(SegmentFetcher from, long key) throws Exception {
+        eventually("segment " + SegmentKey.format(key) + " plays", () -> {
+            try {
+                assertThat(fetch(from, key).content()).isEqualTo(Neighbourhood.content(key));
+                return true;
+            } catch (CompletionException refused) {
+                Thread.sleep(100);
+                return false;
+            }
+        });
+    }
+}

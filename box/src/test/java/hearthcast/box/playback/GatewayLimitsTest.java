@@ -1,0 +1,123 @@
+package hearthcast.box.playback;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Players that ask for much and read little. */
+class GatewayLimitsTest {
+    private static final int SEGMENT_BYTES = 8 << 20;
+
+    @TempDir
+    Path folder;
+
+    @AutoClose
+    final MemoryCluster cluster = new MemoryCluster();
+
+    private final List<Socket> players = new ArrayList<>();
+
+    @AfterEach
+    void hangUp() throws IOException {
+        for (Socket player : players) {
+            player.close();
+        }
+    }
+
+    @Test
+    void aPlaylistOfGigabytesIsNeverHeldInMemory() throws Exception {
+        publish(20_000, 1);
+        String token = "t=" + "x".repeat(16_000);
+        for (int i = 0; i < 50; i++) {
+            assertThat(head(ask("/show/index.m3u8?" + token)))
+                    .contains("200 OK")
+                    .containsPattern("Length: 32\\d{7}\r");
+        }
+        assertThat(cluster.text("show/index.m3u8?t=1").split("all.ts\\?t=1\n")).hasSize(20_001);
+    }
+
+    @Test
+    void playersThatStopReadingMakeRoomAndCanGoOnLater() throws Exception {
+        byte[] file = publish(8, SEGMENT_BYTES);
+        for (int i = 0; i < 8; i++) {
+            assertThat(head(ask(
+                            "/show/all.ts", "Range: bytes=" + i * SEGMENT_BYTES + "-" + ((i + 1) * SEGMENT_BYTES - 1))))
+                    .contains("206 Partial");
+        }
+        for (int i = 0; i < 8; i++) {
+            byte[] body = players.get(i).getInputStream().readNBytes(SEGMENT_BYTES);
+            assertThat(Arrays.mismatch(body, 0, body.length, file, i * SEGMENT_BYTES, (i + 1) * SEGMENT_BYTES))
+                    .isEqualTo(-1);
+        }
+        assertThat(cluster.asked.stream().filter(key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK))
+                .as("eight do not fit, so some were given up and fetched again")
+                .hasSizeGreaterThan(8);
+    }
+
+    @Test
+    void idleConnectionsGiveWayToAPlayer() throws Exception {
+        publish(1, 5);
+        for (int i = 0; i < 300; i++) {
+            connect().getOutputStream().write((i % 2 == 0 ? "" : "GET /sh").getBytes(UTF_8));
+        }
+        assertThat(cluster.get("show/all.ts").body()).hasSize(5);
+        assertThat(players.getFirst().getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void aHeadWithThousandsOfHeadersIsRefused() throws Exception {
+        assertThat(head(ask("/show/", "a:b\r\n".repeat(2_000).strip()))).contains("400 Bad");
+    }
+
+    private byte[] publish(int segments, int bytes) throws Exception {
+        byte[] file = new byte[segments * bytes];
+        new Random(1).nextBytes(file);
+        Files.write(folder.resolve("all.ts"), file);
+        StringBuilder playlist = new StringBuilder("#EXTM3U\n");
+        for (int i = 0; i < segments; i++) {
+            playlist.append("#EXTINF:4,\n#EXT-X-BYTERANGE:" + bytes + "@" + i * bytes + "\nall.ts\n");
+        }
+        cluster.publish(Files.writeString(folder.resolve("index.m3u8"), playlist + "#EXT-X-ENDLIST\n"), "show");
+        return file;
+    }
+
+    private Socket connect() throws IOException {
+        Socket player = new Socket();
+        players.add(player);
+        player.setReceiveBufferSize(64 << 10);
+        player.setSoTimeout(60_000);
+        player.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.port()));
+        return player;
+    }
+
+    private InputStream ask(String path, String... headers) throws IOException {
+        Socket player = connect();
+        String lines = headers.length == 0 ? "" : String.join("\r\n", headers) + "\r\n";
+        player.getOutputStream().write(("GET " + path + " HTTP/1.1\r\n" + lines + "\r\n").getBytes(UTF_8));
+        return player.getInputStream();
+    }
+
+    private static String head(InputStream in) throws IOException {
+        StringBuilder head = new StringBuilder();
+        for (int next = 0; next >= 0 && head.indexOf("\r\n\r\n") < 0; head.append((char) next)) {
+            next = in.read();
+        }
+        return head.toString();
+    }
+}

@@ -1,0 +1,318 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveStream;
+import hearthcast.server.source.Cdn;
+import hearthcast.server.source.Cdn.Ask;
+import hearthcast.server.source.Cdn.Reply;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Live sources behind the habits of CDNs and ad servers, on a clock that the test moves. Segment n holds "video n". */
+class LiveCdnTest {
+    private static final int WINDOW = 6;
+    private static final long START_MS = 1_000_700;
+
+    @AutoClose
+    final MemoryCluster cluster = new MemoryCluster();
+
+    @AutoClose
+    final Cdn cdn = new Cdn();
+
+    private final List<String> notices = new CopyOnWriteArrayList<>();
+    private final AtomicInteger serial = new AtomicInteger();
+    private volatile long nowMs = START_MS;
+    private LiveStream stream;
+
+    LiveCdnTest() throws IOException {}
+
+    /** Each token is new, and good for seven seconds. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            R.m3u8         | R-N.ts
+            R.m3u8?TOKEN   | R-N.ts
+            /TOKEN/R.m3u8  | R-N.ts
+            R-TOKEN.m3u8   | R-N.ts?TOKEN
+            v.m3u8?R&TOKEN | /TOKEN/R-N.ts
+            R.m3u8         | TOKEN-R-N.ts
+            R.m3u8;s=TOKEN | R-N.ts;s=TOKEN
+            """)
+    void aLadderIsFollowedCheaplyWhereverItsTokensAre(String playlistUri, String segmentUri) throws Exception {
+        cdn.script = ask -> {
+            String url = ask.path() + "?" + ask.query();
+            if (url.matches(".*exp\\d+.*") && Long.parseLong(url.replaceAll(".*exp(\\d+).*", "$1")) < nowMs) {
+                return status(403);
+            }
+            String token = "exp" + (nowMs + 7000) + "x" + serial.incrementAndGet();
+            if (ask.name().equals("top.m3u8")) {
+                return ok(LongStream.range(1, 4)
+                        .mapToObj(n -> "#EXT-X-STREAM-INF:BANDWIDTH=%d000\n%s\n"
+                                .formatted(
+                                        n, playlistUri.replace("TOKEN", token).replace("R", "rung" + n)))
+                        .collect(Collectors.joining("", "#EXTM3U\n", "")));
+            }
+            String uri = segmentUri.replace("TOKEN", token).replace("R", url.replaceAll(".*(rung\\d).*", "$1"));
+            String map = "#EXT-X-MAP:URI=\"" + uri.replace("N", "0").replaceFirst("exp\\d+x\\d+-", "") + "\"\n";
+            return url.contains(".ts") ? segment(ask) : ok(window(0, WINDOW, map, n -> uri.replace("N", "" + n)));
+        };
+        start("/top.m3u8");
+        String top = playlist("top.m3u8");
+        run(20);
+        int before = cdn.asked.size();
+        run(40);
+
+        assertThat(index().playlists()).hasSize(4).containsEntry("top.m3u8", top);
+        assertThat(index().playlists().values())
+                .noneMatch(text -> text.contains("DISCONTINUITY") || text.contains("GAP"));
+        for (int rung = 0; rung < 3; rung++) {
+            assertEachOnceToTheEdge(rung, START_MS / 2000 - WINDOW + 1);
+        }
+        assertThat(cdn.asked).filteredOn(ask -> ask.path().contains("-520.ts")).hasSizeBetween(3, 6);
+        assertThat(cdn.asked.size() - before).as("requests in 40 s").isLessThan(40 * 6);
+    }
+
+    @Test
+    void aCookieThatExpiresIsRenewed() throws Exception {
+        cdn.script = ask -> {
+            String pass = "pass=" + nowMs / 7000;
+            if (ask.name().equals("top.m3u8")) {
+                return ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n", "Set-Cookie: " + pass);
+            }
+            return ask.header("Cookie").equals(pass) ? plain(ask, 0) : status(403);
+        };
+        start("/top.m3u8");
+        run(30);
+
+        assertEachOnceToTheEdge(0, START_MS / 2000 - WINDOW + 1);
+        assertThat(notices).isEmpty();
+    }
+
+    /** Each session numbers its segments from 0, and after 15 s it is refused or stands still. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSessionIsKeptWhileItLastsAndTheNextCarriesOnFromIt(boolean refused) throws Exception {
+        cdn.script = ask -> {
+            if (ask.path().equals("/v.m3u8")) {
+                return status(302, "Location: /" + nowMs + "/v.m3u8");
+            }
+            long openedMs = Long.parseLong(ask.path().split("/", -1)[1]);
+            if (ask.name().endsWith(".ts") || nowMs - openedMs < 15_000) {
+                return plain(ask, openedMs / 2000 - WINDOW + 1);
+            }
+            return refused ? status(410) : ok("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        };
+        start("/v.m3u8");
+        run(44);
+
+        assertEachOnceToTheEdge(0, START_MS / 2000 - WINDOW + 1);
+        assertThat(cdn.asked).filteredOn(ask -> ask.path().equals("/v.m3u8")).hasSize(3);
+    }
+
+    @Test
+    void anEncoderThatRestartsBehindACdnIsSplicedOn() throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok(nowMs < START_MS + 4000 ? "old" : "new " + ask.name())
+                : ok("#EXTM3U\n#EXTINF:2,\n0.ts\n" + (nowMs < START_MS + 5000 ? "" : "#EXTINF:2,\n1.ts\n"));
+        start("/v.m3u8");
+        run(8);
+
+        assertThat(track(0)).containsExactly("old", "new 0.ts", "new 1.ts");
+    }
+
+    @Test
+    void anEndedStreamEndsThoughItsTokensGoOnChanging() throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok("video")
+                : ok("#EXTM3U\n#EXTINF:2,\n/" + serial.incrementAndGet() + "/0.ts\n#EXT-X-ENDLIST\n");
+        start("/v.m3u8");
+        run(8);
+
+        assertThat(index().hasEnded()).isTrue();
+        assertThat(cdn.count("0.ts")).isLessThan(3);
+    }
+
+    @Test
+    void aLongWindowIsJoinedAtItsEdgeWithWhatItsStartSaid() throws Exception {
+        String head = """
+                #EXT-X-PROGRAM-DATE-TIME:2026-01-01T01:00:00.000+0100
+                #EXT-X-KEY:METHOD=AES-128,URI="old-1.key"
+                #EXT-X-DISCONTINUITY
+                """;
+        String key = "\n#EXT-X-KEY:METHOD=AES-128,URI=\"k-2.key\"";
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(window(0, (int) (nowMs / 2000) + 1, head, n -> "s-" + n + ".ts" + (n == 9 ? key : "")))
+                : segment(ask);
+        start("/v.m3u8");
+        run(10);
+
+        assertEachOnceToTheEdge(0, 481);
+        assertThat(playlist("v.m3u8"))
+                .contains("MEDIA-SEQUENCE:481\n", "DISCONTINUITY-SEQUENCE:1\n", "k-2.key", "2026-01-01T00:16:02Z");
+        assertThat(cdn.count("old-1.key")).isZero();
+        assertThat(cdn.count("k-2.key")).isOne();
+    }
+
+    @Test
+    void anErrorPageLeavesAGapAndOneThatPassesDoesNot() throws Exception {
+        cdn.script =
+                ask -> ask.name().equals("s-503.ts") || (ask.name().equals("s-502.ts") && cdn.count(ask.name()) == 1)
+                        ? ok("<html>Later</html>")
+                        : plain(ask, 0);
+        start("/v.m3u8");
+        run(12);
+
+        assertThat(track(0)).containsSequence("video 502", "\0", "video 504");
+    }
+
+    @Test
+    void anMpdIsReadAtItsLocationAndItsSegmentsFromAMirrorThatWorks() throws Exception {
+        String head = "<Location>session.mpd</Location><BaseURL>a/</BaseURL><BaseURL>b/</BaseURL>";
+        cdn.script = ask -> {
+            if (ask.name().endsWith(".mpd")) {
+                return ask.name().equals("m.mpd") && cdn.count("m.mpd") > 1
+                        ? status(403)
+                        : mpd(0, head, "id=\"p\"", 0, 500);
+            }
+            return ask.path().startsWith(nowMs < START_MS + 9000 ? "/a/" : "/b/") ? segment(ask) : status(503);
+        };
+        start("/m.mpd");
+        run(30);
+
+        assertEachOnceToTheEdge(0, 481);
+        assertThat(playlist("m.mpd")).containsOnlyOnce("<Period").doesNotContain("session", "BaseURL");
+        assertThat(notices).singleElement().asString().contains("without its Location");
+        assertThat(cdn.asked).hasSizeLessThan(20 + 30 * 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drifts", "jumps", "slides", "period slides"})
+    void aStartTimeThatIsRewrittenMakesNoNewPeriod(String how) throws Exception {
+        cdn.script = ask -> {
+            long firstS = 2 * (nowMs / 2000 - WINDOW + 1);
+            return !ask.name().equals("m.mpd")
+                    ? segment(ask)
+                    : switch (how) {
+                        case "drifts" -> mpd(nowMs / 2000 % 3 * 1500, "", "id=\"p\"", 0, WINDOW);
+                        case "jumps" -> mpd(nowMs / 9000 * 3_600_000, "", "id=\"p\"", 0, WINDOW);
+                        case "slides" -> mpd(1000 * firstS, "", "id=\"p\"", firstS, WINDOW);
+                        default -> mpd(0, "", "start=\"PT" + firstS + "S\"", firstS, WINDOW);
+                    };
+        };
+        start("/m.mpd");
+        run(20);
+
+        assertEachOnceToTheEdge(0, START_MS / 2000 - WINDOW + 1);
+        assertThat(playlist("m.mpd")).containsOnlyOnce("<Period").containsOnlyOnce("<S ");
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void aLiveLinkIsFollowedOnceAndOneThatFailsStopsNothing() throws Exception {
+        String links =
+                "<Period id=\"ad\" xlink:href=\"ad.xml\"/><Period id=\"lost\" start=\"PT1S\" xlink:href=\"lost.xml\"/>";
+        cdn.script = ask -> switch (ask.name()) {
+            case "m.mpd" -> mpd(0, links, "id=\"p\" start=\"PT990S\"", 990, WINDOW);
+            case "ad.xml" -> ok("<Period start=\"PT988S\">" + timeline(988, 494, 1) + "</Period>");
+            case "lost.xml" -> status(500);
+            default -> segment(ask);
+        };
+        start("/m.mpd");
+        run(10);
+
+        assertEachOnceToTheEdge(0, 494);
+        assertThat(cdn.count("ad.xml") + cdn.count("lost.xml")).isEqualTo(2);
+        assertThat(notices).singleElement().asString().contains("lost.xml");
+    }
+
+    private void start(String path) throws IOException {
+        stream = new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), 5000, notices::add);
+        stream.start(cluster, "tv", nowMs);
+    }
+
+    private void run(int seconds) throws IOException {
+        long untilMs = nowMs + 1000L * seconds;
+        for (long atMs = nowMs; atMs <= untilMs; atMs += 50) {
+            nowMs = atMs;
+            stream.poll(cluster, atMs);
+        }
+    }
+
+    /** The clock stops 700 ms after a segment has appeared. */
+    private void assertEachOnceToTheEdge(int rung, long first) {
+        assertThat(track(rung))
+                .isEqualTo(LongStream.rangeClosed(first, nowMs / 2000)
+                        .mapToObj(n -> "video " + n)
+                        .toList());
+    }
+
+    private List<String> track(int rung) {
+        int track = TrackLayout.FIRST_MEDIA_TRACK + rung;
+        return cluster.stored.subMap(SegmentKey.of(0, track, 0), SegmentKey.of(0, track + 1, 0)).values().stream()
+                .map(bytes -> new String(bytes, UTF_8))
+                .toList();
+    }
+
+    private String playlist(String path) throws IOException {
+        return index().playlists().get(path);
+    }
+
+    private TitleIndex index() throws IOException {
+        return TitleIndex.fromBytes(cluster.stored
+                .lowerEntry(SegmentKey.of(0, TrackLayout.INDEX_TRACK + 1, 0))
+                .getValue());
+    }
+
+    private Reply plain(Ask ask, long zero) {
+        return ask.name().endsWith(".ts") ? segment(ask) : ok(window(zero, WINDOW, "", n -> "s-" + n + ".ts"));
+    }
+
+    private static Reply segment(Ask ask) {
+        return ok("video " + ask.name().replaceAll(".*-(\\d+)\\..*", "$1"));
+    }
+
+    /** @param zero the segment that it numbers 0 */
+    private String window(long zero, int length, String tags, LongFunction<String> uri) {
+        long first = nowMs / 2000 - length + 1;
+        return "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + (first - zero) + "\n" + tags
+                + LongStream.range(first, first + length)
+                        .mapToObj(n -> "#EXTINF:2,\n" + uri.apply(n) + "\n")
+                        .collect(Collectors.joining());
+    }
+
+    private Reply mpd(long startMs, String head, String period, long offsetS, int length) {
+        return ok("<MPD type=\"dynamic\" availabilityStartTime=\"%s\">%s<Period %s>%s</Period></MPD>"
+                .formatted(
+                        Instant.ofEpochMilli(startMs),
+                        head,
+                        period,
+                        timeline(offsetS, nowMs / 2000 - length + 1, length)));
+    }
+
+    private static String timeline(long offsetS, long first, int length) {
+        return """
+                <AdaptationSet mimeType="video/mp4"><Representation id="v" bandwidth="9000">
+                  <SegmentTemplate presentationTimeOffset="%d" startNumber="%d" media="s-$Number$.m4s">
+                    <SegmentTimeline><S t="%d" d="2" r="%d"/></SegmentTimeline>
+                  </SegmentTemplate>
+                </Representation></AdaptationSet>""".formatted(offsetS, first, 2 * first, length - 1);
+    }
+}

@@ -1,0 +1,247 @@
+package hearthcast.box.playback;
+
+import hearthcast.BadInput;
+import hearthcast.box.gateway.Gateway;
+import hearthcast.box.gateway.GatewayCounter;
+import hearthcast.box.gateway.GatewaySettings;
+import hearthcast.box.gateway.Pilot;
+import hearthcast.client.CutOffException;
+import hearthcast.client.Fetched;
+import hearthcast.client.RefusedException;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.directory.Played;
+import hearthcast.client.hls.Browser;
+import hearthcast.client.hls.FallbackUrl;
+import hearthcast.common.io.Sha256;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
+import hearthcast.server.origin.Claim;
+import hearthcast.server.origin.Superseded;
+import hearthcast.server.publish.Destination;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
+
+/** The real publisher and the real gateway, with a map in place of everything between them. */
+public final class MemoryCluster implements Destination, SegmentFetcher, AutoCloseable {
+    /** That of a box with 1 GB of memory. */
+    private static final long HEAP_BYTES = 256 << 20;
+
+    public final ConcurrentSkipListMap<Long, byte[]> stored = new ConcurrentSkipListMap<>();
+    public final Map<String, Title> titles = new ConcurrentHashMap<>();
+    public final Map<Integer, Title> editions = new ConcurrentHashMap<>();
+    public final List<Long> asked = new CopyOnWriteArrayList<>();
+
+    public volatile LongPredicate refuses = _ -> false;
+    public volatile Refusal refusal = Refusal.NO_CAPACITY;
+    public volatile Duration needs = Duration.ZERO;
+    public volatile int rungsDown;
+    public volatile int retryAfterMs = 500;
+    public volatile LongPredicate failsToStore = _ -> false;
+    public volatile LongPredicate isCentral = _ -> false;
+
+    /** Keys that only an origin holds which publishers cannot read from. Without that origin nothing can be claimed. */
+    public volatile LongPredicate isOutOfSight;
+
+    public final AtomicInteger catalogRefreshes = new AtomicInteger();
+
+    private final Map<Integer, Integer> terms = new ConcurrentHashMap<>();
+    private final Set<Integer> takeovers = ConcurrentHashMap.newKeySet();
+    public final Map<Integer, FallbackUrl> fallbacks = new ConcurrentHashMap<>();
+    public final Played played = new Played();
+    public volatile boolean isLeftOut;
+    public volatile boolean isCutOff;
+
+    private final AtomicInteger nextTitle = new AtomicInteger();
+    private final Gateway gateway = Gateway.start(
+            new GatewaySettings(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    List.of(Browser.ORIGIN),
+                    List.of("tv.home"),
+                    HEAP_BYTES),
+            this,
+            new Pilot(fallbacks::get, () -> isLeftOut, played));
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    public Title publish(Path playlist, String name) throws IOException, InterruptedException {
+        return new EditionUpload(this, (_, _) -> {}).publish(new Edition(playlist), name);
+    }
+
+    public long count(GatewayCounter counter) {
+        return gateway.counters().get(counter);
+    }
+
+    public int port() {
+        return gateway.address().getPort();
+    }
+
+    public String url(String path) {
+        return "http://127.0.0.1:" + port() + "/" + path;
+    }
+
+    public HttpResponse<byte[]> send(String method, String path, String... headers)
+            throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(URI.create(url(path))).method(method, HttpRequest.BodyPublishers.noBody());
+        return http.send(
+                (headers.length == 0 ? request : request.headers(headers)).build(),
+                HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    public HttpResponse<byte[]> get(String path, String... headers) throws IOException, InterruptedException {
+        return send("GET", path, headers);
+    }
+
+    /** What was published, without the edition that the gateway puts on each URI of a playlist. */
+    public String text(String path) throws IOException, InterruptedException {
+        return new String(get(path).body(), StandardCharsets.UTF_8)
+                .replaceAll("(\\?|&|&amp;)hearthcast-edition=[0-9]+", "");
+    }
+
+    @Override
+    public int begin(String name, String fingerprint, boolean inPlace) {
+        return nextTitle.getAndIncrement();
+    }
+
+    @Override
+    public int beginTakeover(String name) {
+        int id = begin(name, "", false);
+        takeovers.add(id);
+        return id;
+    }
+
+    @Override
+    public boolean isTakeover(int title) {
+        return takeovers.contains(title);
+    }
+
+    @Override
+    public Claim claim(int title) throws IOException {
+        return isOutOfSight != null ? null : new Claim(terms.merge(title, 1, Integer::sum), newest(title));
+    }
+
+    @Override
+    public void refreshCatalog() {
+        catalogRefreshes.incrementAndGet();
+    }
+
+    @Override
+    public Title current(String name) {
+        return titles.get(name);
+    }
+
+    @Override
+    public Map<Long, byte[]> hashes(int title) {
+        Map<Long, byte[]> hashes = new HashMap<>();
+        stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0))
+                .forEach((key, content) -> hashes.put(key, Sha256.of(content)));
+        hashes.keySet().removeIf(key -> read(key) == null);
+        return hashes;
+    }
+
+    @Override
+    public byte[] read(long key) {
+        return isOutOfSight != null && isOutOfSight.test(key) ? null : stored.get(key);
+    }
+
+    @Override
+    public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
+        for (var segment : segments.entrySet()) {
+            if (failsToStore.test(segment.getKey())) {
+                throw new IOException("the origin is down");
+            }
+            if (term < terms.getOrDefault(SegmentKey.title(segment.getKey()), 0)) {
+                throw new Superseded();
+            }
+            byte[] before = stored.putIfAbsent(segment.getKey(), segment.getValue());
+            if (before != null && !Arrays.equals(before, segment.getValue())) {
+                throw new BadInput("it is already published with other bytes");
+            }
+        }
+    }
+
+    @Override
+    public void list(Title title) {
+        titles.put(title.name(), title);
+        editions.put(title.id(), title);
+    }
+
+    @Override
+    public void trim(int title, int track, int beforeSequence) {
+        stored.subMap(SegmentKey.of(title, track, 0), SegmentKey.of(title, track, beforeSequence))
+                .clear();
+    }
+
+    @Override
+    public void discard(int title) {
+        stored.keySet().removeIf(key -> SegmentKey.title(key) == title);
+    }
+
+    @Override
+    public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
+        asked.add(segment);
+        if (isCutOff) {
+            return CompletableFuture.failedFuture(new CutOffException());
+        }
+        byte[] content = stored.get(segment);
+        if (content == null || refuses.test(segment) || deadline.compareTo(needs) < 0) {
+            return CompletableFuture.failedFuture(
+                    new RefusedException(content == null ? Refusal.NOT_PUBLISHED : refusal, retryAfterMs));
+        }
+        return CompletableFuture.completedFuture(
+                new Fetched(segment, content, isCentral.test(segment) ? Fetched.From.CENTRAL : Fetched.From.PEER));
+    }
+
+    @Override
+    public CompletableFuture<Integer> outlook(long segment) {
+        int top = SegmentKey.track(segment);
+        return CompletableFuture.completedFuture(
+                editions.get(SegmentKey.title(segment)).descend(top, rungsDown));
+    }
+
+    @Override
+    public CompletableFuture<Integer> liveEdge(int rendition) {
+        Long newest = stored.floorKey(SegmentKey.inRendition(rendition, Integer.MAX_VALUE));
+        boolean any = newest != null && SegmentKey.rendition(newest) == rendition;
+        return CompletableFuture.completedFuture(any ? SegmentKey.sequence(newest) : -1);
+    }
+
+    @Override
+    public Title findTitle(String name) {
+        return titles.get(name);
+    }
+
+    @Override
+    public Catalog catalog() {
+        return Catalog.of(editions.values());
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        gateway.close();
+    }
+}

@@ -1,0 +1,101 @@
+package hearthcast.box.receipts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.protocol.auth.Receipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileReceiptStoreTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void keepsWhatWasNotSettledAcrossRestartsInABoundedFile() throws IOException {
+        Path file = dir.resolve("receipts");
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            for (int number = 0; number < 20_000; number++) {
+                store.add(receipt(number));
+                if (number % 10_000 != 7) {
+                    store.remove(List.of(receipt(number)));
+                }
+            }
+        }
+        assertThat(Files.size(file)).isLessThan(300_000);
+        assertThat(reopened(file)).containsExactly(receipt(7), receipt(10_007));
+    }
+
+    @Test
+    void aTornTailOrDamagedRecordCostsOnlyThatReceipt() throws IOException {
+        Path file = dir.resolve("receipts");
+        byte[] journal = ReceiptJournal.whole(List.of(receipt(0), receipt(1), receipt(2)), 0);
+        journal[80] ^= 1;
+        Files.write(file, Arrays.copyOf(journal, journal.length - 3));
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.add(receipt(3));
+        }
+        assertThat(reopened(file)).containsExactly(receipt(1), receipt(3));
+    }
+
+    @Test
+    void theHighestTermOutlastsItsReceiptsAndAnyRewrite() {
+        Path file = dir.resolve("receipts");
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.add(receipt(0));
+            store.remove(List.of(receipt(0)));
+        }
+        assertThat(reopened(file)).isEmpty();
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            assertThat(store.highestTerm()).isEqualTo(receipt(0).term());
+        }
+    }
+
+    @Test
+    void catchesUpOnceTheDiskWorksAgain() throws IOException {
+        Path obstacle = Files.createFile(dir.resolve("box"));
+        Path file = obstacle.resolve("receipts");
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.add(receipt(0));
+            assertThat(store.load()).containsExactly(receipt(0));
+            Files.delete(obstacle);
+            store.add(receipt(1));
+        }
+        assertThat(reopened(file)).containsExactly(receipt(0), receipt(1));
+    }
+
+    @Test
+    void refusesAnotherVersionRatherThanOverwriteIt() throws IOException {
+        byte[] journal = Arrays.copyOf(ReceiptJournal.whole(List.of(), 0), 200);
+        Arrays.fill(journal, 7, journal.length, (byte) 3);
+        Path file = Files.write(dir.resolve("receipts"), journal);
+        assertThatThrownBy(() -> FileReceiptStore.open(file))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("version 3");
+    }
+
+    @Test
+    void aFlippedBitInTheHeaderCostsNothing() throws IOException {
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            byte[] journal = ReceiptJournal.whole(List.of(receipt(0)), 0);
+            journal[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThat(ReceiptJournal.replay(journal, dir).held()).containsExactly(receipt(0));
+        }
+    }
+
+    private static List<Receipt> reopened(Path file) {
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            return store.load();
+        }
+    }
+
+    private static Receipt receipt(int number) {
+        return new Receipt(5, 1L << 60, number, 9, 200, 2_000_000, -number, 31L * number, 200);
+    }
+}

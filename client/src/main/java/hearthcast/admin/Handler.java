@@ -1,8 +1,0 @@
-package hearthcast.admin;
-
-import java.io.IOException;
-
-/** Answers a request, and may block. {@code BadInput} becomes status 400, and an {@link IOException} 503. */
-public interface Handler {
-    Reply handle(Request request) throws IOException, InterruptedException;
-}

@@ -1,0 +1,215 @@
+package hearthcast.client.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Hosts;
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.TrustStore;
+import hearthcast.common.io.Json;
+import hearthcast.common.tls.Tls;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Calls a server's HTTP port, from any thread. A refusal of the request itself is thrown as {@link BadInput}; anything that
+ * another try or another server might cure is an {@link IOException}.
+ */
+public final class AdminClient implements AutoCloseable {
+    public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
+
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ROTATIONS_TIMEOUT = Duration.ofSeconds(2);
+    private static final int ROTATION_SOURCES = 3;
+    private static final int MAX_REPLY_BYTES = 64 << 20;
+    private static final int MAX_MESSAGE_BYTES = 1_000;
+
+    private final Connections http;
+    private final @Nullable TrustStore trust;
+    private final @Nullable String token;
+    private final Duration timeout;
+
+    private AdminClient(Connections http, @Nullable TrustStore trust, @Nullable String token, Duration timeout) {
+        this.http = http;
+        this.trust = trust;
+        this.token = token;
+        this.timeout = timeout;
+    }
+
+    /** Shows the admin token. */
+    public static AdminClient operator(ClusterDir cluster) {
+        return new AdminClient(
+                new Connections(cluster.trust().tls()), cluster.trust(), cluster.adminToken(), DEFAULT_TIMEOUT);
+    }
+
+    /** Shows the server certificate. */
+    public static AdminClient server(ClusterDir cluster) {
+        return new AdminClient(new Connections(cluster.tls()), cluster.trust(), null, DEFAULT_TIMEOUT);
+    }
+
+    /** Shows nothing. */
+    public static AdminClient home(TrustStore trust) {
+        return new AdminClient(new Connections(trust.tls()), trust, null, DEFAULT_TIMEOUT);
+    }
+
+    public static AdminClient of(Tls tls, @Nullable String token) {
+        return new AdminClient(new Connections(tls), null, token, DEFAULT_TIMEOUT);
+    }
+
+    public static String encode(String queryValue) {
+        return URLEncoder.encode(queryValue, UTF_8);
+    }
+
+    /** The result shares this client's connections. */
+    public AdminClient withTimeout(Duration limit) {
+        return new AdminClient(http, trust, token, limit);
+    }
+
+    public <T> T get(Server server, String path, Class<T> type) throws IOException {
+        return parse(send(server, "GET", path, new byte[0]), type);
+    }
+
+    public <T> T get(URI uri, int maxReplyBytes, Class<T> type) throws IOException {
+        return parse(send(uri, "GET", new byte[0], maxReplyBytes), type);
+    }
+
+    public <T> T post(Server server, String path, Object body, Class<T> type) throws IOException {
+        return post(server.adminUri().resolve(path), body, type);
+    }
+
+    public <T> T post(URI uri, Object body, Class<T> type) throws IOException {
+        return parse(send(uri, "POST", Json.MAPPER.writeValueAsBytes(body), MAX_REPLY_BYTES), type);
+    }
+
+    public byte[] send(Server server, String method, String path, byte[] body) throws IOException {
+        return send(server.adminUri().resolve(path), method, body, MAX_REPLY_BYTES);
+    }
+
+    /** The timeout covers the whole exchange. */
+    public byte[] send(URI uri, String method, byte[] body, int maxReplyBytes) throws IOException {
+        HttpResponse<byte[]> response =
+                exchange(uri, method, body, BodyHandlers.limiting(BodyHandlers.ofByteArray(), maxReplyBytes));
+        if (response.statusCode() >= 300) {
+            throw failure(uri, response.statusCode(), response.body());
+        }
+        return response.body();
+    }
+
+    /** For long replies: the timeout covers only the wait for the first byte. */
+    public InputStream open(Server server, String path) throws IOException {
+        URI uri = server.adminUri().resolve(path);
+        HttpResponse<InputStream> response = exchange(uri, "GET", new byte[0], BodyHandlers.ofInputStream());
+        if (response.statusCode() >= 300) {
+            try (InputStream message = response.body()) {
+                throw failure(uri, response.statusCode(), message.readNBytes(MAX_MESSAGE_BYTES));
+            }
+        }
+        return response.body();
+    }
+
+    @Override
+    public void close() {
+        http.close();
+    }
+
+    /** If either side distrusts the other's certificate, this node may have missed a rotation. */
+    private <T> HttpResponse<T> exchange(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
+            throws IOException {
+        int known = trust == null ? 0 : trust.now().rotations().size();
+        try {
+            HttpResponse<T> response = attempt(uri, method, body, reader);
+            boolean isOutdated =
+                    response.statusCode() == 401 && token == null && trust != null && learnsMoreThan(known, trust);
+            return isOutdated ? attempt(uri, method, body, reader) : response;
+        } catch (IOException e) {
+            if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust)) {
+                return attempt(uri, method, body, reader);
+            }
+            throw e;
+        }
+    }
+
+    private boolean learnsMoreThan(int known, TrustStore store) {
+        AdminClient anonymous = new AdminClient(http, null, null, ROTATIONS_TIMEOUT);
+        List<URI> sources = new ArrayList<>(store.sources());
+        Collections.shuffle(sources);
+        for (URI source :
+                Hosts.everyAddress(sources.stream().limit(ROTATION_SOURCES).toList())) {
+            if (store.now().rotations().size() > known) {
+                break;
+            }
+            try {
+                Rotation[] all = anonymous.get(source, DEFAULT_MAX_BODY_BYTES, Rotation[].class);
+                store.learn(Stream.ofNullable(all).flatMap(Stream::of).toList());
+            } catch (IOException | BadInput | IllegalArgumentException unusable) {
+                // The next may do, and the caller hears of the first failure.
+            }
+        }
+        return store.now().rotations().size() > known;
+    }
+
+    private <T> HttpResponse<T> attempt(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
+            throws IOException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        Future<HttpResponse<T>> response = http.send(request.build(), reader);
+        try {
+            return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            String reason = Objects.requireNonNullElse(cause.getMessage(), "cannot connect");
+            throw new IOException(uri.getAuthority() + ": " + reason, cause);
+        } catch (TimeoutException e) {
+            response.cancel(true);
+            throw new HttpTimeoutException(uri.getAuthority() + ": no answer in " + timeout.toMillis() + " ms");
+        } catch (InterruptedException e) {
+            response.cancel(true);
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private static IOException failure(URI uri, int status, byte[] body) {
+        String message = new String(body, 0, Math.min(body.length, MAX_MESSAGE_BYTES), UTF_8).strip();
+        if (status == 400) {
+            throw new BadInput(message);
+        }
+        if (status < 500) {
+            throw new BadInput(uri.getAuthority() + ": " + message);
+        }
+        return new IOException(uri.getAuthority() + ": " + message);
+    }
+
+    private static <T> T parse(byte[] body, Class<T> type) throws IOException {
+        try {
+            return Json.MAPPER.readValue(body, type);
+        } catch (JacksonException e) {
+            throw new IOException("the answer is not a valid " + type.getSimpleName(), e);
+        }
+    }
+}

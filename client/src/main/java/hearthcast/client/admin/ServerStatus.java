@@ -1,0 +1,36 @@
+package hearthcast.client.admin;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A server's health and metrics at one moment.
+ *
+ * @param problems empty while it is healthy
+ */
+public record ServerStatus(List<String> problems, List<Sample> samples) {
+    public ServerStatus {
+        problems = List.copyOf(problems);
+        samples = List.copyOf(samples);
+    }
+
+    /** One series, under the name that it was registered by. */
+    public record Sample(String name, Map<String, String> labels, double value) {
+        public Sample {
+            labels = Map.copyOf(labels);
+        }
+    }
+
+    public boolean has(String name) {
+        return samples.stream().anyMatch(sample -> sample.name.equals(name));
+    }
+
+    /** Adds up all series of this name, or those with the given label values; 0 if there are none. */
+    public double sum(String name, String... labelValues) {
+        return samples.stream()
+                .filter(sample ->
+                        sample.name.equals(name) && sample.labels.values().containsAll(List.of(labelValues)))
+                .mapToDouble(Sample::value)
+                .sum();
+    }
+}

@@ -1,0 +1,235 @@
+package hearthcast.client.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Sha256;
+import hearthcast.common.tls.Tls;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Keyring;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A cluster's configuration and keys. It follows rotations of keys while it is open. Thread-safe. */
+public final class ClusterDir {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterDir.class);
+    private static final String SPEC = "cluster.toml";
+    private static final String JOIN = "join.json";
+    private static final String DATA = "data";
+    private static final String PAYOUTS = "payouts";
+    private static final String KEYS = "keys";
+    private static final String MASTER_KEY = "master.key";
+    private static final String ADMIN_TOKEN = "admin.token";
+    private static final String ADMIN_HASH = "admin.sha256";
+
+    private final Path path;
+    private final ClusterSpec spec;
+    private final JoinFile join;
+    private final KeyFolder keys;
+    private final TrustStore trust;
+
+    // Guarded by this.
+    private @Nullable Tls member;
+    private Trust.@Nullable Numbered memberIssuer;
+    private List<Trust.Numbered> memberAccepts = List.of();
+
+    private ClusterDir(Path path) {
+        this.path = path;
+        this.spec = ClusterFile.read(path.resolve(SPEC));
+        this.join = JoinFile.read(path.resolve(JOIN));
+        this.keys = new KeyFolder(path.resolve(KEYS));
+        this.trust = new TrustStore(join);
+        trust.onChange(this::followTrust);
+    }
+
+    public static boolean exists(Path path) {
+        return Files.exists(path.resolve(JOIN));
+    }
+
+    public static ClusterDir open(Path path) {
+        if (Files.isDirectory(path) && !Files.isExecutable(path)) {
+            throw new BadInput(path + ": permission denied");
+        }
+        if (!exists(path)) {
+            throw new BadInput(path + " is not a cluster folder: it has no " + JOIN + "; `hearthcast init` makes one");
+        }
+        return new ClusterDir(path);
+    }
+
+    public static String randomToken() {
+        return HexFormat.of().formatHex(KeyFolder.randomSecret());
+    }
+
+    public static Key randomKey() {
+        return key(KeyFolder.randomSecret());
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    /** As the file was when this was opened. Control holds the version in force. */
+    public ClusterSpec spec() {
+        return spec;
+    }
+
+    public Path specFile() {
+        return path.resolve(SPEC);
+    }
+
+    public Path dataDir(Server server) {
+        return dataDir(path, server);
+    }
+
+    public Path payoutsDir() {
+        return path.resolve(PAYOUTS);
+    }
+
+    public Path joinFile() {
+        return path.resolve(JOIN);
+    }
+
+    /** As the file was when this was opened, with every rotation learned since. */
+    public JoinFile join() {
+        return join.with(trust.now());
+    }
+
+    public TrustStore trust() {
+        return trust;
+    }
+
+    public KeyFolder keys() {
+        return keys;
+    }
+
+    /** Takes up a join file or a certificate that has been copied here since. */
+    public void reload() {
+        try {
+            trust.learn(JoinFile.readUnchecked(joinFile()).rotations());
+        } catch (BadInput | IllegalArgumentException e) {
+            LOG.debug("Passing over {}, which may be half copied: {}", joinFile(), e.getMessage());
+        }
+        followTrust();
+    }
+
+    public UUID clusterId() {
+        return join.cluster();
+    }
+
+    /** A server's side of mutual TLS. */
+    public synchronized Tls tls() {
+        Trust now = trust.now();
+        Trust.Numbered issuer = keys.bestHeld(KeyKind.CERTIFICATE, now);
+        if (member == null) {
+            member = keys.tls(issuer, now.authorities());
+            memberIssuer = issuer;
+        } else if (!issuer.equals(memberIssuer) && keys.holds(KeyKind.CERTIFICATE, issuer)) {
+            member.replaceWith(keys.tls(issuer, now.authorities()));
+            memberIssuer = issuer;
+        } else if (!now.accepted(KeyKind.CERTIFICATE).equals(memberAccepts)) {
+            member.replaceWith(new Tls(
+                    member.keyManager(), Tls.anonymous(now.authorities()).trustManager()));
+        }
+        memberAccepts = now.accepted(KeyKind.CERTIFICATE);
+        return member;
+    }
+
+    public String adminToken() {
+        return keys.read(ADMIN_TOKEN, text -> text);
+    }
+
+    public String adminTokenHash() {
+        return keys.read(ADMIN_HASH, text -> text);
+    }
+
+    public PrivateKey manifestSigningKey() {
+        return signingKey(KeyKind.MANIFEST);
+    }
+
+    public PrivateKey directorySigningKey() {
+        return signingKey(KeyKind.DIRECTORY);
+    }
+
+    /** The master key of epoch 0. Later ones are known only to control and the servers' caches. */
+    public Key initialMasterKey() {
+        return keys.read(MASTER_KEY, text -> key(KeyFolder.secret(text)));
+    }
+
+    public Keyring initialKeyring() {
+        return new Keyring(Map.of(0, initialMasterKey()), 0, Set.of());
+    }
+
+    /** The join file goes last: until it is there the folder is not a cluster. */
+    public static ClusterDir create(
+            Path path, String toml, Function<String, byte[]> secrets, BiConsumer<Server, Path> createReplica) {
+        ClusterSpec spec = ClusterFile.parse(SPEC, toml);
+        if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {
+            throw new BadInput(path + " already has a cluster's keys or data, and init never replaces those");
+        }
+        try {
+            UUID id = UUID.nameUUIDFromBytes(secrets.apply("id"));
+            KeyFolder keys = new KeyFolder(path.resolve(KEYS));
+            HexFormat hex = HexFormat.of();
+            String adminToken = hex.formatHex(secrets.apply("admin"));
+            DurableFiles.write(path.resolve(SPEC), toml.getBytes(UTF_8));
+            keys.write(MASTER_KEY, hex.formatHex(secrets.apply("master")));
+            keys.write(ADMIN_TOKEN, adminToken);
+            keys.write(ADMIN_HASH, Sha256.ofToken(adminToken));
+            for (Server each : spec.servers()) {
+                if (each.role().isReplicated()) {
+                    createReplica.accept(each, dataDir(path, each));
+                }
+            }
+            JoinFile join = new JoinFile(
+                    JoinFile.FORMAT,
+                    id,
+                    keys.make(id, KeyKind.CERTIFICATE, 0, secrets),
+                    keys.make(id, KeyKind.DIRECTORY, 0, secrets),
+                    keys.make(id, KeyKind.MANIFEST, 0, secrets),
+                    hex.formatHex(secrets.apply("enrolment")),
+                    JoinFile.uris("https", spec.controls()),
+                    JoinFile.directories(spec),
+                    spec.regionNames(),
+                    List.of());
+            keys.tidy(join.trust());
+            join.write(path.resolve(JOIN));
+        } catch (IOException e) {
+            throw new BadInput("cannot write the cluster folder " + path + ": " + e, e);
+        }
+        return new ClusterDir(path);
+    }
+
+    private static Path dataDir(Path path, Server server) {
+        return path.resolve(DATA).resolve(server.name());
+    }
+
+    private PrivateKey signingKey(KeyKind kind) {
+        return keys.signingKey(kind, keys.bestHeld(kind, trust.now()));
+    }
+
+    private synchronized void followTrust() {
+        if (member != null) {
+            tls();
+        }
+    }
+
+    private static Key key(byte[] secret) {
+        ByteBuffer words = ByteBuffer.wrap(secret);
+        return new Key(words.getLong(), words.getLong());
+    }
+}

@@ -1,0 +1,111 @@
+package hearthcast.client.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Topology;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Where homes and servers send datagrams, as the directory states it. Each shard, origin and ledger replica goes by a number:
+ * its IPv4 address above 16 bits of port or, if it has none, one from 0.0.0.0/8, to which nothing can be sent.
+ *
+ * @param ipv6 the IPv6 address of those that have one, by that number
+ */
+public record ServerLayout(
+        List<Ring> regions,
+        List<Long> origins,
+        List<List<Long>> ledgerGroups,
+        boolean peerUpload,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Long, String> ipv6) {
+    private static final int PORT_BITS = 16;
+    private static final long FIRST_IPV4 = 1L << 24;
+
+    /** A region's shards, dealt round its schedulers so that neighbours never share a process. */
+    public record Ring(String name, List<Long> shards, long inboundBytesPerS) {
+        /** A scheduler's shards are on consecutive ports, so the first one's second shard comes after one of each. */
+        int schedulers() {
+            int second = shards.isEmpty() ? -1 : shards.indexOf(shards.getFirst() + 1);
+            return second > 0 ? second : shards.size();
+        }
+    }
+
+    /** A name that {@code lookups} lacks leaves its server without an address. */
+    public static ServerLayout of(ClusterSpec spec, Map<String, List<String>> lookups, boolean peerUpload) {
+        Map<Long, String> ipv6 = new HashMap<>();
+        Map<Server, List<Long>> numbers = new HashMap<>();
+        for (Server server : spec.servers()) {
+            long host = numbers.size() + 1L;
+            String second = null;
+            for (InetAddress address : server.addresses(lookups)) {
+                if (address instanceof Inet6Address) {
+                    second = address.getHostAddress();
+                } else {
+                    host = Integer.toUnsignedLong(
+                            ByteBuffer.wrap(address.getAddress()).getInt());
+                }
+            }
+            List<Long> own = new ArrayList<>();
+            for (int local = 0; local < spec.shards(server); local++) {
+                own.add(host << PORT_BITS | (server.port() + local));
+                if (second != null && server.role() != Role.CONTROL) {
+                    ipv6.put(own.getLast(), second);
+                }
+            }
+            numbers.put(server, own);
+        }
+        BiFunction<List<Server>, Integer, List<Long>> dealt = (servers, each) -> IntStream.range(0, each)
+                .boxed()
+                .flatMap(local -> servers.stream()
+                        .map(server ->
+                                Objects.requireNonNull(numbers.get(server)).get(local)))
+                .toList();
+        return new ServerLayout(
+                spec.regions().stream()
+                        .map(region -> new Ring(
+                                region.name(),
+                                dealt.apply(region.schedulers(), region.shardsPerScheduler()),
+                                region.inboundBytesPerS()))
+                        .toList(),
+                dealt.apply(spec.origins(), 1),
+                IntStream.range(0, spec.ledgerGroups())
+                        .mapToObj(group -> dealt.apply(spec.ledgerGroup(group), 1))
+                        .toList(),
+                peerUpload,
+                ipv6);
+    }
+
+    /** The addresses of one shard, origin or ledger replica: IPv4, IPv6, both in that order, or none. */
+    public List<InetSocketAddress> addresses(long number) {
+        long host = number >>> PORT_BITS;
+        return Stream.of(host < FIRST_IPV4 ? null : Long.toString(host), ipv6.get(number))
+                .filter(Objects::nonNull)
+                .map(literal ->
+                        new InetSocketAddress(InetAddress.ofLiteral(literal), (int) (number & ((1 << PORT_BITS) - 1))))
+                .toList();
+    }
+
+    public Topology topology() {
+        return new Topology(
+                regions.stream()
+                        .map(ring -> new Region(ring.name, ring.shards, ring.schedulers(), ring.inboundBytesPerS))
+                        .toList(),
+                origins,
+                ledgerGroups,
+                peerUpload);
+    }
+}

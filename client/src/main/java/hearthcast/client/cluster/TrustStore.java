@@ -1,0 +1,94 @@
+package hearthcast.client.cluster;
+
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Json;
+import hearthcast.common.tls.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/** A node's {@link Trust}, which only ever moves forward. A rotation proves itself, so it may come from anyone. Thread-safe. */
+public final class TrustStore {
+    /** The plain route on which schedulers give every rotation to a caller who can no longer check their certificate. */
+    public static final String ROUTE = "/directory/rotations";
+
+    private static final Logger LOG = LoggerFactory.getLogger(TrustStore.class);
+
+    private final List<URI> sources;
+    private final Set<Path> files = new HashSet<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private final Tls anonymous;
+    private volatile Trust trust;
+
+    public TrustStore(JoinFile join) {
+        sources = join.regions().stream()
+                .flatMap(List::stream)
+                .map(uri -> uri.resolve(ROUTE))
+                .toList();
+        trust = join.trust();
+        anonymous = Tls.anonymous(trust.authorities());
+    }
+
+    public Trust now() {
+        return trust;
+    }
+
+    /** Where {@link #ROUTE} is served. */
+    public List<URI> sources() {
+        return sources;
+    }
+
+    /** Checks servers and shows no certificate. */
+    public Tls tls() {
+        return anonymous;
+    }
+
+    /** Takes up what an earlier run left in a data folder, and stores every later rotation there. */
+    public synchronized TrustStore keepIn(Path dataDir) {
+        Path file = dataDir.resolve("rotations.json");
+        if (Files.exists(file)) {
+            try {
+                learn(Objects.requireNonNullElse(
+                        Json.MAPPER.readerForListOf(Rotation.class).readValue(file), List.of()));
+            } catch (JacksonException | IllegalArgumentException e) {
+                LOG.warn("Ignoring the damaged {}", file);
+            }
+        }
+        files.add(file);
+        return this;
+    }
+
+    /** See {@link Trust#following}. */
+    public synchronized void learn(List<Rotation> whole) {
+        List<Trust.Numbered> before = trust.accepted(KeyKind.CERTIFICATE);
+        Trust next = trust.following(whole);
+        if (next.rotations().size() == trust.rotations().size()) {
+            return;
+        }
+        trust = next;
+        if (!before.equals(next.accepted(KeyKind.CERTIFICATE))) {
+            anonymous.replaceWith(Tls.anonymous(next.authorities()));
+        }
+        listeners.forEach(Runnable::run);
+        for (Path file : files) {
+            try {
+                DurableFiles.write(file, Json.MAPPER.writeValueAsBytes(next.rotations()));
+            } catch (IOException e) {
+                LOG.warn("Cannot store the rotations of keys, which the next start will fetch again: {}", e.toString());
+            }
+        }
+    }
+
+    synchronized void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+}

@@ -1,0 +1,77 @@
+package hearthcast.client.directory;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Keyring;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Who is let in.
+ *
+ * @param masters the master key of each epoch that is accepted
+ * @param epoch the one in which new credentials are made
+ * @param changeOverS the time over which homes spread their moves to it
+ * @param retired oldest first
+ */
+public record AdmissionKeys(
+        Map<Integer, Key> masters,
+        int epoch,
+        int changeOverS,
+        Set<Long> revoked,
+        String enrolmentTokenHash,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RetiredKey> retired) {
+    public AdmissionKeys {
+        masters = Map.copyOf(masters);
+        revoked = Collections.unmodifiableSet(new TreeSet<>(revoked));
+        retired = List.copyOf(retired);
+    }
+
+    public AdmissionKeys withMasters(Map<Integer, Key> accepted) {
+        return new AdmissionKeys(accepted, epoch, changeOverS, revoked, enrolmentTokenHash, retired);
+    }
+
+    public AdmissionKeys withRetired(List<RetiredKey> kept) {
+        return new AdmissionKeys(masters, epoch, changeOverS, revoked, enrolmentTokenHash, kept);
+    }
+
+    /** For the ledger alone: it also accepts the retired keys. */
+    public Keyring receiptKeyring() {
+        Map<Integer, Key> all = new HashMap<>();
+        retired.forEach(key -> all.put(key.epoch(), key.master()));
+        all.putAll(masters);
+        return new Keyring(all, epoch, revoked);
+    }
+
+    /** The keys of whichever has got further in rotating and retiring, and the revocations of both. */
+    public AdmissionKeys mergedWith(AdmissionKeys other) {
+        int ahead = Math.floorMod(other.epoch - epoch, Keyring.EPOCHS);
+        boolean isFurther = ahead == 0 ? other.traces() < traces() : ahead < Keyring.EPOCHS / 2;
+        AdmissionKeys further = isFurther ? other : this;
+        Set<Long> both = new TreeSet<>(revoked);
+        both.addAll(other.revoked);
+        return new AdmissionKeys(
+                further.masters, further.epoch, further.changeOverS, both, enrolmentTokenHash, further.retired);
+    }
+
+    /** What is left of earlier epochs. It falls when one is retired, and again when its key is dropped. */
+    private int traces() {
+        return 2 * (masters.size() - (masters.containsKey(nextEpoch()) ? 2 : 1)) + retired.size();
+    }
+
+    public Keyring keyring() {
+        return new Keyring(masters, epoch, revoked);
+    }
+
+    public int nextEpoch() {
+        return (epoch + 1) % Keyring.EPOCHS;
+    }
+}

@@ -1,0 +1,69 @@
+package hearthcast.client.directory;
+
+import hearthcast.client.cluster.TrustStore;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The last directory that a node had. It is verified again when read, so a damaged file counts as none.
+ *
+ * <p>A server's file has all the parts in it. A home does not keep their bytes in memory, so its pages are {@link
+ * PageFiles} beside the file; any that it finds in the file itself are copied there.
+ */
+public record CacheFile(Path file, TrustStore trust, boolean withSettings) {
+    private static final Logger LOG = LoggerFactory.getLogger(CacheFile.class);
+
+    private record Content(byte[] head, Map<String, byte[]> parts) {}
+
+    @Nullable
+    Listing read() {
+        if (!Files.exists(file)) {
+            return null;
+        }
+        try {
+            Content content = Json.MAPPER.readValue(file, Content.class);
+            return Listing.assemble(
+                    content.head,
+                    Head.verify(content.head, trust.now()),
+                    before(hash -> content.parts.getOrDefault(hash, new byte[0])),
+                    withSettings,
+                    null);
+        } catch (IOException | JacksonException e) {
+            LOG.warn("Ignoring the cache {}, which is damaged or signed with a retired key", file);
+            return null;
+        }
+    }
+
+    /** Where to take the parts of a new version from, for {@link #write} to store that version. */
+    Part.Source before(Part.Source source) {
+        return withSettings ? source : pageFiles().before(source);
+    }
+
+    public void write(Listing listing, Part.Source source) throws IOException {
+        if (withSettings) {
+            write(new Content(listing.signed(), listing.parts(true)));
+        } else {
+            Set<String> hashes = Set.copyOf(listing.head().pages().values());
+            pageFiles().complete(hashes, source);
+            write(new Content(listing.signed(), Map.of()));
+            pageFiles().deleteAllBut(hashes);
+        }
+    }
+
+    private void write(Content content) throws IOException {
+        DurableFiles.write(file, Json.MAPPER.writeValueAsBytes(content));
+    }
+
+    private PageFiles pageFiles() {
+        return new PageFiles(file.resolveSibling("directory-pages"));
+    }
+}

@@ -1,0 +1,216 @@
+package hearthcast.client.directory;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.KeyKind;
+import hearthcast.client.cluster.Trust;
+import hearthcast.client.cluster.TrustStore;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Topology;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.Verifier;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's own copy of the directory, in memory and on disk, which only ever moves forward. Any thread may read it. */
+public abstract class CachedDirectory implements Directory, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CachedDirectory.class);
+    private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
+
+    /** One turn of a background loop. */
+    protected interface Step {
+        void run() throws InterruptedException;
+    }
+
+    protected final AdminClient client;
+    protected final TrustStore trust;
+    protected final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final DirectoryFetcher fetcher;
+    private final CacheFile cache;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private final LongAdder rejected = new LongAdder();
+    private volatile @Nullable Listing listing;
+    private volatile long appliedVersion;
+    private volatile long storedVersion;
+    private volatile long heardAtNs = System.nanoTime();
+    private volatile String lastFailure = "no answer yet";
+
+    protected CachedDirectory(AdminClient client, TrustStore trust, boolean withSettings, Path dataDir) {
+        this.client = client;
+        this.trust = trust.keepIn(dataDir);
+        fetcher = new DirectoryFetcher(client, trust, withSettings);
+        cache = new CacheFile(dataDir.resolve("directory.json"), trust, withSettings);
+        Listing cached = cache.read();
+        listing = cached;
+        storedVersion = cached == null ? 0 : cached.version();
+        appliedVersion = storedVersion;
+    }
+
+    public Listing listing() {
+        return Objects.requireNonNull(listing);
+    }
+
+    @Override
+    public Topology topology() {
+        return listing().topology();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return listing().catalog();
+    }
+
+    public @Nullable Title titleNamed(String name) {
+        return listing().titleNamed(name);
+    }
+
+    /** Whether the operator wants this title's bytes deleted. */
+    public boolean isPurged(int title) {
+        return listing().isPurged(title);
+    }
+
+    /** Checks manifests against whichever keys are accepted at the time. */
+    public Verifier verifier() {
+        Map<Trust.Numbered, Verifier> byKey = new ConcurrentHashMap<>();
+        return (signed, segment) -> {
+            for (Trust.Numbered key : trust.now().accepted(KeyKind.MANIFEST).reversed()) {
+                Manifest manifest = byKey.computeIfAbsent(key, _ -> Verifier.of(key.bytes()))
+                        .verify(signed, segment);
+                if (manifest != null) {
+                    return manifest;
+                }
+            }
+            onUnknownSignature();
+            return null;
+        };
+    }
+
+    /** Runs the listener now and after every change, one call at a time. Updates wait for it. */
+    public synchronized void onChange(Runnable listener) {
+        listeners.add(listener);
+        listener.run();
+    }
+
+    public void reportTo(Metrics metrics) {
+        metrics.gauge("directory_version", "The version of the directory in use.", () -> (double) appliedVersion);
+        metrics.gauge(
+                "directory_unchecked_seconds",
+                "Time since another node last answered about the directory.",
+                () -> (double) (System.nanoTime() - heardAtNs) / 1e9);
+        metrics.counter("directory_rejected", "Forged or altered directories refused.", rejected::sum);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        client.close();
+        threads.close();
+    }
+
+    /** Called before the listeners, with each new version. */
+    protected void onAdopted(Listing adopted) {}
+
+    protected void onUnknownSignature() {}
+
+    /** Throws if the new version must not replace this node's. */
+    protected void vet(Listing known, Listing next) throws IOException {}
+
+    /** A version that control has to outrank, if this node has met one. */
+    protected long versionToOutrank() {
+        return 0;
+    }
+
+    protected final @Nullable Listing current() {
+        return listing;
+    }
+
+    /** The newest version that is on disk and that every listener has seen. */
+    public final long settledVersion() {
+        return Math.min(appliedVersion, storedVersion);
+    }
+
+    /** Takes whatever the source has that is newer. Returns null if it failed, or its answer. */
+    protected final @Nullable DirectoryOffer pull(URI source, long waitMs) {
+        try {
+            DirectoryOffer offer = fetcher.poll(source, listing, versionToOutrank(), waitMs);
+            adopt(source, offer);
+            heardAtNs = System.nanoTime();
+            return offer;
+        } catch (IOException e) {
+            if (e instanceof Rejected) {
+                rejected.increment();
+            }
+            lastFailure = String.valueOf(e.getMessage());
+            return null;
+        }
+    }
+
+    protected final void repeat(Step step) {
+        threads.execute(() -> {
+            while (!threads.isShutdown()) {
+                try {
+                    step.run();
+                } catch (InterruptedException closing) {
+                    return;
+                } catch (RuntimeException e) {
+                    if (!threads.isShutdown()) {
+                        LOG.error("A directory update failed", e);
+                    }
+                }
+            }
+        });
+    }
+
+    protected final void awaitFirst(CountDownLatch ready, String what) throws InterruptedIOException {
+        try {
+            while (!ready.await(COMPLAIN_EVERY.toSeconds(), TimeUnit.SECONDS)) {
+                LOG.warn("Waiting for {}; last failure: {}", what, lastFailure);
+            }
+        } catch (InterruptedException e) {
+            close();
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("stopped while waiting for " + what);
+        }
+    }
+
+    private synchronized void adopt(URI source, DirectoryOffer offer) throws IOException {
+        Part.Source parts = fetcher.parts(source);
+        Listing known = listing;
+        Listing next = fetcher.complete(offer, cache.before(parts), known);
+        if (next.version() != appliedVersion) {
+            if (known != null && fetcher.standingVersion(known) > 0) {
+                vet(known, next);
+            }
+            listing = next;
+            onAdopted(next);
+            listeners.forEach(Runnable::run);
+            appliedVersion = next.version();
+        }
+        if (next.version() != storedVersion) {
+            try {
+                cache.write(next, parts);
+                storedVersion = next.version();
+            } catch (IOException e) {
+                LOG.warn("Cannot store the directory, and will try again: {}", e.toString());
+            }
+        }
+    }
+}

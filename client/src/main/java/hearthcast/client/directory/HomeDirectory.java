@@ -1,0 +1,229 @@
+package hearthcast.client.directory;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.Hosts;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.TrustStore;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.auth.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A home's directory: the public parts, from its region's schedulers. It polls when the scheduler said to, and early
+ * when asked for a title that it does not know.
+ */
+public final class HomeDirectory extends CachedDirectory {
+    private static final Duration FIND_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration DEMANDS_APART = Duration.ofMillis(500);
+    private static final Duration DOUBTS_APART = Duration.ofSeconds(30);
+    private static final Duration PLAYING_POLLS_APART = BusyTitles.REMEMBERED.dividedBy(2);
+    private static final long MAX_BACKOFF_MS = 60_000;
+    private static final int SOURCES_TRIED = 3;
+
+    private final JoinFile join;
+    private final int region;
+    private final Played played = new Played();
+    private volatile @Nullable Credentials me;
+    private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
+    private volatile long polledNs = System.nanoTime();
+    private final CountDownLatch ready = new CountDownLatch(1);
+    private final Semaphore demands = new Semaphore(0);
+    private final AtomicReference<CompletableFuture<Boolean>> nextRefresh =
+            new AtomicReference<>(new CompletableFuture<>());
+
+    // The polling thread owns these.
+    private @Nullable URI lastGood;
+    private long backoffMs = DirectoryOffer.MIN_POLL_MS;
+    private long demandAllowedAtNs = System.nanoTime();
+
+    private HomeDirectory(JoinFile join, TrustStore trust, int region, Path dataDir) {
+        super(AdminClient.home(trust), trust, false, dataDir);
+        this.join = join;
+        this.region = region;
+    }
+
+    /** Returns at once if there is a cached copy, and otherwise when a server has supplied one. */
+    public static HomeDirectory start(JoinFile join, int region, Path dataDir) throws IOException {
+        HomeDirectory directory = new HomeDirectory(join, new TrustStore(join), region, dataDir);
+        directory.markReadyIfListed();
+        directory.repeat(directory::poll);
+        directory.awaitFirst(directory.ready, "a first directory");
+        return directory;
+    }
+
+    /** What this home has played. Schedulers are told from the first {@link #reportAs} on. */
+    public Played played() {
+        return played;
+    }
+
+    public void reportAs(Credentials current) {
+        me = current;
+    }
+
+    /** The epoch that homes should have their keys in. */
+    public int keyEpoch() {
+        return listing().head().keyEpoch();
+    }
+
+    /** A home that finds its epoch out of date changes its key at a random moment within this time. */
+    public Duration keyChangeOver() {
+        return Duration.ofSeconds(listing().head().keyChangeOverS());
+    }
+
+    /** May block for a refresh. */
+    public @Nullable Title findTitle(String name) {
+        return find(() -> titleNamed(name));
+    }
+
+    /** May block for a refresh. */
+    public @Nullable Title findTitle(int id) {
+        return find(() -> catalog().title(id));
+    }
+
+    /** Never blocks. However often it is called, it causes two polls a second at most. */
+    public void refreshSoon() {
+        if (demands.availablePermits() == 0) {
+            demands.release();
+        }
+    }
+
+    /**
+     * No scheduler is asked for such a segment, so the home itself has to keep the edition from being purged once it is
+     * replaced. It polls often enough to hear of that in time. Never blocks.
+     */
+    public void onPlayedFromCache(int title) {
+        played.addEdition(title);
+        if (System.nanoTime() - polledNs > PLAYING_POLLS_APART.toNanos()) {
+            refreshSoon();
+        }
+    }
+
+    /** It may be a new key's, though it is far more often a liar's. */
+    @Override
+    protected void onUnknownSignature() {
+        long nowNs = System.nanoTime();
+        if (nowNs - doubtedNs > DOUBTS_APART.toNanos()) {
+            doubtedNs = nowNs;
+            refreshSoon();
+        }
+    }
+
+    private void markReadyIfListed() {
+        Listing known = current();
+        if (known != null && region < known.topology().regions().size()) {
+            ready.countDown();
+        }
+    }
+
+    private @Nullable Title find(Supplier<@Nullable Title> lookUp) {
+        Title known = lookUp.get();
+        if (known != null) {
+            return known;
+        }
+        CompletableFuture<Boolean> refreshed = nextRefresh.updateAndGet(next -> next);
+        refreshSoon();
+        try {
+            refreshed.get(FIND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException unanswered) {
+            return null;
+        }
+        return lookUp.get();
+    }
+
+    private void poll() throws InterruptedException {
+        polledNs = System.nanoTime();
+        demands.drainPermits();
+        CompletableFuture<Boolean> refreshed = nextRefresh.getAndSet(new CompletableFuture<>());
+        long waitMs = refresh();
+        markReadyIfListed();
+        refreshed.complete(true);
+        if (demands.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
+            TimeUnit.NANOSECONDS.sleep(demandAllowedAtNs - System.nanoTime());
+            demandAllowedAtNs = System.nanoTime() + DEMANDS_APART.toNanos();
+        }
+    }
+
+    /** Returns how long to wait before the next one. */
+    private long refresh() {
+        for (URI source : sources()) {
+            for (URI address : Hosts.everyAddress(List.of(source))) {
+                DirectoryOffer offer = pull(address, 0);
+                if (offer != null) {
+                    if (offer.wantsHead()) {
+                        showHead(address);
+                    }
+                    Credentials current = me;
+                    if (current != null) {
+                        played.tell(client, address, current, listing());
+                    }
+                    lastGood = source;
+                    backoffMs = DirectoryOffer.MIN_POLL_MS;
+                    return Math.clamp(offer.pollAfterMs(), DirectoryOffer.MIN_POLL_MS, DirectoryOffer.MAX_POLL_MS);
+                }
+            }
+        }
+        lastGood = null;
+        backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
+        return ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
+    }
+
+    /** If every server has lost its disk, only homes can tell control which version it has to outrank. */
+    private void showHead(URI source) {
+        try {
+            client.send(
+                    source.resolve(DirectoryOffer.LATER),
+                    "POST",
+                    listing().signed(),
+                    AdminClient.DEFAULT_MAX_BODY_BYTES);
+        } catch (IOException | BadInput unheard) {
+            // The next poll asks again.
+        }
+    }
+
+    /** A few of the region's schedulers, then one from elsewhere, and control only for a home that has nothing yet. */
+    private List<URI> sources() {
+        Listing known = current();
+        List<List<URI>> regions = known == null ? join.regions() : known.head().sources();
+        List<URI> own = region < regions.size() ? regions.get(region) : List.of();
+        List<URI> sources = sample(own, SOURCES_TRIED);
+        if (lastGood != null && own.contains(lastGood)) {
+            sources.remove(lastGood);
+            sources.addFirst(lastGood);
+        }
+        sources.addAll(sample(
+                regions.stream()
+                        .flatMap(List::stream)
+                        .filter(uri -> !own.contains(uri))
+                        .toList(),
+                1));
+        if (known == null) {
+            sources.addAll(sample(join.controls(), SOURCES_TRIED));
+        }
+        return sources;
+    }
+
+    private static List<URI> sample(List<URI> all, int most) {
+        List<URI> shuffled = new ArrayList<>(all);
+        Collections.shuffle(shuffled);
+        return new ArrayList<>(shuffled.subList(0, Math.min(most, shuffled.size())));
+    }
+}

@@ -1,0 +1,128 @@
+package hearthcast.client.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.common.io.Json;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.auth.Mac;
+import java.io.IOException;
+import java.net.URI;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * What has been played, and from where. Only a home knows that, so each tells a scheduler after it has polled for the
+ * directory, which is paced for any number of homes and needs no UDP. It is the homes' own word, and pays nobody.
+ * Thread-safe.
+ */
+public final class Played {
+    /** A scheduler's counter of the bytes that its homes have reported, by {@code source}. */
+    public static final String BYTES = "scheduler_played_bytes";
+
+    /** A scheduler's counter of {@link Count#HANDOVERS}. */
+    public static final String HANDOVERS = "scheduler_fallback_handovers";
+
+    public static final String ROUTE = "/played";
+    public static final int MAX_REPORT_BYTES = 512;
+    private static final int EDITIONS_PER_REPORT = 16;
+
+    /** More than a home plays between two polls. A longer backlog takes several reports. */
+    private static final long MOST_PER_REPORT = 1L << 32;
+
+    /** The first four are bytes. */
+    public enum Count {
+        PEER,
+        CENTRAL,
+        /** The home's own disk or memory. */
+        CACHE,
+        FALLBACK,
+        /** Requests sent to the fallback for a manifest, or for a file of unknown size. Only the CDN knows their bytes. */
+        HANDOVERS;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The editions are replaced ones that were played from the home's own cache. */
+    public record Report(long home, int epoch, Map<Count, Long> counts, List<Integer> editions) {}
+
+    private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
+
+    /** The polling thread's own. */
+    private final long[] reported = new long[Count.values().length];
+
+    public void add(Count count, long amount) {
+        totals.addAndGet(count.ordinal(), amount);
+    }
+
+    void addEdition(int title) {
+        editions.add(title);
+    }
+
+    public void reportTo(Metrics metrics, String bytes, String handovers) {
+        for (Count count : Count.values()) {
+            if (count == Count.HANDOVERS) {
+                metrics.counter(handovers, "Requests sent to the fallback whose bytes are unknown.", () -> of(count));
+            } else {
+                metrics.counter(bytes, "Bytes played.", () -> of(count), "source", count.label());
+            }
+        }
+    }
+
+    /** What is not acknowledged goes into the next report. */
+    void tell(AdminClient client, URI scheduler, Credentials me, Listing listing) {
+        Map<Count, Long> news = new EnumMap<>(Count.class);
+        for (Count count : Count.values()) {
+            news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported[count.ordinal()]));
+        }
+        editions.removeIf(id -> !listing.isReplaced(id));
+        List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
+        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
+            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse));
+            String path = ROUTE + "?seal=" + seal(new Mac().use(me.key()), body);
+            try {
+                client.send(scheduler.resolve(path), "POST", body, MAX_REPORT_BYTES);
+                news.forEach((count, amount) -> reported[count.ordinal()] += amount);
+                inUse.forEach(editions::remove);
+            } catch (IOException | BadInput unheard) {
+                // The next poll tries again.
+            }
+        }
+    }
+
+    /** Adds what a home reports, if it is enrolled. Returns the replaced editions that it has played. */
+    public List<Integer> collect(Report report, byte[] body, long seal, Keyring keyring) {
+        Mac mac = new Mac();
+        if (!mac.useHomeKey(keyring, report.epoch, report.home)
+                || seal(mac, body) != seal
+                || report.counts.values().stream().anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
+            throw new BadInput("this is no report from an enrolled home");
+        }
+        report.counts.forEach(this::add);
+        return report.editions.stream().filter(Objects::nonNull).toList();
+    }
+
+    private double of(Count count) {
+        return (double) totals.get(count.ordinal());
+    }
+
+    /** The route's name keeps it apart from a datagram's seal. */
+    private static long seal(Mac mac, byte[] body) {
+        byte[] text = (ROUTE + new String(body, UTF_8)).getBytes(UTF_8);
+        return mac.of(new UnsafeBuffer(text), text.length);
+    }
+}

@@ -1,0 +1,98 @@
+package hearthcast.client.directory;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.Server;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The part of the directory that only servers get.
+ *
+ * @param spec as last applied; the cap in force is {@code cap}'s
+ * @param drained the names of schedulers that shed their work
+ * @param lookups the addresses that control has found for each host that is a name
+ * @param leftOutPpm how many homes in a million play every title that has a fallback from there
+ */
+public record ServerSettings(
+        ClusterSpec spec,
+        boolean peerUpload,
+        Set<String> drained,
+        CapSplit cap,
+        AdmissionKeys keys,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<String>> lookups,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rotation> rotations,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Gap> gaps) {
+    public static final int ALL_PPM = 1_000_000;
+
+    public ServerSettings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, AdmissionKeys keys) {
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of());
+    }
+
+    public ServerSettings {
+        rotations = List.copyOf(rotations);
+        gaps = List.copyOf(gaps);
+        lookups = Map.copyOf(lookups);
+        drained = Collections.unmodifiableSet(new TreeSet<>(drained));
+    }
+
+    /** While origins together may pass the cap, those that have yet to confirm their lower share. */
+    public List<Server> originsOverCap() {
+        return spec.origins().stream()
+                .filter(origin -> {
+                    CapSplit.Share share = cap.shares().get(origin.index());
+                    return cap.heldBytesPerS() > cap.bytesPerS() && share.held() > share.granted();
+                })
+                .toList();
+    }
+
+    /** The restores that the other settings have not been through. */
+    public List<Gap> gapsSince(ServerSettings other) {
+        return gaps.stream()
+                .filter(gap -> other.gaps.stream().noneMatch(theirs -> theirs.resumedIn() == gap.resumedIn()))
+                .toList();
+    }
+
+    /** Whether a restore has left out changes that this other directory has. */
+    public boolean hasNotHeard(Listing other) {
+        return gapsSince(other.settings()).stream().anyMatch(gap -> gap.heard() < other.version());
+    }
+
+    public ServerSettings withGaps(List<Gap> all) {
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all);
+    }
+
+    public ServerSettings withRotations(List<Rotation> all) {
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm, gaps);
+    }
+
+    public ServerSettings withLookups(Map<String, List<String>> found) {
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm, gaps);
+    }
+
+    public ServerSettings leavingOut(int ppm) {
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm, gaps);
+    }
+
+    public ServerSettings with(CapSplit split) {
+        return new ServerSettings(spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm, gaps);
+    }
+
+    public ServerSettings with(AdmissionKeys changed) {
+        return new ServerSettings(spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm, gaps);
+    }
+}

@@ -1,0 +1,117 @@
+package hearthcast.client.enrolment;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.Hosts;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.TrustStore;
+import hearthcast.common.process.Pause;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.HomeId;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A box's side of enrolment. A refusal is {@link BadInput}. */
+public final class Enrolment {
+    public static final String ENROL = "/enrol";
+    public static final String REKEY = "/rekey";
+    private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
+    private static final long FIRST_BACKOFF_MS = 200;
+    private static final long QUIET_BACKOFF_MS = 2_000;
+    private static final long MAX_BACKOFF_MS = 60_000;
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+    /** An empty region means the first. */
+    public record Application(String token, String region) {}
+
+    private Enrolment() {}
+
+    /** The stored credentials, or else new ones, for which it waits as long as control is down. */
+    public static Credentials credentials(JoinFile join, @Nullable String region, Path dataDir) throws IOException {
+        List<String> names = join.regionNames();
+        IdentityFile file = new IdentityFile(dataDir, join.cluster());
+        if (file.exists()) {
+            Credentials stored = checked(join, dataDir, file);
+            if (region != null && !names.isEmpty() && names.indexOf(region) != HomeId.region(stored.id())) {
+                LOG.warn("This box stays in the region in which it enrolled, which is not '{}'", region);
+            }
+            return stored;
+        }
+        if (region != null && !names.isEmpty() && !names.contains(region)) {
+            throw new BadInput("there is no region '" + region + "': the join file lists " + String.join(", ", names));
+        }
+        var application = new Application(join.enrolmentToken(), region == null ? "" : region);
+        Credentials enrolled = enrol(join, dataDir, application);
+        file.write(enrolled);
+        return enrolled;
+    }
+
+    /** Exchanges the stored key for the current epoch's, in one try. The old one works until it is retired. */
+    public static Credentials rekey(JoinFile join, Path dataDir) throws IOException {
+        try (AdminClient client = client(join, dataDir)) {
+            return rekey(client, join, new IdentityFile(dataDir, join.cluster()));
+        }
+    }
+
+    private static Credentials rekey(AdminClient client, JoinFile join, IdentityFile file) throws IOException {
+        Credentials renewed = ask(client, join, REKEY, file.read().credentials());
+        file.write(renewed);
+        return renewed;
+    }
+
+    /** Only control can tell whether a key without a checksum is whole. While it is down, the key is used as it is. */
+    private static Credentials checked(JoinFile join, Path dataDir, IdentityFile file) {
+        IdentityFile.Stored stored = file.read();
+        if (stored.isChecked()) {
+            return stored.credentials();
+        }
+        try (AdminClient client = client(join, dataDir)) {
+            return rekey(client.withTimeout(CHECK_TIMEOUT), join, file);
+        } catch (IOException e) {
+            LOG.warn("This box's key has no checksum yet, and will be checked at the next start: {}", e.getMessage());
+            return stored.credentials();
+        }
+    }
+
+    private static Credentials enrol(JoinFile join, Path dataDir, Application application) throws IOException {
+        try (AdminClient client = client(join, dataDir)) {
+            for (long backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(backoffMs * 5 / 4, MAX_BACKOFF_MS)) {
+                try {
+                    return ask(client, join, ENROL, application);
+                } catch (IOException e) {
+                    if (backoffMs > QUIET_BACKOFF_MS) {
+                        LOG.warn("Cannot enrol yet: {}", e.getMessage());
+                    }
+                    Pause.of(Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs)));
+                }
+            }
+        }
+    }
+
+    private static AdminClient client(JoinFile join, Path dataDir) {
+        return AdminClient.home(new TrustStore(join).keepIn(dataDir));
+    }
+
+    private static Credentials ask(AdminClient client, JoinFile join, String path, Object body) throws IOException {
+        List<URI> controls = new ArrayList<>(Hosts.everyAddress(join.controls()));
+        Collections.shuffle(controls);
+        while (true) {
+            try {
+                return client.post(controls.removeLast().resolve(path), body, Credentials.class);
+            } catch (IOException e) {
+                if (controls.isEmpty()) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

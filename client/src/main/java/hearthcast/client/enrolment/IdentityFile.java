@@ -1,0 +1,103 @@
+package hearthcast.client.enrolment;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Json;
+import hearthcast.common.io.Sha256;
+import hearthcast.protocol.auth.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A home's id and key, with a checksum, and a spare copy from which damage is repaired. */
+final class IdentityFile {
+    private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
+    private static final int FORMAT = 1;
+    private static final String CHECKSUM = "sha256";
+
+    /** @param isChecked false for a file of version 0.2.0, which has no checksum */
+    record Stored(Credentials credentials, boolean isChecked) {}
+
+    private record Identity(int format, UUID cluster, Credentials credentials) {
+        String checksum() {
+            return Sha256.hex(Json.MAPPER.writeValueAsBytes(this));
+        }
+    }
+
+    private final Path main;
+    private final Path spare;
+    private final UUID cluster;
+
+    IdentityFile(Path dataDir, UUID cluster) {
+        this.main = dataDir.resolve("identity.json");
+        this.spare = dataDir.resolve("identity.spare");
+        this.cluster = cluster;
+    }
+
+    /** The spare does not count: deleting the file is how an operator has a home enrol again. */
+    boolean exists() {
+        return Files.exists(main);
+    }
+
+    /** Repairs either copy from the other. */
+    Stored read() {
+        Stored stored = readEither();
+        if (stored.isChecked) {
+            try {
+                write(stored.credentials);
+            } catch (IOException e) {
+                LOG.warn("cannot repair {} or its spare: {}", main, e.toString());
+            }
+        }
+        return stored;
+    }
+
+    void write(Credentials credentials) throws IOException {
+        Identity identity = new Identity(FORMAT, cluster, credentials);
+        ObjectNode json = Json.MAPPER.valueToTree(identity);
+        byte[] bytes = Json.MAPPER.writeValueAsBytes(json.put(CHECKSUM, identity.checksum()));
+        for (Path file : List.of(spare, main)) {
+            if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
+                DurableFiles.write(file, bytes);
+            }
+        }
+    }
+
+    private Stored readEither() {
+        try {
+            return read(main);
+        } catch (IOException | JacksonException damage) {
+            try {
+                Stored stored = read(spare);
+                LOG.warn("{} is damaged; restoring it from {}", main, spare);
+                return stored;
+            } catch (IOException | JacksonException _) {
+                throw new BadInput(main + " is damaged; delete it to enrol again as a new box", damage);
+            }
+        }
+    }
+
+    private Stored read(Path file) throws IOException {
+        JsonNode json = Json.MAPPER.readTree(file);
+        Identity identity = Json.MAPPER.treeToValue(json, Identity.class);
+        boolean isChecked = json.has(CHECKSUM);
+        if (identity == null || (isChecked && !json.get(CHECKSUM).asString().equals(identity.checksum()))) {
+            throw new IOException("its checksum does not match");
+        }
+        if (identity.format != FORMAT) {
+            throw new BadInput(file + " has format " + identity.format + ", which this program cannot read");
+        }
+        if (!identity.cluster.equals(cluster)) {
+            throw new BadInput(file + " belongs to another cluster than the join file does");
+        }
+        return new Stored(identity.credentials, isChecked);
+    }
+}

@@ -1,0 +1,141 @@
+package hearthcast.client.hls;
+
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the bytes that a player needs before a track's first segment, as the title's manifests name them. */
+public final class Initialization {
+    private static final Pattern VARIABLE = Pattern.compile("\\$(\\w*)(?:%0([0-9]{1,2})d)?\\$");
+
+    /** How the application gets a segment, with whatever patience it has. */
+    @FunctionalInterface
+    public interface Fetch {
+        byte[] segment(long key) throws Exception;
+    }
+
+    private Initialization() {}
+
+    /** For a title on demand. Empty if the track needs none, as in MPEG-TS. */
+    public static byte[] of(Title title, int track, Fetch fetch) throws Exception {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        if (track >= TrackLayout.FIRST_MEDIA_TRACK) {
+            TitleIndex index =
+                    TitleIndex.fromBytes(fetch.segment(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, 0)));
+            for (Piece piece : pieces(index, track)) {
+                byte[] inline = piece.inline();
+                out.write(inline != null ? inline : fetch.segment(piece.key(title.id())));
+            }
+        }
+        return out.toByteArray();
+    }
+
+    private static List<Piece> pieces(TitleIndex index, int track) throws IOException {
+        String first = index.files().entrySet().stream()
+                .filter(file -> file.getValue().stream().anyMatch(one -> one.track() == track && one.sequence() == 0))
+                .map(Map.Entry::getKey)
+                .findAny()
+                .orElse("");
+        String named = null;
+        for (var manifest : index.playlists().entrySet()) {
+            if (named == null) {
+                named = TitleIndex.isMpd(manifest.getValue())
+                        ? inMpd(manifest.getKey(), manifest.getValue(), first)
+                        : inPlaylist(manifest.getKey(), manifest.getValue(), first);
+            }
+        }
+        // A rendition that is one file has them at its start.
+        return index.files().getOrDefault(named == null ? first : named, List.of()).stream()
+                .takeWhile(piece -> piece.track() == TrackLayout.ASSET_TRACK)
+                .toList();
+    }
+
+    private static @Nullable String inPlaylist(String path, String text, String segment) {
+        String map = null;
+        for (PlaylistLine line : PlaylistLine.split(text)) {
+            String uri = line.uri();
+            if (uri != null && line.tag().equals("EXT-X-MAP")) {
+                map = resolve(path, uri);
+            } else if (uri != null && line.isUri() && resolve(path, uri).equals(segment)) {
+                return map;
+            }
+        }
+        return null;
+    }
+
+    /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
+    private static @Nullable String inMpd(String path, String text, String segment) throws IOException {
+        XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
+        parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        Deque<Map<String, String>> levels = new ArrayDeque<>(List.of(new HashMap<>(Map.of("base", path))));
+        try {
+            XMLStreamReader xml = parsers.createXMLStreamReader(new StringReader(text));
+            while (xml.hasNext()) {
+                xml.next();
+                String name = xml.hasName() ? xml.getLocalName() : "";
+                boolean isLevel = name.matches("Period|AdaptationSet|Representation");
+                if (xml.isEndElement() && isLevel) {
+                    Map<String, String> one = levels.pop();
+                    if (name.equals("Representation") && segment.matches(locate(one, "media", true))) {
+                        return locate(one, one.containsKey("sourceURL") ? "sourceURL" : "initialization", false);
+                    }
+                } else if (xml.isStartElement() && name.equals("BaseURL")) {
+                    levels.getFirst().merge("base", xml.getElementText().strip(), Initialization::resolve);
+                } else if (xml.isStartElement()
+                        && (isLevel || name.matches("SegmentTemplate|SegmentURL|Initialization"))) {
+                    if (isLevel) {
+                        levels.push(new HashMap<>(levels.getFirst()));
+                    }
+                    // A list's first segment stands for its template.
+                    boolean isLater =
+                            name.equals("SegmentURL") && levels.getFirst().containsKey("media");
+                    for (int at = 0; at < xml.getAttributeCount() && !isLater; at++) {
+                        levels.getFirst().put(xml.getAttributeLocalName(at), xml.getAttributeValue(at));
+                    }
+                }
+            }
+            return null;
+        } catch (XMLStreamException e) {
+            throw new IOException(path + " cannot be read", e);
+        }
+    }
+
+    /** @param asPattern whether to match any segment's number or time */
+    private static String locate(Map<String, String> representation, String attribute, boolean asPattern) {
+        String filled = VARIABLE.matcher(representation.getOrDefault(attribute, ""))
+                .replaceAll(found -> {
+                    String value = switch (found.group(1)) {
+                        case "" -> "$";
+                        case "RepresentationID" -> representation.getOrDefault("id", "");
+                        case "Bandwidth" -> representation.getOrDefault("bandwidth", "");
+                        default -> "\0";
+                    };
+                    int zeros = found.group(2) == null || value.equals("\0")
+                            ? 0
+                            : Integer.parseInt(found.group(2)) - value.length();
+                    return Matcher.quoteReplacement("0".repeat(Math.max(0, zeros)) + value);
+                });
+        String path = resolve(representation.getOrDefault("base", ""), filled);
+        return asPattern ? Pattern.quote(path).replace("\0", "\\E[0-9]+\\Q") : path;
+    }
+
+    private static String resolve(String from, String uri) {
+        URI base = URI.create("/" + Uris.encodePath(from));
+        String path = Uris.encodePath(Uris.decode(Uris.path(uri))).replaceFirst("^/+", "");
+        return path.isEmpty() ? from : base.resolve(path).getPath().substring(1);
+    }
+}

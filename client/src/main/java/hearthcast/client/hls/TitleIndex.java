@@ -1,0 +1,178 @@
+package hearthcast.client.hls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * Everything that a gateway needs to know about a title. It travels as a signed segment, like the video.
+ *
+ * @param entry the path of the playlist that was published
+ * @param playlists the text of each playlist, by path
+ * @param files the pieces of every other file, in order of offset, by path
+ * @param rungs the variants that a player chooses among, lowest first
+ */
+public record TitleIndex(
+        String entry, Map<String, String> playlists, Map<String, List<Piece>> files, List<Rung> rungs) {
+    private static final int FIRST_FORMAT = 1;
+
+    /** Adds checksums and editions to pieces. An index without any keeps the first format, and so its hash. */
+    private static final int FORMAT = 2;
+
+    private static final int HAS_INLINE = 1;
+    private static final int HAS_CHECKSUM = 2;
+    private static final int HAS_EDITION = 4;
+
+    /** A segment with a short name takes about 60 bytes in an index, and 240 as objects and links. */
+    private static final int HEAP_PER_BYTE = 4;
+
+    /** A variant's track, its declared bandwidth, and whether its ladder has a rung below it. */
+    public record Rung(int track, int kbps, boolean hasLower) {}
+
+    /** Whether a live title's publisher has told players that it is over. */
+    public boolean hasEnded() {
+        return playlists.values().stream()
+                .anyMatch(text -> isMpd(text) ? text.contains(" type=\"static\"") : text.endsWith("#EXT-X-ENDLIST\n"));
+    }
+
+    /** The index of edition {@code id}, for a later edition to carry on from. */
+    public TitleIndex inheritedFrom(int id) {
+        Map<String, List<Piece>> inherited = new HashMap<>(files);
+        inherited.replaceAll((_, pieces) ->
+                pieces.stream().map(piece -> piece.inheritedFrom(id)).toList());
+        return new TitleIndex(entry, playlists, inherited, rungs);
+    }
+
+    /** Whether one of the {@link #playlists} is a DASH manifest. */
+    public static boolean isMpd(String text) {
+        return text.startsWith("<");
+    }
+
+    /** A format byte, then the deflated fields. Equal indexes give equal bytes. */
+    public byte[] toBytes() {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        boolean isPlain = files.values().stream().flatMap(List::stream).allMatch(piece -> flags(piece) <= HAS_INLINE);
+        bytes.write(isPlain ? FIRST_FORMAT : FORMAT);
+        try (var out = new DataOutputStream(new BufferedOutputStream(new DeflaterOutputStream(bytes)))) {
+            writeText(out, entry);
+            out.writeInt(playlists.size());
+            for (var playlist : new TreeMap<>(playlists).entrySet()) {
+                writeText(out, playlist.getKey());
+                writeText(out, playlist.getValue());
+            }
+            out.writeInt(files.size());
+            for (var file : new TreeMap<>(files).entrySet()) {
+                writeText(out, file.getKey());
+                out.writeInt(file.getValue().size());
+                for (Piece piece : file.getValue()) {
+                    writePiece(out, piece);
+                }
+            }
+            out.writeInt(rungs.size());
+            for (Rung rung : rungs) {
+                out.writeByte(rung.track);
+                out.writeInt(rung.kbps);
+                out.writeBoolean(rung.hasLower);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    /** Reads bytes that have been verified as the publisher's. Fails if they are no index, or one of a later format. */
+    public static TitleIndex fromBytes(byte[] bytes) throws IOException {
+        ByteArrayInputStream raw = new ByteArrayInputStream(bytes);
+        int format = raw.read();
+        if (format < FIRST_FORMAT || format > FORMAT) {
+            throw new IOException("index format " + format + " is unknown to this version");
+        }
+        try (var in = new DataInputStream(new BufferedInputStream(new InflaterInputStream(raw)))) {
+            String entry = readText(in);
+            Map<String, String> playlists = new HashMap<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                playlists.put(readText(in), readText(in));
+            }
+            Map<String, List<Piece>> files = new HashMap<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                files.put(readText(in), readPieces(in));
+            }
+            List<Rung> rungs = new ArrayList<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                rungs.add(new Rung(in.readUnsignedByte(), in.readInt(), in.readBoolean()));
+            }
+            return new TitleIndex(entry, playlists, files, rungs);
+        }
+    }
+
+    /** About how much memory {@link #fromBytes} would keep for these bytes. Stops counting soon after {@code most}. */
+    public static long heapBytes(byte[] bytes, long most) throws IOException {
+        try (var in = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length))) {
+            return HEAP_PER_BYTE * in.skip(most / HEAP_PER_BYTE + 1);
+        }
+    }
+
+    private static void writePiece(DataOutputStream out, Piece piece) throws IOException {
+        out.writeLong(piece.offset());
+        out.writeInt(piece.length());
+        out.writeByte(piece.track());
+        out.writeInt(piece.sequence());
+        byte[] inline = piece.inline();
+        out.writeByte(flags(piece));
+        if (piece.checksum() != Piece.UNCHECKED) {
+            out.writeInt((int) piece.checksum());
+        }
+        if (piece.edition() != Piece.OWN) {
+            out.writeInt(piece.edition());
+        }
+        if (inline != null) {
+            out.write(inline);
+        }
+    }
+
+    private static int flags(Piece piece) {
+        return (piece.inline() == null ? 0 : HAS_INLINE)
+                | (piece.checksum() == Piece.UNCHECKED ? 0 : HAS_CHECKSUM)
+                | (piece.edition() == Piece.OWN ? 0 : HAS_EDITION);
+    }
+
+    private static List<Piece> readPieces(DataInputStream in) throws IOException {
+        List<Piece> pieces = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            long offset = in.readLong();
+            int length = in.readInt();
+            int track = in.readUnsignedByte();
+            int sequence = in.readInt();
+            int flags = in.readUnsignedByte();
+            long checksum = (flags & HAS_CHECKSUM) == 0 ? Piece.UNCHECKED : Integer.toUnsignedLong(in.readInt());
+            int edition = (flags & HAS_EDITION) == 0 ? Piece.OWN : in.readInt();
+            byte[] inline = (flags & HAS_INLINE) == 0 ? null : in.readNBytes(length);
+            pieces.add(new Piece(offset, length, edition, track, sequence, checksum, inline));
+        }
+        return List.copyOf(pieces);
+    }
+
+    private static void writeText(DataOutputStream out, String text) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        out.writeInt(bytes.length);
+        out.write(bytes);
+    }
+
+    private static String readText(DataInputStream in) throws IOException {
+        return new String(in.readNBytes(in.readInt()), UTF_8);
+    }
+}

@@ -1,5 +1,0 @@
-/** The file that describes a cluster, and the folder of configuration and keys that its servers start from. */
-@NullMarked
-package hearthcast.cluster;
-
-import org.jspecify.annotations.NullMarked;

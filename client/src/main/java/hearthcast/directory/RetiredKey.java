@@ -1,6 +1,0 @@
-package hearthcast.directory;
-
-import hearthcast.core.auth.Key;
-
-/** The master key of an epoch that lets nobody in any more, but under which boxes may still hold receipts. */
-public record RetiredKey(int epoch, Key master, long retiredAtMs) {}

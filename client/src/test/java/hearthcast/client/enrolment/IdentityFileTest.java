@@ -1,0 +1,59 @@
+package hearthcast.client.enrolment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Key;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IdentityFileTest {
+    private static final UUID CLUSTER = new UUID(1, 2);
+    private static final Credentials ME = new Credentials(4294967296L, 1, new Key(-1234567890123L, 987654321L));
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFlippedBitAnywhereGivesTheSameKey() throws IOException {
+        IdentityFile file = new IdentityFile(folder, CLUSTER);
+        file.write(ME);
+        Path main = folder.resolve("identity.json");
+        byte[] whole = Files.readAllBytes(main);
+        for (int at = 0; at < whole.length; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= (byte) (1 << at % Byte.SIZE);
+            Files.write(main, damaged);
+            assertThat(file.read().credentials()).as("byte %d", at).isEqualTo(ME);
+        }
+        assertThat(main).hasBinaryContent(whole);
+    }
+
+    @Test
+    void withBothCopiesDamagedItSaysSo() throws IOException {
+        IdentityFile file = new IdentityFile(folder, CLUSTER);
+        file.write(ME);
+        Path main = folder.resolve("identity.json");
+        Files.writeString(main, Files.readString(main).replace("987654321", "987654320"));
+        Files.writeString(folder.resolve("identity.spare"), "");
+
+        assertThatThrownBy(file::read).isInstanceOf(BadInput.class).hasMessageContaining("identity.json is damaged");
+    }
+
+    @Test
+    void aFileWithoutAChecksumOpensAndIsLeftForControlToVouchFor() throws IOException {
+        String old = """
+                {"format":1,"cluster":"%s","credentials":{"id":4294967296,"epoch":1,\
+                "key":{"k0":-1234567890123,"k1":987654321}}}""".formatted(CLUSTER);
+        Path main = Files.writeString(folder.resolve("identity.json"), old);
+
+        assertThat(new IdentityFile(folder, CLUSTER).read()).isEqualTo(new IdentityFile.Stored(ME, false));
+        assertThat(main).hasContent(old);
+    }
+}

@@ -1,0 +1,85 @@
+package hearthcast.common.io;
+
+import hearthcast.BadInput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Whole-file writes that survive a power cut. */
+public final class DurableFiles {
+    /** The JDK copies each write into a native buffer of its size, and keeps that for the thread. */
+    private static final int PIECE_BYTES = 128 << 10;
+
+    private static final LongAdder WRITTEN_BYTES = new LongAdder();
+
+    private DurableFiles() {}
+
+    /** What this process has passed to {@link #write} and {@link #append}, which is the wear on a box's flash. */
+    public static long writtenBytes() {
+        return WRITTEN_BYTES.sum();
+    }
+
+    /** Whether this is a write in progress, or what a crash left of one. */
+    public static boolean isDraft(Path file) {
+        return String.valueOf(file.getFileName()).startsWith(Draft.PREFIX);
+    }
+
+    /** Refuses a name that a user gave for a new file, if it is taken or its folder is missing. Returns the folder. */
+    public static Path requireNew(Path file) {
+        Path folder = file.toAbsolutePath().getParent();
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new BadInput(file + " exists already");
+        }
+        if (folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
+            throw new BadInput(file + " is in no existing folder that this user may write to");
+        }
+        return folder;
+    }
+
+    /** Afterwards the file has its old content or the new, never part of either. Only its owner can read it. */
+    public static void write(Path file, byte[]... parts) throws IOException {
+        Files.createDirectories(folderOf(file));
+        try (Draft draft = Draft.ownerOnly(file)) {
+            try (FileChannel out = FileChannel.open(draft.path(), StandardOpenOption.WRITE)) {
+                for (byte[] part : parts) {
+                    int at = 0;
+                    while (at < part.length) {
+                        at += out.write(ByteBuffer.wrap(part, at, Math.min(PIECE_BYTES, part.length - at)));
+                    }
+                    WRITTEN_BYTES.add(part.length);
+                }
+            }
+            draft.commit();
+        }
+    }
+
+    /** Adds to a file that exists. A crash may leave part of these bytes. */
+    public static void append(Path file, byte[] bytes) throws IOException {
+        Files.write(file, bytes, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+        WRITTEN_BYTES.add(bytes.length);
+    }
+
+    /** Flushes a file, or a folder's entries. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /** Renames a file or folder that is already flushed, durably. */
+    public static void rename(Path from, Path to) throws IOException {
+        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        sync(folderOf(to));
+    }
+
+    static Path folderOf(Path file) {
+        return Objects.requireNonNull(file.toAbsolutePath().getParent());
+    }
+}

@@ -1,0 +1,5 @@
+/** Durable files, JSON and hashes. */
+@NullMarked
+package hearthcast.common.io;
+
+import org.jspecify.annotations.NullMarked;

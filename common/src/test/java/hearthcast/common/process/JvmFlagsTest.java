@@ -1,0 +1,56 @@
+package hearthcast.common.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JvmFlagsTest {
+    @TempDir
+    Path home;
+
+    @ParameterizedTest
+    @CsvSource({
+        "scheduler, Nothing, Shenandoah",
+        "scheduler, Shenandoah, Z",
+        "scheduler, Shenandoah|ZGC, G1",
+        "origin, Shenandoah, Z",
+        "origin, ZGC, G1",
+        "box, Shenandoah|ZGC, Serial"
+    })
+    void theLauncherAndTheProgramChooseACollectorThatTheRuntimeHas(String command, String lacking, String chosen)
+            throws IOException {
+        Path java = install("runtime/bin/java", """
+                #!/usr/bin/env bash
+                lacking='%s'
+                [[ $* =~ $lacking ]] && exit 1
+                printf '%%s\\n' "$@"
+                """.formatted(lacking));
+        Path launcher = install("bin/hearthcast", Files.readString(Path.of("packaging/bin/hearthcast")));
+        install("jvm/commands.conf", Bundled.text("/hearthcast/jvm/commands.conf"));
+
+        List<String> launched = new ProcessBuilder(launcher.toString(), command)
+                .start()
+                .inputReader()
+                .readAllLines();
+        List<String> own = new JvmFlags(java).of(command, List.of());
+
+        assertThat(own).filteredOn(flag -> flag.endsWith("GC")).containsExactly("-XX:+Use" + chosen + "GC");
+        assertThat(launched)
+                .filteredOn(flag -> flag.startsWith("-X"))
+                .isEqualTo(own.stream().filter(flag -> flag.startsWith("-X")).toList());
+    }
+
+    private Path install(String name, String text) throws IOException {
+        Path file = home.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.setPosixFilePermissions(
+                Files.writeString(file, text), PosixFilePermissions.fromString("rwx------"));
+    }
+}

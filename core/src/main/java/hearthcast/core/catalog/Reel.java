@@ -1,0 +1,153 @@
+package hearthcast.core.catalog;
+
+import hearthcast.protocol.transfer.Chunks;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one pool of boxes serves: a run of an on-demand ladder, or a live ladder as a whole. Rungs count up from 0, the
+ * lowest.
+ */
+public final class Reel {
+    /** A live segment is relayed in this many parts, so that slow boxes can take part and each hop is quick. */
+    public static final int STRIPES = 4;
+
+    /** A rung that the top one outweighs so many times is not worth four transfers. */
+    private static final int SMALL_RUNG = 8;
+
+    private final Title title;
+    private final int[] tracks;
+    private final int first;
+
+    private Reel(Title title, int track, int sequence) {
+        this.title = title;
+        int top = title.top(track);
+        tracks = new int[title.rungsBelow(top) + 1];
+        for (int rung = top(), next = top; rung >= 0; rung--, next = title.descend(next, 1)) {
+            tracks[rung] = next;
+        }
+        first = title.live() ? 0 : sequence - sequence % Shelf.RUN;
+    }
+
+    /** Null unless the key is well formed, and the catalogue has the segment's title and track. */
+    public static @Nullable Reel of(Catalog catalog, long segment) {
+        Title title = catalog.title(SegmentKey.title(segment));
+        return title == null || segment < 0 || (int) segment < 0 || title.track(SegmentKey.track(segment)) == null
+                ? null
+                : new Reel(title, SegmentKey.track(segment), SegmentKey.sequence(segment));
+    }
+
+    /** The segments of the run that starts with this one, on its track. None unless it is published on demand. */
+    public static LongStream run(Catalog catalog, long firstSegment) {
+        Reel reel = of(catalog, firstSegment);
+        return reel == null || reel.isLive() || reel.first != SegmentKey.sequence(firstSegment)
+                ? LongStream.empty()
+                : LongStream.range(firstSegment, firstSegment + reel.end() - reel.first);
+    }
+
+    /** The chunks of one of the {@link #STRIPES}. */
+    public static int stripe(int number) {
+        return Chunks.mask(number * Chunks.COUNT / STRIPES, (number + 1) * Chunks.COUNT / STRIPES);
+    }
+
+    /** The reel of the same ladder that has this segment. */
+    public Reel at(int sequence) {
+        return spans(sequence) ? this : new Reel(title, tracks[top()], sequence);
+    }
+
+    public long key() {
+        return segment(top(), first);
+    }
+
+    /** Whether the two are of one ladder of one title. */
+    public boolean continues(Reel other) {
+        return title.id() == other.title.id() && tracks[top()] == other.tracks[other.top()];
+    }
+
+    public Title title() {
+        return title;
+    }
+
+    public boolean isLive() {
+        return title.live();
+    }
+
+    /** Whether only origins have it. */
+    public boolean isOfKeys() {
+        return tracks[0] == Track.KEYS;
+    }
+
+    public int first() {
+        return first;
+    }
+
+    /** The sequence number after its last. */
+    public int end() {
+        return (int) Math.min(isLive() ? Integer.MAX_VALUE : (long) first + Shelf.RUN, titleEnd());
+    }
+
+    /** The sequence number after the title's last. */
+    public int titleEnd() {
+        return isLive() || isOfKeys() ? Integer.MAX_VALUE : track(top()).segments();
+    }
+
+    public boolean spans(int sequence) {
+        return sequence >= first && sequence < end();
+    }
+
+    public int top() {
+        return tracks.length - 1;
+    }
+
+    public long segment(int rung, int sequence) {
+        return SegmentKey.of(title.id(), tracks[rung], sequence);
+    }
+
+    /** The segment's rung, or -1 if it is not on this ladder. */
+    public int rung(long segment) {
+        int rung = top();
+        while (rung >= 0 && segment != segment(rung, SegmentKey.sequence(segment))) {
+            rung--;
+        }
+        return rung;
+    }
+
+    public Track track(int rung) {
+        return Objects.requireNonNull(title.track(tracks[rung]));
+    }
+
+    /** Of a mean segment. */
+    public double bytes(int rung) {
+        return Chunks.bytes(track(rung).segmentBytes(), -1);
+    }
+
+    public double bytesPerS(int rung) {
+        return bytes(rung) * 1e6 / (double) periodUs();
+    }
+
+    /** Of a copy of a run: the lowest rung, and this one. */
+    public long copyBytes(int rung) {
+        return isLive() ? 0 : (long) ((end() - first) * (bytes(0) + (rung > 0 ? bytes(rung) : 0)));
+    }
+
+    /** A segment's playing time. */
+    public long periodUs() {
+        return Math.max(100, track(top()).segmentMs()) * 1_000L;
+    }
+
+    /** The chunks of this rung that a box with this stripe carries. */
+    public int chunks(int rung, int stripe) {
+        return bytes(rung) * SMALL_RUNG <= bytes(top()) ? -1 : stripe;
+    }
+
+    /** Whether its lowest rung costs little beside the title's largest track, as audio does. A lone rung of video does not. */
+    public boolean isCheap() {
+        return title.tracks().stream().anyMatch(other -> bytes(0) * SMALL_RUNG <= other.segmentBytes());
+    }
+
+    /** The bit of the cell, on the run's shelf, that holds this rung. */
+    public int cell(int rung) {
+        return Shelf.cell(title, tracks[rung]);
+    }
+}

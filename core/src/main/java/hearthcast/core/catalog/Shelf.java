@@ -1,0 +1,153 @@
+package hearthcast.core.catalog;
+
+import hearthcast.protocol.Scatter;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+
+/**
+ * The unit in which boxes hold on-demand video: every 32nd run of 16 segments, of 8 consecutive titles.
+ *
+ * <p>One box can thus serve a whole run, and a long title is still spread over 32 shelves, each with its own holders. A
+ * holding is a shelf's id and a mask of <em>cells</em>. A cell is one title's part of the shelf on one tier of rungs, so
+ * a small cache can hold a part of a shelf, and low rungs can be copied before high ones. A box that has a cell has the
+ * lower tiers of that title too.
+ *
+ * <p>An id includes its layout. The methods that take one also understand {@link StripedShelf}s.
+ */
+public final class Shelf {
+    public static final int RUN = 16;
+    public static final int STRIPES = 32;
+    public static final int TITLES = 8;
+    public static final int TIERS = Integer.SIZE / TITLES;
+
+    /** The most shelves that one box holds. */
+    public static final int MAX_PER_BOX = 16_384;
+
+    /** Shelves may fill this much of a cache. The rest allows for segments that are larger than their track's mean. */
+    public static final double CACHE_SHARE = 0.94;
+
+    private static final int LAYOUT = 1 << 30;
+    private static final int LOWEST_TIERS = 0x11111111;
+
+    private Shelf() {}
+
+    public static int of(long segment) {
+        return firstOf(SegmentKey.title(segment)) + SegmentKey.sequence(segment) / RUN % STRIPES;
+    }
+
+    /** The first of the consecutive shelves that a title is spread over. */
+    public static int firstOf(int title) {
+        return LAYOUT + title / TITLES * STRIPES;
+    }
+
+    public static boolean isStriped(int shelf) {
+        return (shelf & LAYOUT) == 0;
+    }
+
+    /** Counts the shelves of one layout from 0. */
+    public static int ordinal(int shelf) {
+        return shelf & ~LAYOUT;
+    }
+
+    /** The bit of the cell that holds this track. */
+    public static int cell(Title title, int track) {
+        return 1 << (title.id() % TITLES * TIERS + Math.min(TIERS - 1, title.rungsBelow(track)));
+    }
+
+    /** All the cells of the title at this place, from 0, among a shelf's. */
+    public static int titleCells(int place) {
+        return ((1 << TIERS) - 1) << (place % TITLES * TIERS);
+    }
+
+    public static int tierCells(int tier) {
+        return LOWEST_TIERS << tier;
+    }
+
+    /** Whether shelves of either layout, with the masks that {@code cellsOf} gives, cover this segment. */
+    public static boolean covers(long segment, Catalog catalog, IntUnaryOperator cellsOf) {
+        Title title = catalog.title(SegmentKey.title(segment));
+        int number = SegmentKey.track(segment);
+        Track track = title == null || title.live() ? null : title.track(number);
+        // Any key maps to a shelf, even one past the end of its title.
+        return title != null
+                && track != null
+                && SegmentKey.sequence(segment) < track.segments()
+                && ((cellsOf.applyAsInt(of(segment)) & cell(title, number)) != 0
+                        || (cellsOf.applyAsInt(StripedShelf.of(segment)) & StripedShelf.titleBit(title.id())) != 0);
+    }
+
+    /** The cell of this segment on a shelf of either layout, and those that may not be held without it. */
+    public static int cellsFrom(int shelf, Title title, int track) {
+        return isStriped(shelf) ? StripedShelf.titleBit(title.id()) : -cell(title, track) & titleCells(title.id());
+    }
+
+    /** The sequence number after the last of this one's run. */
+    public static int runEnd(int sequence) {
+        return (sequence / RUN + 1) * RUN;
+    }
+
+    /** Summed over a box's shelves, this lets box and shard see cheaply whether they agree. */
+    public static long digest(int shelf, int cells) {
+        return cells == 0 ? 0 : Scatter.mix((long) shelf << 32 | Integer.toUnsignedLong(cells));
+    }
+
+    /** The mask of the cells that have any segments. */
+    public static int cells(int shelf, Catalog catalog) {
+        int[] cells = {0};
+        forEachTrack(shelf, -1, catalog, (cell, _, _, _) -> cells[0] |= cell);
+        return cells[0];
+    }
+
+    /** The size of these cells, from their tracks' mean segment sizes. */
+    public static long bytes(int shelf, int cells, Catalog catalog) {
+        long[] bytes = {0};
+        forEachTrack(
+                shelf,
+                cells,
+                catalog,
+                (_, title, track, segments) ->
+                        bytes[0] += (long) Math.max(1, title.tracks().get(track).segmentBytes()) * segments);
+        return bytes[0];
+    }
+
+    /** Track by track, and in order within each. */
+    public static void forEachSegment(int shelf, int cells, Catalog catalog, LongConsumer action) {
+        forEachTrack(shelf, cells, catalog, (_, title, track, segments) -> {
+            for (int nth = 0; nth < segments; nth++) {
+                int sequence = isStriped(shelf)
+                        ? StripedShelf.sequence(shelf, title.id(), nth)
+                        : (nth / RUN * STRIPES + shelf % STRIPES) * RUN + nth % RUN;
+                action.accept(SegmentKey.of(title.id(), track, sequence));
+            }
+        });
+    }
+
+    private interface TrackAction {
+        void accept(int cell, Title title, int track, int segments);
+    }
+
+    private static void forEachTrack(int shelf, int cells, Catalog catalog, TrackAction action) {
+        boolean striped = isStriped(shelf);
+        int titles = striped ? StripedShelf.TITLES : TITLES;
+        int first = striped ? StripedShelf.firstTitle(shelf) : ordinal(shelf) / STRIPES * TITLES;
+        for (int id = first; shelf >= 0 && id < first + titles; id++) {
+            boolean wanted = (cells & (striped ? StripedShelf.titleBit(id) : titleCells(id))) != 0;
+            Title title = wanted ? catalog.title(id) : null;
+            for (int track = 0;
+                    title != null && !title.live() && track < title.tracks().size();
+                    track++) {
+                int all = title.tracks().get(track).segments();
+                int cell = striped ? StripedShelf.titleBit(id) : cell(title, track);
+                int segments = striped ? StripedShelf.segments(shelf, id, all) : segments(shelf, all);
+                if ((cells & cell) != 0 && segments > 0) {
+                    action.accept(cell, title, track, segments);
+                }
+            }
+        }
+    }
+
+    private static int segments(int shelf, int all) {
+        int lap = RUN * STRIPES;
+        return all / lap * RUN + Math.clamp(all % lap - shelf % STRIPES * RUN, 0, RUN);
+    }
+}

@@ -1,0 +1,126 @@
+package hearthcast.core.ledger;
+
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A box's unanswered receipts in lease order, and the rule for cutting a batch from them.
+ *
+ * <p>The ledger remembers only a box's newest leases (see {@link Credited}). That is enough, however long the backlog,
+ * because batches go in lease order, one at a time, and each fits that memory whole: a batch whose answer was lost is
+ * still remembered when it comes again, and nothing unsent is older than what was sent. {@link OpenRuns} does the same for
+ * receipts that are still to come.
+ */
+final class UnansweredReceipts {
+    /** Uploads finish out of lease order by at most this, so an older receipt has no predecessor still to come. */
+    static final long RIPE_US = 5_000_000;
+
+    private record Held(Receipt receipt, long sinceUs) {}
+
+    static final Comparator<Receipt> LEASE_ORDER =
+            Comparator.comparingLong(Receipt::term).thenComparingInt(Receipt::number);
+
+    private static final Comparator<Held> ORDER = Comparator.comparing(Held::receipt, LEASE_ORDER);
+
+    private final List<Held> held = new ArrayList<>();
+
+    int size() {
+        return held.size();
+    }
+
+    /** False if a receipt for this lease is already here. */
+    boolean add(Receipt receipt, long sinceUs) {
+        Held entry = new Held(receipt, sinceUs);
+        int at = Collections.binarySearch(held, entry, ORDER);
+        if (at < 0) {
+            held.add(-at - 1, entry);
+        }
+        return at < 0;
+    }
+
+    void remove(Receipt receipt) {
+        held.remove(Collections.binarySearch(held, new Held(receipt, 0), ORDER));
+    }
+
+    long oldestSinceUs() {
+        return oldestSinceUs(held);
+    }
+
+    /** When a whole datagram's worth will be ripe, as far as can be told now. */
+    long fullBatchAtUs() {
+        return held.size() < Submitter.MAX_RECEIPTS
+                ? Long.MAX_VALUE
+                : held.get(Submitter.MAX_RECEIPTS - 1).sinceUs() + RIPE_US;
+    }
+
+    /**
+     * The first receipts that may go, as many as the ledger can remember together. Empty unless they fill a datagram or one
+     * has waited for {@code holdUs}.
+     */
+    List<Receipt> cut(long nowUs, long holdUs, OpenRuns runs) {
+        List<Held> free = ripe(nowUs);
+        free.removeIf(entry -> runs.holdBack(entry.receipt()));
+        if (free.size() < Submitter.MAX_RECEIPTS && oldestSinceUs(free) > nowUs - holdUs) {
+            return List.of();
+        }
+        List<Receipt> batch = new ArrayList<>();
+        Receipt firstOfTerm = free.getFirst().receipt();
+        int terms = 1;
+        for (Held entry : free.subList(0, Math.min(free.size(), Submitter.MAX_RECEIPTS))) {
+            Receipt receipt = entry.receipt();
+            if (receipt.term() != firstOfTerm.term()) {
+                if (++terms > Credited.TERMS || !areSinglesOfOneStart(firstOfTerm, receipt)) {
+                    break;
+                }
+                firstOfTerm = receipt;
+            }
+            if (!isInReach(firstOfTerm, receipt)) {
+                break;
+            }
+            batch.add(receipt);
+        }
+        return batch;
+    }
+
+    /** Those that are ripe, and those that have to go before one that is. */
+    private List<Held> ripe(long nowUs) {
+        List<Held> ripe = new ArrayList<>();
+        for (Held entry : held.reversed()) {
+            if (nowUs - entry.sinceUs() >= RIPE_US
+                    || (!ripe.isEmpty()
+                            && mustPrecede(entry.receipt(), ripe.getLast().receipt()))) {
+                ripe.add(entry);
+            }
+        }
+        Collections.reverse(ripe);
+        return ripe;
+    }
+
+    /** A receipt of another run need not, since its own run is still open. */
+    private static boolean mustPrecede(Receipt receipt, Receipt later) {
+        return !receipt.isOfRun()
+                || (receipt.term() == later.term() && Run.grant(receipt.number()) == Run.grant(later.number()));
+    }
+
+    private static boolean areSinglesOfOneStart(Receipt one, Receipt other) {
+        return !one.isOfRun() && !other.isOfRun() && TermIds.start(one.term()) == TermIds.start(other.term());
+    }
+
+    private static boolean isInReach(Receipt first, Receipt receipt) {
+        return receipt.isOfRun()
+                ? Run.grant(receipt.number()) - Run.grant(first.number()) < Depth.grants(Depth.most(first.term()))
+                : (long) receipt.number() - first.number() < Credited.NUMBERS;
+    }
+
+    private static long oldestSinceUs(List<Held> receipts) {
+        long oldest = Long.MAX_VALUE;
+        for (Held entry : receipts) {
+            oldest = Math.min(oldest, entry.sinceUs());
+        }
+        return oldest;
+    }
+}

@@ -1,0 +1,94 @@
+package hearthcast.core.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.protocol.Env;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.message.AskEncoder;
+import hearthcast.protocol.message.BeatEncoder;
+import hearthcast.protocol.wire.Outbound;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.Test;
+
+class StandingQueueTest {
+    private final StandingQueue backlog = new StandingQueue();
+    private final Outbound outbound = new Outbound();
+    private long nowUs = 60_000_000;
+
+    @Test
+    void queueAfterAShortStallIsAnswered() {
+        for (int waitedMs = 40; waitedMs >= 0; waitedMs--) {
+            hold(waitedMs, 1);
+            assertThat(shedsAsk(false)).isFalse();
+        }
+    }
+
+    @Test
+    void standingQueueLosesItsStaleAsksButNoBeats() {
+        hold(15, 120);
+
+        assertThat(shedsAsk(false)).isTrue();
+        assertThat(shedsAsk(true)).isTrue();
+        assertThat(sheds(outbound.begin(new BeatEncoder()))).isFalse();
+    }
+
+    @Test
+    void overloadedShardAnswersFreshAndUrgentAsksAndThenAllAgain() {
+        hold(15, 120);
+
+        hold(1, 10);
+        assertThat(shedsAsk(false)).isFalse();
+        hold(8, 10);
+        assertThat(shedsAsk(false)).isTrue();
+        assertThat(shedsAsk(true)).isFalse();
+        hold(0, 1);
+        hold(8, 10);
+        assertThat(shedsAsk(false)).isFalse();
+    }
+
+    private void hold(int waitedMs, int forMs) {
+        for (int left = forMs; left > 0; left--) {
+            nowUs += 1_000;
+            backlog.onBatch(waitedMs, nowUs);
+        }
+    }
+
+    private boolean shedsAsk(boolean urgent) {
+        AskEncoder ask = outbound.begin(new AskEncoder());
+        ask.flags().clear().urgent(urgent);
+        return sheds(ask);
+    }
+
+    private boolean sheds(MessageEncoderFlyweight message) {
+        boolean[] shed = {false};
+        Env env = new Env() {
+            @Override
+            public void send(long address, DirectBuffer datagram, int length) {
+                shed[0] = backlog.sheds(datagram, length);
+            }
+
+            @Override
+            public long nowUs() {
+                return nowUs;
+            }
+
+            @Override
+            public long wallMs() {
+                return 0;
+            }
+
+            @Override
+            public void wakeAt(long atUs) {}
+
+            @Override
+            public RandomGenerator random() {
+                return new SplittableRandom(1);
+            }
+        };
+        outbound.send(env, 1, message, 1, 0, new Mac());
+        return shed[0];
+    }
+}

@@ -1,0 +1,278 @@
+package hearthcast.daemon;
+
+import hearthcast.common.io.DurableFiles;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.ReadBuffers;
+import hearthcast.transport.media.Stretch;
+import hearthcast.transport.media.Verifier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.agrona.collections.LongLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One file for each segment, at {@code TITLE/TRACK/SEQUENCE}. Every call blocks; any thread may make it. */
+public final class SegmentFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+    private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,9}");
+
+    /** The JDK reads through a native buffer as large as the request, and keeps it for the thread. */
+    private static final int READ_BYTES = ReadBuffers.BYTES;
+
+    private final Path root;
+    private final Verifier verifier;
+
+    public SegmentFiles(Path root, Verifier verifier) throws IOException {
+        this.root = Files.createDirectories(root);
+        this.verifier = verifier;
+    }
+
+    public void write(long key, Segment segment) throws IOException {
+        DurableFiles.write(path(key), segment.manifest(), segment.content());
+    }
+
+    /** The segment, or null if its file is missing, unreadable or anything but what the publisher signed. */
+    public @Nullable Segment read(long key) {
+        Stretch whole = new Cursor(key, 0, Chunks.COUNT, Manifest.MAX_SEGMENT_BYTES, byte[]::new).get();
+        return whole == null ? null : new Segment(whole.manifest(), whole.bytes());
+    }
+
+    /** Gives the range a stretch at a time, checked in the same way. */
+    public Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
+        return cursor(key, first, end, byte[]::new);
+    }
+
+    /** The same, into arrays of at least the lengths asked for. */
+    public Supplier<@Nullable Stretch> cursor(long key, int first, int end, IntFunction<byte[]> arrays) {
+        return new Cursor(key, first, end, READ_BYTES, arrays);
+    }
+
+    public boolean has(long key) {
+        return Files.exists(path(key));
+    }
+
+    /** The head of the segment's file, if that is a manifest for this key. Nothing is verified. */
+    public byte @Nullable [] manifest(long key) throws IOException {
+        try (InputStream in = Files.newInputStream(path(key))) {
+            byte[] signed = in.readNBytes(Manifest.BYTES);
+            Manifest claim = Manifest.parse(signed);
+            return claim != null && claim.segment() == key ? signed : null;
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    public void delete(long key) throws IOException {
+        Files.deleteIfExists(path(key));
+    }
+
+    /** Deletes the title's segments and leaves its folder. */
+    public void emptyTitle(int title) throws IOException {
+        for (int track : tracks(title)) {
+            deleteTree(root.resolve(title + "/" + track));
+        }
+    }
+
+    public void deleteTitle(int title) throws IOException {
+        deleteTree(root.resolve(Integer.toString(title)));
+    }
+
+    /**
+     * Tells {@code sizes} the key and size of each segment, and deletes half-written files and empty folders. Only while
+     * nothing else is writing.
+     */
+    public void takeStock(LongLongConsumer sizes) throws IOException {
+        Files.walkFileTree(root.toRealPath(), new SimpleFileVisitor<>() {
+            private final List<Path> folders = new ArrayList<>();
+
+            @Override
+            public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+                folders.add(folder);
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                int sequence = number(file, Integer.MAX_VALUE);
+                if (sequence < 0) {
+                    Files.delete(file);
+                } else if (folders.size() == 3) {
+                    int title = number(folders.get(1), SegmentKey.MAX_TITLES - 1);
+                    int track = number(folders.get(2), SegmentKey.MAX_TRACKS - 1);
+                    if (title >= 0 && track >= 0) {
+                        sizes.accept(SegmentKey.of(title, track, sequence), attributes.size());
+                    }
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure) throws IOException {
+                folders.removeLast();
+                if (failure == null && !folders.isEmpty() && isEmpty(folder)) {
+                    Files.delete(folder);
+                }
+                return super.postVisitDirectory(folder, failure);
+            }
+        });
+    }
+
+    /** Deletes the title's half-written files, if they were last written before this time. Others may be writing. */
+    public void deleteDrafts(int title, Instant before) throws IOException {
+        for (int track : tracks(title)) {
+            try (DirectoryStream<Path> drafts =
+                    Files.newDirectoryStream(root.resolve(title + "/" + track), DurableFiles::isDraft)) {
+                for (Path draft : drafts) {
+                    deleteIfOlder(draft, before);
+                }
+            } catch (NoSuchFileException purged) {
+                return;
+            }
+        }
+    }
+
+    public List<Integer> titles() throws IOException {
+        return numbers(root, SegmentKey.MAX_TITLES - 1);
+    }
+
+    public List<Integer> tracks(int title) throws IOException {
+        return numbers(root.resolve(Integer.toString(title)), SegmentKey.MAX_TRACKS - 1);
+    }
+
+    public List<Integer> sequences(int title, int track) throws IOException {
+        return numbers(root.resolve(title + "/" + track), Integer.MAX_VALUE);
+    }
+
+    private Path path(long key) {
+        return root.resolve(SegmentKey.format(key));
+    }
+
+    /** In rising order. */
+    private static List<Integer> numbers(Path folder, int most) throws IOException {
+        List<Integer> numbers = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+            entries.forEach(entry -> numbers.add(number(entry, most)));
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            return List.of();
+        }
+        return numbers.stream().filter(number -> number >= 0).sorted().toList();
+    }
+
+    private static int number(Path entry, int most) {
+        String name = String.valueOf(entry.getFileName());
+        return NUMBER.matcher(name).matches() && Long.parseLong(name) <= most ? Integer.parseInt(name) : -1;
+    }
+
+    private static void deleteIfOlder(Path file, Instant than) throws IOException {
+        try {
+            if (Files.getLastModifiedTime(file).toInstant().isBefore(than)) {
+                Files.delete(file);
+            }
+        } catch (NoSuchFileException e) {
+            LOG.debug("{} was finished meanwhile", file, e);
+        }
+    }
+
+    private static boolean isEmpty(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.findAny().isEmpty();
+        }
+    }
+
+    private static void deleteTree(Path folder) throws IOException {
+        for (Path path : childrenFirst(folder)) {
+            Files.deleteIfExists(path);
+        }
+    }
+
+    private static List<Path> childrenFirst(Path folder) throws IOException {
+        try (Stream<Path> tree = Files.walk(folder)) {
+            return tree.toList().reversed();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Opens the file for each stretch, so that an abandoned upload leaves nothing to close. */
+    private final class Cursor implements Supplier<@Nullable Stretch> {
+        private final long key;
+        private final int end;
+        private final int stretchBytes;
+        private final IntFunction<byte[]> arrays;
+        private final byte[] signed = new byte[Manifest.BYTES];
+        private @Nullable Manifest manifest;
+        private int next;
+
+        Cursor(long key, int first, int end, int stretchBytes, IntFunction<byte[]> arrays) {
+            this.arrays = arrays;
+            this.key = key;
+            this.next = first;
+            this.end = end;
+            this.stretchBytes = stretchBytes;
+        }
+
+        @Override
+        public @Nullable Stretch get() {
+            try (InputStream in = Files.newInputStream(path(key))) {
+                if (manifest == null) {
+                    in.readNBytes(signed, 0, signed.length);
+                    manifest = verifier.verify(signed, key);
+                } else {
+                    in.skipNBytes(signed.length);
+                }
+                Stretch stretch = manifest == null ? null : readChunks(in, manifest);
+                if (stretch != null) {
+                    return stretch;
+                }
+                LOG.warn("{} is damaged", path(key));
+            } catch (NoSuchFileException e) {
+                LOG.debug("{} is missing", path(key), e);
+            } catch (IOException e) {
+                LOG.warn("cannot read {}: {}", path(key), e.toString());
+            }
+            return null;
+        }
+
+        private @Nullable Stretch readChunks(InputStream in, Manifest known) throws IOException {
+            int from = known.offset(next);
+            int until = next + 1;
+            while (until < end && known.offset(until + 1) - from <= stretchBytes) {
+                until++;
+            }
+            int length = known.offset(until) - from;
+            byte[] bytes = arrays.apply(length);
+            in.skipNBytes(from);
+            for (int at = 0; at < length; at += READ_BYTES) {
+                in.readNBytes(bytes, at, Math.min(READ_BYTES, length - at));
+            }
+            for (; next < until; next++) {
+                if (!known.matchesChunk(next, bytes, known.offset(next) - from)) {
+                    return null;
+                }
+            }
+            return new Stretch(signed, known.size(), until, bytes, 0, length);
+        }
+    }
+}

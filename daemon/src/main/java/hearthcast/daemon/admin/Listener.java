@@ -1,0 +1,221 @@
+package hearthcast.daemon.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.Hosts;
+import hearthcast.common.io.Sha256;
+import hearthcast.common.tls.Tls;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP or HTTPS port and its routes. It checks who is calling before it reads a body, and counts refusals. */
+public final class Listener implements AutoCloseable {
+    public static final int DEFAULT_MAX_BODY_BYTES = AdminClient.DEFAULT_MAX_BODY_BYTES;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+    private static final int BACKLOG = 1024;
+    private static final int SCRAP_BYTES = 8_192;
+    private static final String BEARER = "Bearer ";
+
+    static {
+        // The JDK's server takes its limits only from system properties, once per process.
+        Map.of(
+                        "jdk.httpserver.maxConnections", "2048",
+                        "sun.net.httpserver.maxIdleConnections", "1024",
+                        "sun.net.httpserver.maxReqHeaderSize", "16384",
+                        "sun.net.httpserver.maxReqTime", "30",
+                        "sun.net.httpserver.nodelay", "true")
+                .forEach(System.getProperties()::putIfAbsent);
+    }
+
+    private enum Refusal {
+        UNAUTHORIZED,
+        NO_ROUTE,
+        TOO_LARGE,
+        BAD_REQUEST
+    }
+
+    private record Route(Access access, int maxBodyBytes, Handler handler) {}
+
+    private final HttpServer server;
+    private final @Nullable Tls tls;
+    private final @Nullable String tokenHash;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
+    private final Map<Refusal, LongAdder> refusals = new EnumMap<>(Refusal.class);
+    private volatile boolean starting;
+
+    private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, @Nullable String tokenHash) {
+        this.server = server;
+        this.tls = tls;
+        this.tokenHash = tokenHash;
+        this.starting = tls != null;
+        for (Refusal refusal : Refusal.values()) {
+            refusals.put(refusal, new LongAdder());
+        }
+        try {
+            server.bind(address, BACKLOG);
+        } catch (IOException e) {
+            server.stop(0);
+            throw new BadInput(
+                    "cannot listen on " + Hosts.join(address.getHostString(), address.getPort()) + ": " + e.getMessage()
+                            + (String.valueOf(e.getMessage()).contains("assign requested address")
+                                    ? "; a server whose host is not an address of this machine needs `bind` in cluster.toml"
+                                    : ""),
+                    e);
+        }
+        server.setExecutor(threads);
+        server.createContext("/", this::serve);
+        server.start();
+    }
+
+    /** Only routes open to {@link Access#ANYONE} can be reached here. */
+    public static Listener plain(InetSocketAddress address) throws IOException {
+        return new Listener(HttpServer.create(), address, null, null);
+    }
+
+    /** Without a token's hash, nobody is an administrator here. Call {@link #ready} once it has all its routes. */
+    public static Listener tls(InetSocketAddress address, Tls tls, @Nullable String tokenHash) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(tls.context()) {
+            @Override
+            public void configure(HttpsParameters connection) {
+                SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
+                parameters.setProtocols(new String[] {"TLSv1.3"});
+                parameters.setWantClientAuth(true);
+                connection.setSSLParameters(parameters);
+            }
+        });
+        return new Listener(server, address, tls, tokenHash);
+    }
+
+    public void route(String method, String path, Access access, int maxBodyBytes, Handler handler) {
+        routes.put(method + " " + path, new Route(access, maxBodyBytes, handler));
+    }
+
+    /** Until this, a route that is missing may yet be added, so its caller is told to try again. */
+    public void ready() {
+        starting = false;
+    }
+
+    public void reportTo(Metrics metrics, String name) {
+        refusals.forEach((refusal, count) -> metrics.counter(
+                "http_refused",
+                "Calls turned away, by listener and reason.",
+                count::sum,
+                "listener",
+                name,
+                "reason",
+                refusal.name().toLowerCase(Locale.ROOT)));
+    }
+
+    public int port() {
+        return server.getAddress().getPort();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.shutdownNow();
+    }
+
+    /** The exchange is closed only after a whole reply. On an exception the JDK drops the connection instead. */
+    private void serve(HttpExchange exchange) throws IOException {
+        AdminReply reply = answer(exchange);
+        exchange.getResponseHeaders().set("Content-Type", reply.contentType());
+        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+        if (reply.length() == 0 || exchange.getRequestMethod().equals("HEAD")) {
+            exchange.sendResponseHeaders(reply.status(), -1);
+        } else {
+            exchange.sendResponseHeaders(reply.status(), reply.length() == AdminReply.STREAMED ? 0 : reply.length());
+            reply.body().writeTo(exchange.getResponseBody());
+        }
+        exchange.close();
+    }
+
+    private AdminReply answer(HttpExchange exchange) throws IOException {
+        boolean complete = !starting;
+        Route route = routes.get(
+                exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath());
+        if (route == null) {
+            return complete
+                    ? refuse(Refusal.NO_ROUTE, 404, "this server has no such route")
+                    : AdminReply.error(503, "this server is still starting");
+        }
+        if (!isAllowed(exchange, route.access)) {
+            discard(exchange.getRequestBody(), route.maxBodyBytes);
+            return refuse(Refusal.UNAUTHORIZED, 401, "the server does not accept this token or certificate");
+        }
+        byte[] body = exchange.getRequestBody().readNBytes(route.maxBodyBytes + 1);
+        if (body.length > route.maxBodyBytes) {
+            return refuse(Refusal.TOO_LARGE, 413, "the body is over " + route.maxBodyBytes + " bytes");
+        }
+        try {
+            return route.handler.handle(
+                    new AdminRequest(exchange.getRequestURI().getRawQuery(), body));
+        } catch (BadInput e) {
+            return refuse(Refusal.BAD_REQUEST, 400, String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            return AdminReply.error(503, String.valueOf(e.getMessage()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return AdminReply.error(503, "the server is stopping");
+        } catch (RuntimeException e) {
+            LOG.error("{} failed", exchange.getRequestURI().getRawPath(), e);
+            return AdminReply.error(500, "internal error; see the server's log");
+        }
+    }
+
+    /** A client that is still sending would see a reset instead of the refusal. */
+    private static void discard(InputStream body, int mostBytes) throws IOException {
+        byte[] scrap = new byte[SCRAP_BYTES];
+        int left = mostBytes;
+        while (left > 0 && body.readNBytes(scrap, 0, scrap.length) == scrap.length) {
+            left -= scrap.length;
+        }
+    }
+
+    private boolean isAllowed(HttpExchange exchange, Access access) {
+        return switch (access) {
+            case ANYONE -> true;
+            case SERVER -> hasCertificate(exchange) || hasToken(exchange);
+            case ADMIN -> hasToken(exchange);
+        };
+    }
+
+    private boolean hasToken(HttpExchange exchange) {
+        String header = exchange.getRequestHeaders().getFirst("Authorization");
+        return header != null
+                && header.startsWith(BEARER)
+                && Sha256.ofToken(header.substring(BEARER.length())).equals(tokenHash);
+    }
+
+    /** Asked at each call, since a connection can outlast the certificate that opened it. */
+    private boolean hasCertificate(HttpExchange exchange) {
+        return tls != null && exchange instanceof HttpsExchange secure && tls.trustsPeerOf(secure.getSSLSession());
+    }
+
+    private AdminReply refuse(Refusal refusal, int status, String message) {
+        refusals.computeIfAbsent(refusal, _ -> new LongAdder()).increment();
+        return AdminReply.error(status, message);
+    }
+}

@@ -1,0 +1,66 @@
+package hearthcast.daemon.cli;
+
+import hearthcast.common.cli.Complaints;
+import hearthcast.common.process.Bundled;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The root of a program's commands. Exit status: 0 done, 1 a promise or check failed, 2 bad input. */
+@Command(
+        name = "hearthcast",
+        mixinStandardHelpOptions = true,
+        versionProvider = CommandTree.Version.class,
+        scope = ScopeType.INHERIT,
+        description = "Schedules video delivery from home boxes.")
+public final class CommandTree {
+    private CommandTree() {}
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "hearthcast " + Bundled.text("/hearthcast/version.txt").strip()
+            };
+        }
+    }
+
+    /** Runs the command that {@code args} name, and returns its exit status. */
+    public static int run(List<Class<?>> commands, String[] args) {
+        Map.of("HEARTHCAST_LOG", "defaultLogLevel", "HEARTHCAST_RATIS_LOG", "log.org.apache.ratis")
+                .forEach(CommandTree::setLogLevel);
+        // Describing every command to picocli takes longer than most of them run.
+        List<Class<?>> named = commands.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        return of(named.isEmpty() ? commands : named).execute(args);
+    }
+
+    /** Reports bad input in one line. */
+    public static CommandLine of(List<Class<?>> commands) {
+        CommandLine line = new CommandLine(new CommandTree());
+        commands.forEach(line::addSubcommand);
+        line.registerConverter(Path.class, Options::path);
+        line.setExecutionStrategy(parsed -> {
+            Options.requireNoneBeforeSubcommand(parsed);
+            return new CommandLine.RunLast().execute(parsed);
+        });
+        line.setExpandAtFiles(false);
+        line.setCaseInsensitiveEnumValuesAllowed(true);
+        line.setParameterExceptionHandler((problem, _) -> Complaints.aboutArguments(problem));
+        line.setExecutionExceptionHandler((problem, _, _) -> Complaints.aboutRun(line, problem));
+        return line;
+    }
+
+    private static void setLogLevel(String variable, String property) {
+        String level = System.getenv(variable);
+        if (level != null) {
+            System.setProperty("org.slf4j.simpleLogger." + property, level);
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/** Replays a trace of when boxes were online through the product's predictor, and measures how well it foresaw departures. */
-@NullMarked
-package hearthcast.harness.availability;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Loads one origin, and nginx with the same files, over real sockets. */
-@NullMarked
-package hearthcast.harness.bench.origin;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Benchmarks, each of which loads real server processes from this one. */
-@NullMarked
-package hearthcast.harness.bench;
-
-import org.jspecify.annotations.NullMarked;

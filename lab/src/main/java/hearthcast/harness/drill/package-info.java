@@ -1,5 +1,0 @@
-/** Runs a scenario in real time on real processes: who runs where, what befalls the servers, and the final check. */
-@NullMarked
-package hearthcast.harness.drill;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Writes down what clients sent and got back during a run, as evidence for the five promises. */
-@NullMarked
-package hearthcast.harness.record;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Turns a checked run into its report: figures as JSON, counts per second as CSV, and a page of plots. */
-@NullMarked
-package hearthcast.harness.report;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What all the processes of a drill share: its plan, its clock, the state of its links, and its synthetic titles. */
-@NullMarked
-package hearthcast.harness.rig;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Searches random worlds for those in which viewers get less than the world could give. */
-@NullMarked
-package hearthcast.harness.search;
-
-import org.jspecify.annotations.NullMarked;

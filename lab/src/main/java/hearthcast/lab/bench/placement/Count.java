@@ -1,0 +1,55 @@
+package hearthcast.lab.bench.placement;
+
+/** What a trial counts. Each adds up over threads and hosts. */
+enum Count {
+    /** Datagrams that homes sent to schedulers, and got from them. */
+    SENT,
+    RECEIVED,
+
+    /** Viewers' asks, boxes' asks, and those of either that were made again because the last was overdue or brought nothing. */
+    ASKS,
+    COPY_ASKS,
+    REPEATED_ASKS,
+
+    /** Answers that left a viewer without sources. */
+    SHORT_ANSWERS,
+
+    /** What boxes were sent: introductions, and orders to copy or relay. */
+    NOTICES,
+    ORDERS,
+
+    /** Grants that reached a holder, and those of them that their box then checked. */
+    GRANTS,
+    GRANTS_CHECKED,
+
+    /** Datagrams that the kernel dropped because a socket's buffer was full. */
+    GENERATOR_DROPS,
+    SCHEDULER_DROPS,
+
+    /** All of it, and the part that was spent in the kernel. */
+    SCHEDULER_CPU_US,
+    SCHEDULER_KERNEL_US,
+
+    SCHEDULER_ALLOCATED_BYTES,
+    SCHEDULER_LIVE_BYTES,
+
+    /** Boxes that were asked to lend, those that were not lending when the warm-up began, and all that ever did. */
+    BOXES,
+    BOXES_UNREADY,
+    BOXES_EVER,
+
+    /** Boxes whose home shard was killed. */
+    BOXES_ORPHANED,
+
+    /** Wrong grants, by what was wrong. These count from the start, in or out of a trial. */
+    WRONG_SEAL,
+    WRONG_BOX,
+    WRONG_SEGMENT,
+    WRONG_PAIR,
+    WRONG_NUMBER,
+    WRONG_TIME;
+
+    boolean isWrong() {
+        return compareTo(WRONG_SEAL) >= 0;
+    }
+}

@@ -1,0 +1,108 @@
+package hearthcast.lab.bench.placement;
+
+import hearthcast.protocol.Tuning;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.message.PublishedEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a shard is sent on behalf of no viewer: boxes' asks to relay and to copy, and the origin's word on the live edge. */
+final class Errands {
+    private static final int TIMER_STEP_US = 4_096;
+    private static final long ANNOUNCE_EVERY_US = 500_000;
+    private static final int COPIERS = 1 << 12;
+
+    /** For each request, in the simulator: boxes that come back or get a new address. */
+    private static final double REJOINS = 0.0006;
+
+    private final RegionHomes fleet;
+    private final Wire wire;
+    private final Boxes boxes;
+    private final Needs needs;
+    private final List<AskingHome> relays = new ArrayList<>();
+    private final AskingHome[] copiers = new AskingHome[COPIERS];
+    private final Wheel renewals;
+    private final long[] due = new long[PlacementDriver.BATCH];
+    private final PublishedEncoder published = new PublishedEncoder();
+    private long announceUs;
+    private int copies;
+    private double beatsOwed;
+
+    Errands(RegionHomes fleet, Wire wire, Boxes boxes, Needs needs) {
+        this.fleet = fleet;
+        this.wire = wire;
+        this.boxes = boxes;
+        this.needs = needs;
+        renewals = new Wheel(TIMER_STEP_US, wire.nowUs());
+        Arrays.setAll(copiers, _ -> new AskingHome(0, 0));
+    }
+
+    /** Sends what goes with one request. {@code excess} is how many times the usual load is offered besides. */
+    void onRequest(double excess) {
+        Mix mix = fleet.mix();
+        double usualBeats = mix.beats + BenchSettings.BOXES_PER_REQUEST_S * 1e6 / Tuning.DEFAULT.beatUs();
+        for (beatsOwed += mix.beats + excess * usualBeats; beatsOwed >= 1; beatsOwed--) {
+            boxes.beat(boxes.anyOne(), wire.random().nextBoolean());
+        }
+        double draw = wire.random().nextDouble() / (1 + excess);
+        if (draw < REJOINS) {
+            boxes.rejoin(boxes.anyOne());
+        } else if (draw < REJOINS + mix.copies) {
+            copy(boxes.anyOne(), fleet.library().drawEvenly(wire.random()), -1);
+        }
+    }
+
+    /** The box asks its shard for others to copy from. A relay does so again whenever its grants run out. */
+    void onOrder(long id, OrderDecoder order) {
+        int box = fleet.ownOf(id);
+        if (fleet.library().isLive(order.segment())) {
+            AskingHome relay = new AskingHome(id, box);
+            relay.chunks = order.stripe();
+            relays.add(relay);
+            renew(relays.size() - 1);
+        } else if (fleet.mix() != Mix.BARE) {
+            copy(box, order.segment(), boxes.shardOf(box));
+        }
+    }
+
+    /** Does a batch of work, and returns whether more is due. */
+    boolean turn() {
+        if (wire.lane == 0 && fleet.mix().live > 0 && wire.nowUs() >= announceUs) {
+            announceUs = wire.nowUs() + ANNOUNCE_EVERY_US;
+            for (long shard : fleet.shards()) {
+                wire.outbound
+                        .begin(published)
+                        .edgesCount(1)
+                        .next()
+                        .segment(fleet.library().liveEdge(wire.wallMs()));
+                wire.from(0).sendAs(HomeId.SERVER, shard, published, 0);
+            }
+        }
+        int count = renewals.drain(wire.nowUs(), due);
+        for (int at = 0; at < count; at++) {
+            renew((int) due[at]);
+        }
+        return count == due.length;
+    }
+
+    private void copy(int box, long segment, int shard) {
+        AskingHome copier = copiers[copies++ & (COPIERS - 1)];
+        copier.socket = box;
+        copier.id = fleet.boxId(wire.lane, box);
+        copier.ownShard = shard;
+        copier.segment = segment;
+        copier.grants = 0;
+        needs.open(copier, false, false, wire.nowUs());
+    }
+
+    private void renew(int place) {
+        AskingHome relay = relays.get(place);
+        relay.ownShard = boxes.shardOf(relay.socket);
+        relay.segment = fleet.library().liveEdge(wire.wallMs());
+        renewals.add(
+                wire.nowUs() + (long) fleet.library().lasts(relay.id, relay.segment) * BenchCatalog.SEGMENT_US, place);
+        needs.open(relay, false, false, wire.nowUs());
+    }
+}

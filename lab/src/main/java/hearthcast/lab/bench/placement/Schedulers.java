@@ -1,0 +1,92 @@
+package hearthcast.lab.bench.placement;
+
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.common.process.Child;
+import hearthcast.common.process.Resources;
+import hearthcast.lab.bench.BenchCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** This host's scheduler processes, watched from outside. */
+final class Schedulers implements Meter {
+    /** See proc_pid_stat(5). */
+    private static final int STIME = 12;
+
+    private static final long CLOCK_TICK_US = 10_000;
+
+    private record Watched(Child child, Jvm jvm, Set<Long> shards, long emptyBytes, boolean isFirst) {}
+
+    private final BenchCluster local;
+    private final List<Watched> running = new ArrayList<>();
+
+    /** Call once they have the catalogue, and before any box has joined. */
+    Schedulers(Resources resources, BenchCluster local) throws IOException {
+        this.local = local;
+        ClusterSpec spec = local.cluster().spec();
+        Server first = spec.regions().getFirst().schedulers().getFirst();
+        for (Server server : local.servers(Role.SCHEDULER)) {
+            Child child = local.process(server);
+            Jvm jvm = resources.add(new Jvm(child.pid()));
+            Set<Long> shards = IntStream.range(0, spec.regions().getFirst().shardsPerScheduler())
+                    .mapToObj(server::shardAddress)
+                    .collect(Collectors.toSet());
+            running.add(new Watched(child, jvm, shards, jvm.liveBytes(), server.equals(first)));
+        }
+    }
+
+    @Override
+    public void read(PlacementTally into, int sign) {
+        local.checkAlive();
+        running.forEach(one -> readCpu(one, into, sign));
+    }
+
+    @Override
+    public void readAside(PlacementTally into, int sign) {
+        running.forEach(one -> readRest(one, into, sign));
+    }
+
+    /** What the victim has used is read first, which makes the kill a few milliseconds late. */
+    @Override
+    public void onKill(PlacementTally into) {
+        for (Watched victim : running.stream().filter(Watched::isFirst).toList()) {
+            readRest(victim, into, 1);
+            readCpu(victim, into, 1);
+            victim.child.kill();
+            running.remove(victim);
+        }
+    }
+
+    /** Adds the memory that the survivors have gained since they started. Collects their garbage to find it. */
+    void conclude(PlacementTally into) {
+        running.forEach(one -> into.add(Count.SCHEDULER_LIVE_BYTES, one.jvm.liveBytes() - one.emptyBytes));
+    }
+
+    private static void readCpu(Watched one, PlacementTally into, int sign) {
+        into.add(Count.SCHEDULER_CPU_US, sign * one.child.cpuTime().toNanos() / 1_000);
+        into.add(Count.SCHEDULER_KERNEL_US, sign * kernelUs(one.child.pid()));
+    }
+
+    private static long kernelUs(long pid) {
+        try {
+            String stat = Files.readString(Path.of("/proc", Long.toString(pid), "stat"));
+            String[] afterName = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            return Long.parseLong(afterName[STIME]) * CLOCK_TICK_US;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void readRest(Watched one, PlacementTally into, int sign) {
+        into.add(Count.SCHEDULER_ALLOCATED_BYTES, sign * one.jvm.allocatedBytes());
+        into.add(Count.SCHEDULER_DROPS, sign * UdpDrops.at(one.shards));
+    }
+}

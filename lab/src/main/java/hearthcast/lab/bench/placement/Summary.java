@@ -1,0 +1,120 @@
+package hearthcast.lab.bench.placement;
+
+import hearthcast.lab.bench.placement.PlacementTally.Time;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Turns a tally into the benchmark's figures. */
+final class Summary {
+    private static final double BUDGET_MS = 30;
+
+    private Summary() {}
+
+    static boolean wasHeld(PlacementTally tally) {
+        return tally.percentileMs(Time.DECISION, 99.9) <= BUDGET_MS
+                && tally.percentileMs(Time.DECISION_AFTER_KILL, 99.9) <= BUDGET_MS;
+    }
+
+    static String line(double perS, PlacementTally tally) {
+        return String.format(
+                Locale.ROOT,
+                "%,.0f/s on %,d boxes: %,d of %,d decided, p99.9 %.1f ms (the generator's own %.1f), %,d per CPU-second",
+                perS,
+                tally.get(Count.BOXES),
+                tally.decided(Time.DECISION),
+                tally.decided(Time.DECISION) + tally.undecided(Time.DECISION),
+                tally.percentileMs(Time.DECISION, 99.9),
+                tally.percentileMs(Time.GENERATOR_DELAY, 99.9),
+                perCpuS(tally));
+    }
+
+    static Map<String, Object> of(PlacementTally tally, long seconds) {
+        long decided = tally.decided(Time.DECISION);
+        Map<String, Object> result = new LinkedHashMap<>();
+        result.put("decisions_per_s", decided / seconds);
+        result.put("decisions_per_cpu_s", perCpuS(tally));
+        result.put("p50_ms", tally.percentileMs(Time.DECISION, 50));
+        result.put("p99_ms", tally.percentileMs(Time.DECISION, 99));
+        result.put("p999_ms", tally.percentileMs(Time.DECISION, 99.9));
+        result.put("wrong", tally.wrong());
+        Arrays.stream(Count.values())
+                .filter(count -> count.isWrong() && tally.get(count) > 0)
+                .forEach(count -> result.put(count.name().toLowerCase(Locale.ROOT), tally.get(count)));
+        result.put("boxes", tally.get(Count.BOXES));
+        result.put("bytes_per_box", tally.get(Count.SCHEDULER_LIVE_BYTES) / Math.max(1, tally.get(Count.BOXES_EVER)));
+        result.put("held", wasHeld(tally));
+        result.put("undecided", tally.undecided(Time.DECISION));
+        result.put("scheduler_cores", ratio(tally.get(Count.SCHEDULER_CPU_US), seconds * 1_000_000));
+        result.put(
+                "scheduler_kernel_share",
+                ratio(tally.get(Count.SCHEDULER_KERNEL_US), tally.get(Count.SCHEDULER_CPU_US)));
+        result.put("allocated_bytes_per_decision", ratio(tally.get(Count.SCHEDULER_ALLOCATED_BYTES), decided));
+        result.put("asks_per_s", tally.get(Count.ASKS) / seconds);
+        result.put("copy_asks_per_s", tally.get(Count.COPY_ASKS) / seconds);
+        result.put("notices_per_decision", ratio(tally.get(Count.NOTICES), decided));
+        result.put("orders_per_s", tally.get(Count.ORDERS) / seconds);
+        result.put("grants_per_decision", ratio(tally.get(Count.GRANTS), decided));
+        result.put("grants_checked_share", ratio(tally.get(Count.GRANTS_CHECKED), tally.get(Count.GRANTS)));
+        result.put("datagrams_in_per_decision", ratio(tally.get(Count.SENT), decided));
+        result.put("datagrams_out_per_decision", ratio(tally.get(Count.RECEIVED), decided));
+        result.put("repeated_asks", tally.get(Count.REPEATED_ASKS));
+        result.put("short_answers", tally.get(Count.SHORT_ANSWERS));
+        result.put("boxes_unready", tally.get(Count.BOXES_UNREADY));
+        result.put("scheduler_drops", tally.get(Count.SCHEDULER_DROPS));
+        result.put("generator_drops", tally.get(Count.GENERATOR_DROPS));
+        result.put("generator_p999_ms", tally.percentileMs(Time.GENERATOR_DELAY, 99.9));
+        result.put("generator_max_ms", tally.percentileMs(Time.GENERATOR_DELAY, 100));
+        if (tally.total(Time.DECISION_AFTER_KILL) > 0) {
+            result.put("kill", kill(tally));
+        }
+        if (tally.total(Time.OVERLOADED) > 0) {
+            result.put("overload", overload(tally));
+        }
+        return result;
+    }
+
+    static double ratio(long amount, long base) {
+        return Math.rint(1e3 * (double) amount / (double) Math.max(1, base)) / 1e3;
+    }
+
+    private static long perCpuS(PlacementTally tally) {
+        return tally.decided(Time.DECISION) * 1_000_000 / Math.max(1, tally.get(Count.SCHEDULER_CPU_US));
+    }
+
+    /** Asks are counted as the requests that they stood for before the overload. */
+    private static Map<String, Object> overload(PlacementTally tally) {
+        double requestsPerAsk =
+                (double) tally.decided(Time.BEFORE_OVERLOAD) / (double) Math.max(1, tally.total(Time.BEFORE_OVERLOAD));
+        double perS = requestsPerAsk * 1e6 / TrialWindow.OVERLOAD_US;
+        Map<String, Object> overload = new LinkedHashMap<>();
+        overload.put("before_p999_ms", tally.percentileMs(Time.BEFORE_OVERLOAD, 99.9));
+        overload.put("offered_per_s", Math.round(perS * (double) tally.total(Time.OVERLOADED)));
+        overload.put(
+                "in_time_per_s",
+                Math.round(perS * (double) tally.within(Time.OVERLOADED, Math.round(BUDGET_MS * 1_000))));
+        overload.put("p50_ms", tally.percentileMs(Time.OVERLOADED, 50));
+        overload.put("recovered_p999_ms", tally.percentileMs(Time.RECOVERED, 99.9));
+        return overload;
+    }
+
+    /** Of the region that lost its scheduler, from then on. */
+    private static Map<String, Object> kill(PlacementTally tally) {
+        Map<String, Object> kill = new LinkedHashMap<>();
+        kill.put("p99_ms", tally.percentileMs(Time.DECISION_AFTER_KILL, 99));
+        kill.put("p999_ms", tally.percentileMs(Time.DECISION_AFTER_KILL, 99.9));
+        kill.put("first_second_p999_ms", tally.percentileMs(Time.DECISION_AT_KILL, 99.9));
+        kill.put("undecided", tally.undecided(Time.DECISION_AFTER_KILL));
+        kill.put("boxes", tally.get(Count.BOXES_ORPHANED));
+        kill.put("boxes_moved", tally.total(Time.BOX_MOVED));
+        if (tally.total(Time.BOX_GRANTED) > 0) {
+            kill.put("first_grant_s", Math.rint(tally.percentileMs(Time.BOX_GRANTED, 0)) / 1e3);
+        }
+        if (tally.total(Time.BOX_MOVED) > 0) {
+            kill.put("median_move_s", Math.rint(tally.percentileMs(Time.BOX_MOVED, 50)) / 1e3);
+            kill.put("last_move_s", Math.rint(tally.percentileMs(Time.BOX_MOVED, 100)) / 1e3);
+        }
+        return kill;
+    }
+}

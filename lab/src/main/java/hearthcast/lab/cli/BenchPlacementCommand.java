@@ -1,0 +1,192 @@
+package hearthcast.lab.cli;
+
+import static hearthcast.lab.cli.BenchCommand.checkRange;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.Json;
+import hearthcast.lab.bench.placement.BenchSettings;
+import hearthcast.lab.bench.placement.HostPart;
+import hearthcast.lab.bench.placement.Mix;
+import hearthcast.lab.bench.placement.PlacementBench;
+import hearthcast.lab.bench.placement.Spread;
+import hearthcast.lab.bench.placement.SpreadBench;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "placement",
+        showDefaultValues = true,
+        description = {
+            "Finds the most decisions a second that a scheduler makes with p99.9 within 30 ms.",
+            "Checks every grant, and exits with 1 if any is wrong."
+        })
+final class BenchPlacementCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
+    @Option(
+            names = "--mix",
+            paramLabel = "bare|full|homes",
+            description =
+                    "Asks alone; all that a scheduler handles at peak; or that behind routers, with a live stream.")
+    Mix mix = Mix.FULL;
+
+    @Option(names = "--threads", paramLabel = "N", description = "The shards of a region, on all its schedulers.")
+    int threads = 1;
+
+    @Option(names = "--schedulers", paramLabel = "N", description = "The processes that share those shards.")
+    int schedulers = 1;
+
+    @Option(
+            names = "--kill-after",
+            paramLabel = "S",
+            description = "Kills the first scheduler this far into the trial. Its boxes need about a minute to move.")
+    @Nullable
+    Integer killAfter;
+
+    @Option(
+            names = "--overload",
+            paramLabel = "TIMES",
+            description = "Multiplies the load for 10 s, from 5 s into a trial of 25 s or more.")
+    double overload = 1;
+
+    @Option(names = "--cold", description = "Starts sooner, before the schedulers have reached a steady state.")
+    boolean cold;
+
+    @Option(names = "--rate", paramLabel = "R", description = "Hold this many requests a second instead of searching.")
+    @Nullable
+    Long rate;
+
+    @Option(names = "--boxes", paramLabel = "N", description = "The least fleet in the bare mix.")
+    int boxes = 778_000;
+
+    @Option(names = "--titles", paramLabel = "N", description = "The size of the catalogue.")
+    int titles = 20_000;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "How long each rate is held.")
+    int seconds = 10;
+
+    @Option(
+            names = "--generators",
+            paramLabel = "N",
+            description = "Threads that generate load; by default, as the cores allow, or 2 on each of --hosts.")
+    @Nullable
+    Integer generators;
+
+    @Mixin
+    HostOptions machines = new HostOptions();
+
+    @Option(names = "--regions", paramLabel = "N", description = "With --hosts: how many share the rate.")
+    int regions = 1;
+
+    @Option(
+            names = "--scheduler-hosts",
+            paramLabel = "N",
+            description = "With --hosts: how many run schedulers; by default, one for each.")
+    @Nullable
+    Integer schedulerHosts;
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "With --hosts: the first of about 1,100 ports.")
+    int basePort = 12_000;
+
+    @Option(
+            names = "--merge",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Runs nothing, and adds up what the hosts of one run printed.")
+    List<Path> parts = List.of();
+
+    @Override
+    public Integer call() {
+        Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+        Consumer<String> progress = command.commandLine().getErr()::println;
+        try {
+            if (!parts.isEmpty()) {
+                return judge(HostPart.merge(parts.stream().map(HostPart::read).toList()));
+            }
+            List<String> hosts = machines.addresses();
+            if (!hosts.isEmpty()) {
+                print(SpreadBench.run(scratch, settings(), spread(hosts), machines.index(), progress));
+                return 0;
+            } else if (regions != 1 || schedulerHosts != null) {
+                throw new BadInput("--regions and --scheduler-hosts need --hosts");
+            }
+            return judge(PlacementBench.run(scratch, settings(), progress));
+        } catch (IOException e) {
+            throw new BadInput("the benchmark cannot go on: " + e, e);
+        }
+    }
+
+    private int judge(Map<String, Object> result) throws IOException {
+        print(result);
+        return Objects.equals(result.get("wrong"), 0L) ? 0 : 1;
+    }
+
+    private void print(Object result) throws IOException {
+        command.commandLine().getOut().println(Json.MAPPER.writeValueAsString(result));
+    }
+
+    private Spread spread(List<String> hosts) {
+        if (rate == null || mix == Mix.BARE) {
+            throw new BadInput("--hosts needs the full or homes mix, and a --rate");
+        }
+        checkRange("--regions", regions, 1, 200);
+        int servers = Objects.requireNonNullElse(schedulerHosts, regions * schedulers);
+        checkRange("--scheduler-hosts", servers, 1, (long) regions * schedulers);
+        checkRange("--base-port", basePort, 1_024, 60_000);
+        return new Spread(hosts, regions, servers, basePort, Math.round(machines.startAtS()));
+    }
+
+    private BenchSettings settings() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int spare = cores - cores / 16 - threads;
+        // Hosts must agree on the number, whatever their sizes.
+        int usual = machines.hosts.isEmpty() ? Math.clamp(spare, 1, Math.max(1, 4 * threads)) : 2;
+        int loaders = Objects.requireNonNullElse(generators, usual);
+        checkRange("--threads", threads, 1, 64);
+        checkRange("--schedulers", schedulers, 1, threads);
+        checkRange("--generators", loaders, 1, 256);
+        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, 3_000_000L * Math.max(1, regions));
+        checkRange("--boxes", boxes, 1, 15_000_000);
+        checkRange("--titles", titles, 1, 100_000);
+        checkRange("--seconds", seconds, 1, mix == Mix.BARE ? 30 : 3_600);
+        if (threads % schedulers != 0) {
+            throw new BadInput("--threads must be a multiple of --schedulers");
+        }
+        if (killAfter != null) {
+            checkRange("--kill-after", killAfter, 0, seconds - 1);
+            if (schedulers < 2 || rate == null || mix == Mix.BARE) {
+                throw new BadInput("--kill-after needs the full or homes mix, a --rate, and at least two --schedulers");
+            }
+        }
+        if (overload != 1 && (!(overload > 1 && overload <= 10) || seconds < 25 || rate == null || mix == Mix.BARE)) {
+            throw new BadInput(
+                    "--overload is from 1 to 10, and needs the full or homes mix, a --rate, and --seconds 25 or more");
+        }
+        Duration kill = killAfter == null ? null : Duration.ofSeconds(killAfter);
+        return new BenchSettings(
+                mix,
+                threads,
+                schedulers,
+                loaders,
+                rate,
+                boxes,
+                titles,
+                Duration.ofSeconds(seconds),
+                kill,
+                overload,
+                cold);
+    }
+}

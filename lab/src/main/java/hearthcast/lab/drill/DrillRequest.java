@@ -1,0 +1,28 @@
+package hearthcast.lab.drill;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A drill as the user asked for it. Whatever is null is chosen to suit the scenario.
+ *
+ * @param hosts empty on a single machine
+ * @param startAtEpochS when the scenario's time 0 is, if there are hosts
+ */
+public record DrillRequest(
+        Path scenario,
+        Path out,
+        @Nullable Integer shrink,
+        List<String> hosts,
+        int hostIndex,
+        double startAtEpochS,
+        @Nullable Integer serverHosts,
+        @Nullable Integer basePort,
+        @Nullable Integer sampleOneIn) {
+
+    /** Everything on this machine, on free loopback ports. */
+    public static DrillRequest local(Path scenario, Path out) {
+        return new DrillRequest(scenario, out, null, List.of(), 0, 0, null, null, null);
+    }
+}

@@ -1,0 +1,36 @@
+package hearthcast.lab.fleet;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a fleet process tells its supervisor.
+ *
+ * @param lag how late its threads ran their timers while viewers were asking
+ * @param counters sums over its homes, filled in at the end
+ */
+public record FleetStatus(Stage stage, Lag lag, Map<String, Long> counters) {
+    /** The final statuses of several threads or processes, as one. */
+    public static FleetStatus merge(List<FleetStatus> parts) {
+        Map<String, Long> sums = new TreeMap<>();
+        parts.forEach(part -> part.counters.forEach((name, value) -> sums.merge(name, value, Long::sum)));
+        return new FleetStatus(Stage.ENDED, parts.stream().map(FleetStatus::lag).reduce(Lag.NONE, Lag::worst), sums);
+    }
+
+    public enum Stage {
+        READY,
+        /** No transfer is under way and no box holds a receipt. */
+        DRAINED,
+        /** The record is closed. */
+        ENDED
+    }
+
+    public record Lag(double p50Ms, double p99Ms, double maxMs) {
+        public static final Lag NONE = new Lag(0, 0, 0);
+
+        Lag worst(Lag other) {
+            return new Lag(Math.max(p50Ms, other.p50Ms), Math.max(p99Ms, other.p99Ms), Math.max(maxMs, other.maxMs));
+        }
+    }
+}

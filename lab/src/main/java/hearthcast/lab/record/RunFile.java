@@ -1,0 +1,32 @@
+package hearthcast.lab.record;
+
+import hearthcast.BadInput;
+import java.nio.file.Path;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A {@link RunFacts} as it is stored beside the rows, in {@code run-*.json}. */
+public record RunFile(int version, RunFacts run) {
+    public static final String GLOB = "run-*.json";
+    private static final int VERSION = 1;
+
+    static void write(Path folder, String writer, RunFacts run) {
+        JsonMapper.shared().writeValue(folder.resolve(GLOB.replace("*", writer)), new RunFile(VERSION, run));
+    }
+
+    public static RunFacts read(Path file) {
+        try {
+            RunFile stored = JsonMapper.shared()
+                    .readerFor(RunFile.class)
+                    .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                    .readValue(file);
+            if (stored == null || stored.version() != VERSION || stored.run() == null) {
+                throw new BadInput(file + ": not a run description of version " + VERSION);
+            }
+            return stored.run();
+        } catch (JacksonException e) {
+            throw new BadInput(file + ": not a run description", e);
+        }
+    }
+}

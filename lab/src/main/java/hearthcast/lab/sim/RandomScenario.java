@@ -1,0 +1,209 @@
+package hearthcast.lab.sim;
+
+import hearthcast.lab.scenario.Event;
+import hearthcast.lab.scenario.Event.Role;
+import hearthcast.lab.scenario.Event.Side;
+import hearthcast.lab.scenario.Event.Target;
+import hearthcast.lab.scenario.Scenario;
+import hearthcast.lab.scenario.Scenario.Area;
+import hearthcast.lab.scenario.Scenario.Audience;
+import hearthcast.lab.scenario.Scenario.BoxClass;
+import hearthcast.lab.scenario.Scenario.Library;
+import hearthcast.protocol.Tuning;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Draws a small cluster and the faults that a scenario file can express. Healthy, the cluster has several times the
+ * uplink that its viewers need, so that a refusal long after healing is a bug; crowds make slots scarce meanwhile.
+ */
+final class RandomScenario {
+    /** Every fault is over by then. */
+    static final long HEALED_US = 60_000_000;
+
+    /** Service must be back by then: room for a restart, a term, a walk round the ring, and back-offs. */
+    static final long RECOVERED_US = HEALED_US + 40_000_000;
+
+    static final long DURATION_US = RECOVERED_US + 20_000_000;
+
+    private static final long MBPS = 125_000;
+    private static final int MOST_EVENTS = 10;
+
+    private final SplittableRandom random;
+    /** For what real homes add to a world. */
+    private final SplittableRandom homes;
+
+    private final List<Area> regions;
+    private final Library library;
+
+    private RandomScenario(SplittableRandom random, SplittableRandom homes) {
+        this.random = random;
+        this.homes = homes;
+        regions = IntStream.range(0, random.nextInt(1, 4)).mapToObj(this::area).toList();
+        library = new Library(
+                random.nextInt(1, 40),
+                random.nextInt(5, 100),
+                oneOf(2_000_000, 4_000_000, 4_000_000, 6_000_000),
+                List.of(4000, 2000, 1000, 400).subList(0, random.nextInt(1, 5)),
+                random.nextDouble(1.3),
+                random.nextDouble(0.5),
+                random.nextInt(5) > 0,
+                0);
+    }
+
+    static Scenario draw(long seed) {
+        SplittableRandom root = new SplittableRandom(seed);
+        return new RandomScenario(root.split(), root.split()).scenario(seed);
+    }
+
+    /** When a fault starts. */
+    static long drawStartUs(SplittableRandom random) {
+        return random.nextLong(HEALED_US - 1_000_000);
+    }
+
+    /** How long it lasts: from 30 ms to 45 s, evenly on a log scale, and never past the healing. */
+    static long drawLengthUs(SplittableRandom random, long fromUs) {
+        return Math.min((long) (30_000 * StrictMath.pow(1_500, random.nextDouble())), HEALED_US - fromUs);
+    }
+
+    private Scenario scenario(long seed) {
+        long demandBytesPerS = regions.stream().mapToLong(Area::viewers).sum() * 4 * MBPS;
+        double capShare = library.warm() ? random.nextDouble(0.05, 0.6) : random.nextDouble(2, 4);
+        return new Scenario(
+                "random",
+                seed,
+                DURATION_US,
+                0,
+                Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)),
+                library,
+                new Audience(
+                        oneOf(3_000_000, 4_000_000, 4_000_000, 6_000_000),
+                        40_000_000,
+                        List.of(oneOf(25, 50, 100) * MBPS),
+                        List.of(0, 0, 6_000_000, 24_000_000, 24_000_000).get(homes.nextInt(5)),
+                        homes.nextBoolean() ? Scenario.Player.HLS : Scenario.Player.LIBRARY),
+                new Scenario.Network(
+                        random.nextInt(60_000),
+                        random.nextInt(20_000),
+                        random.nextInt(80_000),
+                        0,
+                        oneOf(Long.MAX_VALUE, 0L, 30 * MBPS),
+                        oneOf(0.0, 0.001, 0.01),
+                        oneOf(0.0, 0.0, 0.05),
+                        oneOf(0, 100, Tuning.MAX_DRIFT_PPM, Tuning.MAX_DRIFT_PPM),
+                        routers()),
+                regions,
+                List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
+                Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
+                        .toList());
+    }
+
+    /** Two in five homes at least can be reached from behind any router, so that no viewer is left without boxes. */
+    private Scenario.Routers routers() {
+        if (homes.nextInt(3) == 0) {
+            return Scenario.Routers.NONE;
+        }
+        return new Scenario.Routers(
+                List.of(homes.nextDouble(0.2), homes.nextDouble(0.2), homes.nextDouble(0.45), homes.nextDouble(0.15)),
+                homes.nextBoolean() ? 30_000_000 : 120_000_000,
+                homes.nextBoolean() ? Event.NEVER : 2_000_000_000L,
+                homes.nextBoolean() ? 0 : homes.nextDouble());
+    }
+
+    /** Now and then every scheduler of every region restarts at once. */
+    private Stream<Event> badDeploy() {
+        long atUs = drawStartUs(homes);
+        long forUs = drawLengthUs(homes, atUs);
+        return IntStream.range(0, homes.nextInt(4) == 0 ? regions.size() : 0)
+                .mapToObj(region ->
+                        new Event.Kill(atUs, new Target(Role.SCHEDULER, region, Target.ALL), forUs, Event.Disk.KEPT));
+    }
+
+    private Area area(int number) {
+        int viewers = random.nextInt(4, 16);
+        int schedulers = random.nextInt(1, 5);
+        return new Area(
+                "r" + number,
+                3 * viewers + 6 * schedulers + random.nextInt(20),
+                viewers,
+                schedulers,
+                homes.nextInt(4) == 0 ? homes.nextInt(500, 2_000) : Double.POSITIVE_INFINITY);
+    }
+
+    private BoxClass boxClass(String name, double share, double worstRate) {
+        boolean sound = share > 0.5;
+        return new BoxClass(
+                name,
+                share,
+                random.nextInt(sound ? 12 : 2, 30) * MBPS,
+                random.nextInt(1, 4),
+                (long) ((double) library.titles()
+                        * library.segmentsPerTitle()
+                        * library.segmentBytes(0)
+                        * random.nextDouble(sound ? 1 : 0, 3)),
+                sound ? 100_000 : random.nextDouble(20, 2_000),
+                random.nextDouble(0.5, 1.2),
+                random.nextDouble(1, 60),
+                sound ? 1 : random.nextDouble(0.3, 1),
+                random.nextDouble(worstRate),
+                random.nextDouble(worstRate),
+                random.nextDouble(worstRate),
+                random.nextDouble(0.3),
+                sound ? 0 : homes.nextDouble(0.3),
+                homes.nextDouble(1, 40));
+    }
+
+    private Event event() {
+        long atUs = drawStartUs(random);
+        long forUs = drawLengthUs(random, atUs);
+        int region = random.nextInt(regions.size());
+        double share = random.nextDouble();
+        return switch (random.nextInt(12)) {
+            case 0 -> new Event.BoxesOffline(atUs, region, share, forUs / 4, Event.ANY, forUs * 3 / 4, 0.5);
+            case 1 -> new Event.BoxesSlow(atUs, region, share, random.nextDouble(0.5), forUs);
+            case 2 -> new Event.BoxesPaused(atUs, region, share, forUs);
+            case 3, 4 ->
+                new Event.Live(
+                        atUs,
+                        oneOf(region, Event.ANY),
+                        random.nextInt(2 * regions.get(region).boxes()),
+                        random.nextLong(10_000_000),
+                        HEALED_US - atUs,
+                        random.nextLong(15_000_000),
+                        oneOf(Event.NEVER, 20_000_000L));
+            case 5 -> new Event.TitleSurge(atUs, region, 2, forUs, random.nextInt(library.titles()) + 1);
+            case 6, 7 -> new Event.Kill(atUs, target(region), forUs, oneOf(Event.Disk.values()));
+            case 8, 9 -> new Event.Pause(atUs, target(region), forUs);
+            default -> new Event.Partition(atUs, target(region), forUs, sides());
+        };
+    }
+
+    private Target target(int region) {
+        Role role = oneOf(Role.SCHEDULER, Role.SCHEDULER, Role.SCHEDULER, Role.ORIGIN, Role.LEDGER, Role.CONTROL);
+        return switch (role) {
+            case SCHEDULER -> {
+                int index = random.nextInt(regions.get(region).schedulers());
+                yield new Target(role, region, oneOf(index, index, index, Target.ALL));
+            }
+            case ORIGIN -> new Target(role, Event.ANY, 0);
+            case LEDGER, CONTROL ->
+                new Target(role, Event.ANY, oneOf(random.nextInt(Scenario.REPLICAS), Target.LEADER, Target.ALL));
+        };
+    }
+
+    private Set<Side> sides() {
+        List<Side> sides = new ArrayList<>(List.of(oneOf(Side.values())));
+        Stream.of(Side.values()).filter(_ -> random.nextBoolean()).forEach(sides::add);
+        return EnumSet.copyOf(sides);
+    }
+
+    @SafeVarargs
+    private <T> T oneOf(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,214 @@
+package hearthcast.lab.sim;
+
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Topology;
+import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Front;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.lab.scenario.Event;
+import hearthcast.lab.scenario.Scenario.Area;
+import hearthcast.lab.sim.net.Incarnation;
+import hearthcast.lab.sim.net.Machine;
+import hearthcast.lab.world.Programme;
+import hearthcast.lab.world.Programme.LiveTitle;
+import hearthcast.protocol.Counters;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A simulation's schedulers, origin, ledger and control, and the directory that control serves. */
+final class SimServers implements Directory {
+
+    /** Nodes learn of a change to the catalogue at the next of these ticks at which control has a quorum. */
+    private static final long SYNC_US = 500_000;
+
+    private final Studio studio;
+    private final Programme programme;
+    private final List<List<SimServer>> schedulers = new ArrayList<>();
+    private final SimServer origin;
+    private final Quorum ledger;
+    private final Quorum control;
+    private final Accounts accounts = new Accounts();
+    private final Topology topology;
+    private int shards;
+    private Catalog catalog;
+    private LongConsumer tellOrigin = _ -> {};
+
+    SimServers(Studio studio) {
+        this.studio = studio;
+        programme = studio.world.programme();
+        catalog = programme.catalogAt(Studio.BOOT_US);
+        List<Region> regions = new ArrayList<>();
+        for (Area area : studio.world.scenario().regions()) {
+            regions.add(addRegion(regions.size(), area));
+        }
+        origin = new SimServer(
+                studio,
+                "origin-0",
+                List.of(studio.network.addServer(
+                        studio.lane(studio.layout.centralLane()), Machine.Kind.ORIGIN, Machine.NO_REGION)),
+                (_, process) -> startOrigin(process));
+        ledger = new Quorum(studio, "ledger", this::startLedger);
+        control = new Quorum(studio, "control", (_, _) -> List.of());
+        List<Long> replicas = ledger.members().stream()
+                .map(member -> member.machine().address())
+                .toList();
+        topology = new Topology(regions, List.of(origin.machine().address()), List.of(replicas), true);
+    }
+
+    @Override
+    public Topology topology() {
+        return topology;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    void start() {
+        all().forEach(SimServer::start);
+        studio.lanes.every(SYNC_US, this::syncCatalog);
+        for (LiveTitle title : programme.liveTitles()) {
+            publish(title, title.newestAt(studio.lanes.nowUs()) + 1);
+        }
+    }
+
+    List<SimServer> all() {
+        return Stream.of(
+                        schedulers.stream().flatMap(List::stream).toList(),
+                        List.of(origin),
+                        ledger.members(),
+                        control.members())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    List<SimServer> schedulers(int region) {
+        return schedulers.get(region);
+    }
+
+    /** The processes that an event hits now. */
+    List<SimServer> hitBy(Event.Target target) {
+        List<SimServer> role = switch (target.role()) {
+            case SCHEDULER -> schedulers.get(target.region());
+            case LEDGER -> ledger.members();
+            case CONTROL -> control.members();
+            case ORIGIN -> List.of(origin);
+        };
+        return switch (target.index()) {
+            case Event.Target.ALL -> role;
+            case Event.Target.LEADER -> List.of((target.role() == Event.Role.LEDGER ? ledger : control).leader());
+            default -> List.of(role.get(target.index()));
+        };
+    }
+
+    Accounts accounts() {
+        return accounts;
+    }
+
+    boolean originHas(long segment, long nowUs) {
+        Title title = programme.catalogAt(nowUs).title(SegmentKey.title(segment));
+        if (title == null) {
+            return false;
+        }
+        int sequence = SegmentKey.sequence(segment);
+        return title.live()
+                ? programme.liveTitles().stream()
+                        .anyMatch(live -> live.id() == title.id() && sequence <= live.newestAt(nowUs))
+                : sequence < title.tracks().getFirst().segments();
+    }
+
+    private Region addRegion(int region, Area area) {
+        int processes = area.schedulers();
+        int shardsEach = LaneLayout.shardsPerScheduler(area);
+        List<Machine> ring = new ArrayList<>();
+        for (int place = 0; place < processes * shardsEach; place++) {
+            // The shards of a limited scheduler share its budget, and so a lane.
+            boolean shares = area.limitsDatagrams() && place >= processes;
+            Machine sibling = shares ? ring.get(place % processes) : null;
+            ring.add(
+                    sibling == null
+                            ? studio.network.addShard(studio.lane(studio.layout.laneOfShard(shards++)), region)
+                            : studio.network.addShardBeside(sibling));
+        }
+        List<SimServer> servers = new ArrayList<>();
+        for (int index = 0; index < processes; index++) {
+            int first = index;
+            List<Machine> own = IntStream.range(0, shardsEach)
+                    .mapToObj(place -> ring.get(first + place * processes))
+                    .toList();
+            servers.add(new SimServer(
+                    studio,
+                    "scheduler-" + area.name() + "-" + index,
+                    own,
+                    (place, process) -> startShard(region, first + place * processes, process)));
+        }
+        schedulers.add(servers);
+        return new Region(
+                area.name(), ring.stream().map(Machine::address).toList(), processes, studio.world.inboundBytesPerS());
+    }
+
+    private List<Counters<?>> startShard(int region, int index, Incarnation process) {
+        Policy.ShardCore core = studio.policy.shard(process, region, index, this, studio.keys);
+        process.start(core.node(), null);
+        return List.of(core.counters());
+    }
+
+    private List<Counters<?>> startLedger(int index, Incarnation process) {
+        Front front = new Front(
+                process,
+                0,
+                index,
+                () -> studio.keys,
+                ledger.log(index, process, entry -> accounts.apply(ByteBuffer.wrap(entry))));
+        process.start(front, null);
+        return List.of(front.counters());
+    }
+
+    private List<Counters<?>> startOrigin(Incarnation process) {
+        EgressLimiter limiter = new EgressLimiter(studio.world.capBytesPerS(), process.nowUs());
+        Policy.OriginCore core = studio.policy.origin(process, this, studio.keys, limiter);
+        process.start(core.node(), core.source());
+        studio.transfers.originStarted(process, limiter);
+        tellOrigin = segment -> process.call(() -> core.onPublished().accept(segment));
+        studio.lanes.at(studio.lanes.nowUs(), () -> programme.liveTitles().forEach(this::announceNewest));
+        return List.of(core.counters());
+    }
+
+    private void syncCatalog() {
+        if (control.canCommit()) {
+            Catalog known = catalog;
+            catalog = programme.catalogAt(studio.lanes.nowUs());
+            programme.liveTitles().stream()
+                    .filter(title -> known.title(title.id()) == null)
+                    .forEach(this::announceNewest);
+        }
+    }
+
+    private void publish(LiveTitle title, int sequence) {
+        if (sequence < title.segments()) {
+            studio.lanes.at(title.publishedUs(sequence), () -> {
+                announceNewest(title);
+                publish(title, sequence + 1);
+            });
+        }
+    }
+
+    /** As in the origin's process, the core hears only of titles that its catalogue marks live. */
+    private void announceNewest(LiveTitle title) {
+        int sequence = title.newestAt(studio.lanes.nowUs());
+        if (sequence >= 0 && catalog.title(title.id()) != null) {
+            for (int track = 0; track < programme.tracks().size(); track++) {
+                tellOrigin.accept(SegmentKey.of(title.id(), track, sequence));
+            }
+        }
+    }
+}

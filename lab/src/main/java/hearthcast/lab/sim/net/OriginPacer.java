@@ -1,0 +1,84 @@
+package hearthcast.lab.sim.net;
+
+import hearthcast.core.origin.EgressLimiter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends the bytes of one origin process through its limiter, highest level and then oldest first, and records them. */
+final class OriginPacer {
+    /** Half the time in which the limiter's bucket fills, so that no tokens spill. */
+    private static final int TICK_US = 5_000;
+
+    /** The limiter also pays for framing and tags. */
+    private static final double SENT_PER_CONTENT_BYTE = 1.003;
+
+    private final Incarnation origin;
+    private final Lane lane;
+    private final EgressLimiter limiter;
+    private final List<Paced> queue = new ArrayList<>();
+    private boolean ticking;
+
+    private static final class Paced {
+        final SimUpload upload;
+        final int level;
+        final long mostPerTick;
+        long leftBytes;
+
+        Paced(SimUpload upload) {
+            this.upload = upload;
+            level = upload.level();
+            mostPerTick = (long) Math.ceil(upload.contentPerUs(Double.POSITIVE_INFINITY) * TICK_US);
+            leftBytes = (long) Math.ceil(SENT_PER_CONTENT_BYTE * (double) upload.bytesToGoal()) + 1;
+        }
+    }
+
+    OriginPacer(Incarnation origin, EgressLimiter limiter) {
+        this.origin = origin;
+        this.limiter = limiter;
+        lane = origin.machine.lane;
+    }
+
+    void add(SimUpload upload) {
+        int at = queue.size();
+        while (at > 0 && queue.get(at - 1).level < upload.level()) {
+            at--;
+        }
+        queue.add(at, new Paced(upload));
+        if (!ticking) {
+            ticking = true;
+            lane.after(0, this::tick);
+        }
+    }
+
+    private void tick() {
+        if (!origin.isAlive()) {
+            // The origin's process died and its machine did not, so the kernel closes the connections.
+            queue.forEach(paced -> paced.upload.reset());
+            return;
+        }
+        queue.removeIf(paced -> paced.leftBytes == 0 || paced.upload.isStopped());
+        ticking = !queue.isEmpty();
+        if (ticking) {
+            send();
+            lane.after(TICK_US, this::tick);
+        }
+    }
+
+    /** Takes the tokens for the coming tick. */
+    private void send() {
+        long sentBytes = 0;
+        boolean dry = origin.isPaused();
+        for (Paced paced : queue) {
+            long wanted = dry || !paced.upload.isConnected() ? 0 : Math.min(paced.leftBytes, paced.mostPerTick);
+            long taken = wanted == 0 ? 0 : limiter.take(wanted, origin.nowUs());
+            dry |= taken < wanted;
+            sentBytes += taken;
+            paced.leftBytes -= taken;
+            paced.upload.sendAt(
+                    (double) (paced.leftBytes == 0 ? paced.mostPerTick : taken) / TICK_US / SENT_PER_CONTENT_BYTE);
+        }
+        if (sentBytes > 0) {
+            lane.recorder().egress(lane.nowUs(), sentBytes);
+        }
+    }
+}

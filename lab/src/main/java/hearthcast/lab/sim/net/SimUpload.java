@@ -1,0 +1,238 @@
+package hearthcast.lab.sim.net;
+
+import hearthcast.lab.record.Measure;
+import hearthcast.lab.world.Goodput;
+import hearthcast.lab.world.UploadFault;
+import hearthcast.protocol.transfer.Source;
+import hearthcast.protocol.transfer.Transfer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source's end of a transfer, on the source's lane. It reads only the {@link SimDownload}'s final fields, and everything
+ * that it tells the holder takes half a round trip. A source that is offline or unreachable just never answers.
+ */
+final class SimUpload extends FluidFlow<SimUpload> {
+
+    /** A holder that has been silent for this long loses its slot. */
+    private static final int SILENT_HOLDER_US = 2_000_000;
+
+    private final SimDownload download;
+    private final Machine source;
+    private long holderAddress;
+    private @Nullable Incarnation server;
+    private Source.@Nullable Upload slot;
+    private boolean truncates;
+    private boolean stopped;
+    private boolean severed;
+
+    /** What the holder has yet to hear, with the first bytes. */
+    private @Nullable UploadFault untold;
+
+    SimUpload(SimDownload download) {
+        super(download.source.lane);
+        this.download = download;
+        source = download.source;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    int level() {
+        return slot == null ? 0 : slot.level();
+    }
+
+    boolean truncates() {
+        return truncates;
+    }
+
+    boolean isConnected() {
+        return download.transfers.network.connects(source, download.holder());
+    }
+
+    long holderAddress() {
+        return holderAddress;
+    }
+
+    double holderLinePerUs() {
+        return download.holder().downlinkPerUs();
+    }
+
+    /** How fast content moves, given so much of the source's line. */
+    double contentPerUs(double linePerUs) {
+        return Math.min(linePerUs, holderLinePerUs()) * download.goodput;
+    }
+
+    void onRequest(long from) {
+        if (stopped) {
+            return;
+        }
+        Incarnation process = source.running;
+        if (!hears(from) || (process == null && source.kind.isHome())) {
+            tell(download::onMissed);
+        } else if (process == null) {
+            reset();
+        } else {
+            server = process;
+            holderAddress = from;
+            process.call(() -> greet(process));
+        }
+    }
+
+    void onClosed(long from, int provenBytes, long proof) {
+        boolean heard = !severed && server != null && hears(from);
+        stop();
+        if (heard && server != null) {
+            server.call(() -> freeSlot(provenBytes, proof));
+        }
+    }
+
+    /** A router on the way has rebound. */
+    void sever() {
+        if (!stopped) {
+            sendAt(0);
+            stop();
+        }
+        severed = true;
+        Incarnation process = server;
+        if (process != null) {
+            lane.after(SILENT_HOLDER_US, () -> process.call(() -> freeSlot(0, 0)));
+        }
+    }
+
+    void sendAt(double perUs) {
+        if (perUs != ratePerUs()) {
+            setRate(perUs);
+            UploadFault fault = untold;
+            untold = null;
+            tell(() -> download.onOffer(perUs, fault));
+        }
+    }
+
+    /** The source drops the connection. */
+    void reset() {
+        if (!stopped) {
+            sendAt(0);
+            stop();
+            if (isConnected()) {
+                tellLastWord(download::onReset);
+            }
+        }
+    }
+
+    @Override
+    void onGoal() {
+        if (stopped || server == null || !server.isAlive()) {
+            return;
+        }
+        source.shareUplink();
+        if (truncates) {
+            server.call(() -> freeSlot(0, 0));
+        }
+    }
+
+    /** A box is silent to a key that it does not share, and has an address that it did not send the ticket to echo a token. */
+    private void greet(Incarnation process) {
+        Source core = process.source();
+        // The rivals' tickets are unsealed, and have no keys.
+        boolean keyed = download.ticket.seal() != 0;
+        Source.Secret secret = keyed && core != null ? core.secret(download.ticket) : null;
+        if (keyed && (secret == null || !secret.key().equals(download.ticket.secret()))) {
+            if (source.kind.isHome()) {
+                tell(download::onMissed);
+            } else {
+                tellLastWord(download::onReset);
+            }
+            return;
+        }
+        source.send(holderAddress);
+        if (secret == null || !source.kind.isHome() || secret.provenAddress() == holderAddress) {
+            open(process);
+        } else {
+            lane.after(2L * download.oneWayUs, () -> process.call(() -> open(process)));
+        }
+    }
+
+    private void open(Incarnation process) {
+        if (stopped) {
+            return;
+        }
+        Source core = process.source();
+        slot = core == null ? null : core.open(download.ticket, download.first, download.requestedEnd, this::reset);
+        if (slot == null || slot.equals(Source.Upload.MISSING)) {
+            Transfer.End how = slot == null ? Transfer.End.TURNED_AWAY : Transfer.End.MISSING;
+            stopped = true;
+            tellLastWord(() -> download.onTurnedAway(how));
+        } else if (!download.transfers.stock.has(
+                source, download.ticket.segment(), download.first, download.requestedEnd)) {
+            lane.recorder().count(Measure.UPLOADS_NOT_HELD, download.holder().region, lane.nowUs(), 1);
+            reset();
+            freeSlot(0, 0);
+        } else if (!stopped) {
+            UploadFault fault = source.kind.isHome()
+                    ? download.transfers.world.uploadFault(source.number, lane.random.nextLong())
+                    : UploadFault.NONE;
+            untold = fault;
+            truncates = fault.kind() == UploadFault.Kind.TRUNCATE;
+            setGoal(download.lastPosition(fault));
+            startAfterRepairs(process);
+        }
+    }
+
+    /** The wait for lost packets is taken first, which ends the transfer at the same time. */
+    private void startAfterRepairs(Incarnation process) {
+        int roundTripUs = 2 * download.oneWayUs;
+        double linePerUs = source.kind.isHome() ? source.uplinkPerUs() : Double.POSITIVE_INFINITY;
+        double lastBytes = Math.min((double) bytesToGoal(), contentPerUs(linePerUs) * roundTripUs);
+        long idleUs = Goodput.idleUs(
+                download.transfers.world.scenario().network().loss(), roundTripUs, lastBytes, lane.random);
+        if (idleUs == 0) {
+            download.transfers.startSending(this, source);
+        } else {
+            lane.after(idleUs, () -> {
+                if (!stopped && process.isAlive()) {
+                    download.transfers.startSending(this, source);
+                }
+            });
+        }
+    }
+
+    private boolean hears(long from) {
+        return isConnected() && source.letsIn(from, download.address);
+    }
+
+    private void freeSlot(int provenBytes, long proof) {
+        Source.Upload held = slot;
+        slot = null;
+        if (held != null) {
+            held.end(provenBytes, proof);
+        }
+    }
+
+    private void stop() {
+        if (!stopped) {
+            stopped = true;
+            source.remove(this);
+        }
+    }
+
+    /** A refusal or a reset is a packet, and may be lost. A box that has gone since does not say it again. */
+    private void tellLastWord(Runnable news) {
+        long lateUs = download.drawLastWordLateUs(lane);
+        if (lateUs == 0) {
+            tell(news);
+            return;
+        }
+        Incarnation process = server;
+        Runnable again = () -> {
+            if (isConnected()) {
+                tell(news);
+            }
+        };
+        lane.after(lateUs, process != null && source.kind.isHome() ? () -> process.call(again) : again);
+    }
+
+    private void tell(Runnable news) {
+        lane.post(download.lane, download.oneWayUs, news);
+    }
+}

@@ -1,0 +1,31 @@
+package hearthcast.lab.world;
+
+import hearthcast.lab.scenario.Scenario;
+
+/** How many datagrams one scheduler can read and send. They take turns, and those that would wait too long are dropped. */
+public final class DatagramBudget {
+    /** What {@link #waitUs} gives for a datagram that is dropped. */
+    public static final long DROPPED = -1;
+
+    private static final long LONGEST_WAIT_US = 100_000;
+
+    private final double turnUs;
+    private double freeUs;
+
+    public DatagramBudget(Scenario.Area area) {
+        turnUs = 1e6 / area.schedulerDatagramsPerS();
+    }
+
+    /** Books a turn, and returns how long the datagram waits for it. There is no limit before time 0. */
+    public long waitUs(long nowUs) {
+        if (nowUs < 0) {
+            return 0;
+        }
+        double startUs = Math.max(freeUs, (double) nowUs);
+        if (startUs - (double) nowUs > LONGEST_WAIT_US) {
+            return DROPPED;
+        }
+        freeUs = startUs + turnUs;
+        return (long) startUs - nowUs;
+    }
+}

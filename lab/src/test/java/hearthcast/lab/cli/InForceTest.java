@@ -1,0 +1,169 @@
+package hearthcast.lab.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.Region;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.server.bootstrap.ClusterBuilder;
+import hearthcast.server.control.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A command that exits with 0 is in force on every server, or names those where it is not. */
+@Timeout(180)
+class InForceTest {
+    private final Resources running = new Resources();
+
+    @TempDir
+    static Path temp;
+
+    private static TestCluster cluster;
+    private static ClusterDir dir;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new TestCluster(
+                temp.resolve("cluster"),
+                TestCluster.builder().region("south", 1, 1, Region.UNLIMITED).build());
+        dir = cluster.dir();
+        cluster.control()
+                .load(Stream.of(0, 1, 2, 3)
+                        .map(id -> TestCluster.title(id, "t" + id))
+                        .toList());
+    }
+
+    @AfterAll
+    static void stopControl() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void stop() {
+        running.close();
+    }
+
+    @Test
+    void everyChangeFailsAndNamesAnOriginThatAnswersButMissesIt() throws Exception {
+        long box = Enrolment.credentials(dir.join(), null, temp.resolve("box")).id();
+        long frozen = cluster.control().listing().version();
+        standInForTheOrigin(() -> frozen);
+        assertThat(run("status").output()).contains("All servers are healthy");
+
+        Files.writeString(dir.specFile(), ClusterFile.write(dir.spec().withCap(9_000_000 / 8)));
+        Files.writeString(temp.resolve("demand.csv"), "title,requests\nt0,1\n");
+        List<String> commands = List.of(
+                "apply",
+                "set --peer-upload off",
+                "announce --title t0 --viewers 5",
+                "popularity " + temp.resolve("demand.csv"),
+                "unpublish --title t1",
+                "purge --title t2",
+                "revoke --box " + box,
+                "drain --region north --index 0",
+                "rotate-keys",
+                "rotate-keys --retire",
+                "rotate-keys --enrolment-token");
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.control().announce("t0", 1);
+            Future<Program> status = threads.submit(() -> run("status"));
+            Map<String, Future<Program>> outcomes =
+                    commands.stream().collect(Collectors.toMap(line -> line, line -> threads.submit(() -> run(line))));
+            threads.shutdown();
+            assertThat(threads.awaitTermination(2, TimeUnit.MINUTES)).isTrue();
+            assertThat(outcomes).allSatisfy((_, outcome) -> {
+                assertThat(outcome.resultNow().status()).isOne();
+                assertThat(outcome.resultNow().err()).contains("origin-0");
+            });
+            assertThat(status.get().status()).isOne();
+            assertThat(status.get().out()).containsPattern("origin-0 .* stale +has an older directory");
+        }
+    }
+
+    @Test
+    void aServerThatIgnoresControlFailsStatusAndCommands() throws Exception {
+        standInForTheOrigin(() -> 1e15);
+
+        CompletableFuture<Program> announce =
+                CompletableFuture.supplyAsync(() -> run("announce --title t3 --viewers 1"));
+        Program status = run("status");
+        assertThat(status.status()).isOne();
+        assertThat(status.out()).containsPattern("origin-0 .* stale .* ignores control");
+        assertThat(announce.get().status()).isOne();
+    }
+
+    @Test
+    void serversThatAreDownAreNamed() {
+        Program outcome = run("announce --title t0 --viewers 5");
+
+        assertThat(outcome.status()).isZero();
+        assertThat(outcome.err()).contains("not in force", "origin-0", "ledger-2", "scheduler-south-0");
+    }
+
+    @Test
+    void applyNamesAServerThatMustRestart() throws IOException {
+        cluster.followAll(running);
+        Server origin = dir.spec().origins().getFirst();
+        int port = ClusterBuilder.freePorts().take(ClusterBuilder.LOOPBACK, 1);
+        Files.writeString(
+                dir.specFile(),
+                Files.readString(dir.specFile())
+                        .replace("metrics_port = " + origin.metricsPort() + "\n", "metrics_port = " + port + "\n"));
+
+        Program outcome = run("apply");
+        assertThat(outcome.status()).isOne();
+        assertThat(outcome.err()).contains("origin-0, which needs a restart");
+    }
+
+    @Test
+    void onlyAnIdThatWasGivenOutCanBeRevoked() throws IOException {
+        long box =
+                Enrolment.credentials(dir.join(), "north", temp.resolve("last")).id();
+
+        for (long never : List.of(5L, box + 1_000, HomeId.of(0, 1, HomeId.serial(box)))) {
+            Program outcome = run("revoke --box " + never);
+            assertThat(outcome.status()).isEqualTo(2);
+            assertThat(outcome.err()).contains("no box has enrolled under the id " + never);
+        }
+        run("revoke --box " + box).output();
+        assertThat(cluster.control().listing().settings().keys().revoked()).contains(box);
+    }
+
+    /** The other servers follow control. */
+    private void standInForTheOrigin(DoubleSupplier version) throws IOException {
+        for (Server server : dir.spec().servers()) {
+            if (server.role() == Role.ORIGIN) {
+                running.add(AdminServer.start(dir, server)).metrics().gauge("directory_version", "Stuck.", version);
+            } else if (server.role() != Role.CONTROL) {
+                running.add(cluster.follow(server));
+            }
+        }
+    }
+
+    private Program run(String line) {
+        return Program.hearthcast((line + " --cluster " + dir.path()).split(" "));
+    }
+}

@@ -1,0 +1,412 @@
+package hearthcast.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.box.receipts.FileReceiptStore;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.core.ledger.Submitter;
+import hearthcast.lab.cli.Main;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Worth;
+import hearthcast.protocol.message.SettledDecoder;
+import hearthcast.protocol.message.Verdict;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.wire.Inbound;
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.control.TestCluster;
+import hearthcast.server.ledger.LedgerClient;
+import hearthcast.server.ledger.LedgerServer;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.LoopEnv;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real replicas, sockets and disks in one process, worked through the command line. */
+class LedgerClusterTest {
+    private static final long ANN = HomeId.of(0, 0, 1);
+    private static final long BEN = HomeId.of(1, 0, 2);
+    private static final String HEADER = "box,receipts,bytes";
+
+    /** Written by version 0.2.0's demo, with the exports that it printed. The receipts were unsettled when the replicas stopped. */
+    private static final Path OLD = Path.of("lab/src/test/resources/ledger-0.2.0");
+
+    @TempDir
+    Path dir;
+
+    private final Map<Integer, LedgerServer> running = new HashMap<>();
+    private final Map<Long, Verdict> verdicts = new ConcurrentHashMap<>();
+    private final Loop loop = new Loop("boxes");
+    private TestCluster control;
+    private ClusterDir cluster;
+    private LoopEnv env;
+    private volatile Keyring keys;
+    private long batches;
+
+    @AfterEach
+    void stopAll() {
+        stopLedger();
+        loop.close();
+        control.close();
+    }
+
+    @Test
+    void retriedReceiptIsCreditedOnceAfterFailoverSnapshotAndALostDisk() throws Exception {
+        start(1);
+        assertThat(ledger("export")).containsExactly(HEADER);
+        credit(ANN, 0);
+        try (LedgerClient client = new LedgerClient(cluster)) {
+            client.snapshot(0);
+            TestCluster.eventually(
+                    "all have a snapshot",
+                    () -> client.health(0).stream()
+                            .allMatch(health -> health.orElseThrow().snapshots() > 0));
+            credit(ANN, 1);
+            int leader = client.leader(0).orElseThrow();
+            running.remove(leader).close();
+            credit(ANN, 1);
+            credit(ANN, 2);
+            stopLedger();
+            IoUtil.delete(cluster.dataDir(cluster.spec().ledgers().get(leader)).toFile(), false);
+        }
+        assertThat(complaint(1, "export", "--wait-s", "0")).contains("ledger-0 does not answer");
+        startLedger();
+        credit(ANN, 0);
+        credit(ANN, 2);
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",3,3000");
+    }
+
+    @Test
+    void twoGroupsArePaidByPeriodBackedUpAndRestored() throws Exception {
+        start(2);
+        credit(ANN, 0);
+        credit(BEN, 0);
+        ledger("close", "2027-01");
+        credit(ANN, 1);
+        credit(ANN, 2);
+        ledger("close", "2027-02");
+        credit(BEN, 1);
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",1,1000", BEN + ",1,1000");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("balance", "" + BEN)).containsExactly(HEADER, BEN + ",2,2000");
+        assertThat(ledger("balance", "12345")).containsExactly(HEADER, "12345,0,0");
+        assertThat(refusal("export", "--period", "2026-12")).contains("no period named 2026-12");
+        assertThat(refusal("close", "=1+1")).contains("a period's name");
+        assertThat(refusal("balance", "" + HomeId.of(2, 0, 1))).contains("not the id of a box");
+
+        Path backup = dir.resolve("ledger.backup");
+        ledger("backup", backup.toString());
+        assertThat(refusal("backup", backup.toString())).contains("exists already");
+        assertThat(refusal("restore", backup.toString())).contains("is running");
+        credit(ANN, 3);
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",1,1000", BEN + ",1,1000");
+        stopLedger();
+
+        byte[] bytes = Files.readAllBytes(backup);
+        bytes[150] ^= 1;
+        Path damaged = Files.write(dir.resolve("damaged"), bytes);
+        assertThat(refusal("restore", damaged.toString())).contains("not a usable ledger backup");
+        assertThat(ledger("restore", backup.toString())).contains("Restored ledger-5");
+        startLedger();
+        credit(ANN, 2);
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",3,3000", BEN + ",2,2000");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("periods")).hasSize(5);
+    }
+
+    @Test
+    void noRestoreMistypedCloseOrNewGroupPaysTwiceOrHidesCredit() throws Exception {
+        ClusterSpec grown = TestCluster.builder().ledgerGroups(2).build();
+        start(NewCluster.init(
+                dir.resolve("cluster"),
+                new ClusterSpec(
+                        grown.capBytesPerS(),
+                        grown.regions(),
+                        grown.origins(),
+                        grown.ledgerGroup(0),
+                        grown.controls())));
+        credit(ANN, 0);
+        String backup = dir.resolve("ledger.backup").toString();
+        ledger("backup", backup);
+        credit(ANN, 1);
+        ledger("close", "2027-01");
+        List<String> january = List.of(HEADER, ANN + ",2,2000");
+
+        Files.writeString(cluster.specFile(), ClusterFile.write(grown));
+        control.control().apply(grown);
+        cluster = ClusterDir.open(cluster.path());
+        grown.ledgerGroup(1).forEach(server -> Replicas.create(server, cluster.dataDir(server)));
+        startLedger();
+        credit(BEN, 0);
+        Files.delete(cluster.payoutsDir().resolve("2027-01.zip"));
+        assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
+        ledger("close", "2027-01");
+        assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
+
+        stopLedger();
+        assertThat(ledger("restore", backup))
+                .contains("Restored ledger-2")
+                .anyMatch(line -> line.startsWith("Left ledger-3"));
+        startLedger();
+        credit(ANN, 1);
+        credit(ANN, 2);
+        ledger("close", "2027-02");
+        ledger("close", "2027-O3");
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
+        assertThat(ledger("export", "--period", "2027-02", "--split"))
+                .containsExactly(HEADER + ",viewer_bytes,copy_bytes", ANN + ",1,1000,1000,0", BEN + ",1,1000,0,1000");
+        assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
+    }
+
+    @Test
+    void aReplayAfterARestoreOnSeparateHostsAndABackupOfThatRestoreArePaidExactlyOnce() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String first = dir.resolve("first").toString();
+        ledger("backup", first);
+        credit(ANN, 1);
+        ledger("close", "2027-01");
+        Path elsewhere = Files.move(cluster.payoutsDir(), dir.resolve("payouts"));
+
+        restoreOnEachHost(first);
+        credit(ANN, 1);
+        credit(ANN, 2);
+        String second = dir.resolve("second").toString();
+        ledger("backup", second);
+        restoreOnEachHost(second);
+        credit(ANN, 3);
+        assertThat(refusal("reconcile", "--paid", "2027-01")).contains("--closed-after-backup");
+
+        Files.move(elsewhere, cluster.payoutsDir());
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
+
+        String third = dir.resolve("third").toString();
+        ledger("backup", third);
+        credit(ANN, 4);
+        ledger("close", "2027-03");
+        Files.move(cluster.payoutsDir(), elsewhere);
+        restoreOnEachHost(third);
+        ledger("reconcile", "--paid", "2027-03");
+        credit(ANN, 4);
+        credit(ANN, 5);
+        Files.move(elsewhere, cluster.payoutsDir());
+        ledger("close", "2027-04");
+        assertThat(ledger("export", "--period", "2027-04")).containsExactly(HEADER, ANN + ",1,1000");
+    }
+
+    @Test
+    void whatVersion020StoredOpensWholeAndItsReceiptsOutlastTheirKeysRetirement() throws Exception {
+        ClusterDir made =
+                NewCluster.init(dir.resolve("cluster"), TestCluster.builder().build());
+        Files.copy(
+                OLD.resolve("throwaway-master.key"),
+                made.path().resolve("keys/master.key"),
+                StandardCopyOption.REPLACE_EXISTING);
+        try (FileSystem zip = FileSystems.newFileSystem(OLD.resolve("replicas.zip"))) {
+            for (var server : made.spec().ledgers()) {
+                copyFolder(zip.getPath(server.name()), Replicas.dir(made.dataDir(server)));
+            }
+        }
+        start(made);
+        assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total.csv"));
+
+        control.control().prepareEpoch();
+        control.control().useEpoch(1, 0);
+        awaitLedger(control.control().retireEpochs(false));
+        for (int box = 0; box < 4; box++) {
+            try (FileReceiptStore store =
+                    FileReceiptStore.open(Files.copy(OLD.resolve("receipts-" + box), dir.resolve("r" + box)))) {
+                for (Receipt receipt : store.load()) {
+                    assertThat(submit(receipt, cluster.initialKeyring())).isEqualTo(Verdict.CREDITED);
+                }
+            }
+        }
+        assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total-with-receipts.csv"));
+        awaitLedger(control.control().retireEpochs(true));
+        keys = control.control().listing().keyring();
+        assertThat(submit(receipt(ANN, 0), keys)).isEqualTo(Verdict.EXPIRED);
+
+        ledger("close", "2027-01");
+        ledger("close", "2027-02");
+        assertOldPeriods();
+
+        stopLedger();
+        IoUtil.delete(cluster.payoutsDir().toFile(), false);
+        ledger("restore", OLD.resolve("backup.zip").toString());
+        startLedger();
+        assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total.csv"));
+        assertOldPeriods();
+        assertThat(refusal("close", "2027-03")).contains("ledger reconcile");
+        assertThat(refusal("reconcile")).contains("either --paid");
+        ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02");
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
+        assertThat(refusal("export", "--period", "2027-01")).contains("2027-01.zip is missing");
+        assertThat(refusal("reconcile", "--paid", "2027-04")).contains("no restore is waiting");
+    }
+
+    private void restoreOnEachHost(String backup) throws IOException {
+        stopLedger();
+        cluster.spec().ledgers().forEach(server -> ledger("restore", backup, "--index", "" + server.index()));
+        startLedger();
+    }
+
+    private void assertOldPeriods() throws IOException {
+        for (String period : List.of("2026-11", "2026-12")) {
+            assertThat(ledger("export", "--period", period)).containsExactlyInAnyOrderElementsOf(old(period + ".csv"));
+        }
+    }
+
+    private static List<String> old(String name) throws IOException {
+        return Files.readAllLines(OLD.resolve(name));
+    }
+
+    private static void copyFolder(Path from, Path to) throws IOException {
+        IoUtil.delete(to.toFile(), false);
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path).toString()));
+            }
+        }
+    }
+
+    private void start(int groups) throws IOException {
+        start(NewCluster.init(
+                dir.resolve("cluster"),
+                TestCluster.builder().ledgerGroups(groups).build()));
+    }
+
+    private void start(ClusterDir made) throws IOException {
+        control = new TestCluster(made);
+        cluster = control.dir();
+        startLedger();
+        keys = cluster.initialKeyring();
+        DatagramSocket socket = DatagramSocket.bind(loop, Address.of(127 << 24 | 1, 0));
+        env = new LoopEnv(loop, socket);
+        loop.run(() -> socket.receive((datagram, length, _) -> {
+            Inbound inbound = new Inbound();
+            if (inbound.open(datagram, length, keys, new Mac()) && inbound.type() == SettledDecoder.TEMPLATE_ID) {
+                SettledDecoder settled = inbound.read(new SettledDecoder());
+                verdicts.put(settled.batch(), settled.verdicts().next().verdict());
+            }
+        }));
+    }
+
+    private void startLedger() throws IOException {
+        for (var server : cluster.spec().ledgers()) {
+            if (!running.containsKey(server.index())) {
+                running.put(
+                        server.index(),
+                        LedgerServer.start(cluster, server.index(), cluster.dataDir(server), List.of()));
+            }
+        }
+    }
+
+    private void stopLedger() {
+        running.values().parallelStream().forEach(LedgerServer::close);
+        running.clear();
+    }
+
+    private void credit(long box, int number) throws Exception {
+        assertThat(submit(receipt(box, number), keys)).isEqualTo(Verdict.CREDITED);
+    }
+
+    /** Of one run in the first epoch. Ben's are for copies. */
+    private Receipt receipt(long box, int number) {
+        Mac mac = new Mac();
+        mac.useMasterKey(cluster.initialKeyring(), 0);
+        long mint = mac.mintRun(box, 1, 0, 9, Worth.of(1_000, Chunks.COUNT), 16, box == BEN);
+        mac.useHomeKey(cluster.initialKeyring(), 0, 9);
+        return new Receipt(box, 1, number, 9, 0, 1_000, mint, mac.proof(mint, number, 1_000), Receipt.OF_RUN);
+    }
+
+    /** Sends one receipt to every replica until it is answered. */
+    private Verdict submit(Receipt receipt, Keyring boxKeys) throws Exception {
+        long batch = batches++;
+        TestCluster.eventually("answered", () -> {
+            for (var server : cluster.spec().ledgerGroup(HomeId.ledgerGroup(receipt.box()))) {
+                loop.run(() -> new Submitter()
+                        .send(env, server.address(), boxKeys.credentials(receipt.box()), batch, List.of(receipt)));
+            }
+            return verdicts.containsKey(batch);
+        });
+        return verdicts.get(batch);
+    }
+
+    private void awaitLedger(long version) throws Exception {
+        try (AdminClient admin = AdminClient.operator(cluster)) {
+            TestCluster.eventually(
+                    "the ledger has the keys",
+                    () ->
+                            ServerSurvey.of(admin, cluster.spec().ledgers(), Duration.ofSeconds(5))
+                                            .answers()
+                                            .values()
+                                            .stream()
+                                            .filter(status -> status.sum("directory_version") >= (double) version)
+                                            .count()
+                                    == ClusterSpec.REPLICAS);
+        }
+    }
+
+    private List<String> ledger(String... args) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        assertThat(execute(out, err, args)).as(() -> err.toString()).isZero();
+        return out.toString().lines().toList();
+    }
+
+    private String refusal(String... args) {
+        return complaint(2, args);
+    }
+
+    private String complaint(int status, String... args) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        assertThat(execute(out, err, args)).isEqualTo(status);
+        assertThat(out.toString()).isEmpty();
+        assertThat(err.toString()).hasLineCount(1);
+        return err.toString();
+    }
+
+    private int execute(StringWriter out, StringWriter err, String... args) {
+        List<String> line = new ArrayList<>(List.of("ledger"));
+        line.addAll(List.of(args));
+        line.addAll(List.of("--cluster", cluster.path().toString()));
+        return Main.commandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(line.toArray(String[]::new));
+    }
+}

@@ -1,0 +1,25 @@
+package hearthcast.lab.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MovingUploadsTest {
+    /** A capital is data that answers that transfer's holder, and a small letter is data that nobody asked for. */
+    @ParameterizedTest
+    @CsvSource({"1, AABBCC, 0", "1, ABABAB, 1", "1, ABaBaB, 0", "2, ABBCCA, 0", "2, ABCABC, 1", "1, ABCA, 2", "0, A, 1"
+    })
+    void uploadsThatOverlapBeyondTheSlotsAreCounted(int slots, String packets, int expected) {
+        AtomicInteger excess = new AtomicInteger();
+        MovingUploads uploads = new MovingUploads(slots, excess::incrementAndGet);
+        packets.chars().forEach(packet -> {
+            if (Character.isUpperCase(packet)) {
+                uploads.onHolderHeard(packet);
+            }
+            uploads.onDataSent(Character.toUpperCase(packet));
+        });
+        assertThat(excess).hasValue(expected);
+    }
+}

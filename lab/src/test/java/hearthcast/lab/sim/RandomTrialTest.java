@@ -1,0 +1,112 @@
+package hearthcast.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Home;
+import hearthcast.core.catalog.Directory;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.lab.sim.net.Incarnation;
+import hearthcast.protocol.Env;
+import hearthcast.protocol.Node;
+import hearthcast.protocol.Witness;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.transfer.Transport;
+import hearthcast.protocol.wire.Sizes;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+class RandomTrialTest {
+    private static final PrintWriter QUIET = new PrintWriter(Writer.nullWriter());
+
+    @Test
+    void randomFaultsBreakNoPromiseAndServiceReturns() {
+        List<RandomTrial> trials = RandomTrial.runAll(1, 300, ProductPolicy.DEFAULT, QUIET);
+
+        assertThat(complaints(trials)).isEmpty();
+        assertThat(trials).allMatch(trial -> trial.requests() > 0);
+    }
+
+    @Test
+    void anOriginThatExceedsItsCapIsCaught() {
+        Policy lavish = new Sabotaged() {
+            @Override
+            public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
+                limiter.setCap(limiter.bytesPerS() * 11 / 10, env.nowUs());
+                return super.origin(env, directory, keys, limiter);
+            }
+        };
+
+        assertThat(complaints(RandomTrial.runAll(1, 8, lavish, QUIET)))
+                .anyMatch(complaint -> complaint.contains("cap:") && complaint.contains("sim --random 1 --seed"));
+    }
+
+    @Test
+    void schedulersThatNeverComeBackAreCaught() {
+        // Grants and passes outlive their shard, so it must be gone for as long as they last.
+        long deafUs = RandomScenario.RECOVERED_US - Sizes.GRANT_LIFE_US;
+        Policy quitting = new Sabotaged() {
+            @Override
+            public ShardCore shard(Env env, int region, int index, Directory directory, Keyring keys) {
+                ShardCore sound = super.shard(env, region, index, directory, keys);
+                Node deaf = new Node() {
+                    @Override
+                    public void onDatagram(DirectBuffer datagram, int length, long from) {
+                        if (env.wallMs() < Incarnation.WALL_START_S * 1_000 + deafUs / 1_000) {
+                            sound.node().onDatagram(datagram, length, from);
+                        }
+                    }
+
+                    @Override
+                    public void onWake() {
+                        sound.node().onWake();
+                    }
+                };
+                return new ShardCore(deaf, sound.counters());
+            }
+        };
+
+        assertThat(complaints(RandomTrial.runAll(1, 3, quitting, QUIET)))
+                .hasSize(3)
+                .allMatch(complaint -> complaint.contains("service did not return"));
+    }
+
+    private static List<String> complaints(List<RandomTrial> trials) {
+        return trials.stream()
+                .filter(trial -> !trial.passed())
+                .map(RandomTrial::complaint)
+                .toList();
+    }
+
+    /** The product, for a test to spoil one part of. */
+    static class Sabotaged implements Policy {
+        @Override
+        public String name() {
+            return "sabotaged";
+        }
+
+        @Override
+        public boolean leased() {
+            return true;
+        }
+
+        @Override
+        public HomeCore home(
+                Env env, Credentials me, Directory directory, Transport transport, Witness witness, Home.Box box) {
+            return ProductPolicy.DEFAULT.home(env, me, directory, transport, witness, box);
+        }
+
+        @Override
+        public ShardCore shard(Env env, int region, int index, Directory directory, Keyring keys) {
+            return ProductPolicy.DEFAULT.shard(env, region, index, directory, keys);
+        }
+
+        @Override
+        public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
+            return ProductPolicy.DEFAULT.origin(env, directory, keys, limiter);
+        }
+    }
+}

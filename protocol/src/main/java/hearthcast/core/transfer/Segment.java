@@ -1,4 +1,0 @@
-package hearthcast.core.transfer;
-
-/** A whole verified segment with the signed manifest that travels with it. Nobody changes the arrays. */
-public record Segment(byte[] manifest, byte[] content) {}

@@ -1,5 +1,0 @@
-/** The seam behind which segment bytes move. Cores decide who fetches which chunks from whom; a transport moves and verifies them. */
-@NullMarked
-package hearthcast.core.transfer;
-
-import org.jspecify.annotations.NullMarked;

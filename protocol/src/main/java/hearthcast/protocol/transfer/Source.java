@@ -1,0 +1,46 @@
+package hearthcast.protocol.transfer;
+
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Ticket;
+import org.jspecify.annotations.Nullable;
+
+/** A box or the origin, as the serving side of a transport sees it. Called on the core's thread. */
+public interface Source {
+    /** An upload that holds a slot. */
+    @FunctionalInterface
+    interface Upload {
+        /** Stands for no upload: the source lacks the segment, and the transport says so. */
+        Upload MISSING = (_, _) -> {};
+
+        /**
+         * Call it when the holder has closed the transfer or the connection is gone. Pass the holder's count and
+         * proof, or zeros. A proof still counts after the upload was cut off.
+         */
+        void end(int provenBytes, long proof);
+
+        /** An origin sends the higher first, and otherwise the older. It never changes. */
+        default int level() {
+            return 0;
+        }
+    }
+
+    /**
+     * What a ticket's transfer is encrypted under.
+     *
+     * @param provenAddress one that the ticket shows its holder to receive at, which needs no further proof, or 0
+     */
+    record Secret(Key key, long provenAddress) {}
+
+    /** Cheap, and changes nothing. Null for a forged ticket, and from a source that serves no real transport. */
+    default @Nullable Secret secret(Ticket presented) {
+        return null;
+    }
+
+    /**
+     * Checks the lease and takes a slot, or returns null to turn the holder away.
+     *
+     * @param cutOff run by the core if the lease expires or is pre-empted; the transport then drops the connection
+     */
+    @Nullable
+    Upload open(Ticket ticket, int first, int end, Runnable cutOff);
+}

@@ -1,0 +1,49 @@
+package hearthcast.protocol.wire;
+
+import hearthcast.protocol.message.AnswerEncoder;
+import hearthcast.protocol.message.HaveEncoder;
+import hearthcast.protocol.message.WelcomeEncoder;
+
+/**
+ * Limits that both ends of a message rely on. Each keeps its message within an IP packet of 1,280 bytes. Requests are
+ * padded to the size of their reply, so that a forged source address amplifies nothing.
+ */
+public final class Sizes {
+    public static final int MAX_GRANTS = 12;
+    public static final int MAX_AVOIDED = 64;
+    public static final int MAX_REVIEWS = 6;
+    public static final int MAX_COPIES = 50;
+    public static final int SHELVES_PER_PAGE = 140;
+
+    /** The most grants that a box has open. The ledger remembers as many. */
+    public static final int MAX_OPEN_GRANTS = 256;
+
+    /** A grant is void unless its box hears of it within this time. */
+    public static final int GRANT_START_US = 3_000_000;
+
+    /** How long a grant or a pass lasts. A run of 4 s segments, arranged ahead, fits. */
+    public static final int GRANT_LIFE_US = 100_000_000;
+
+    /** The shortest time for which routers keep a mapping, less a margin. */
+    public static final long KEEP_OPEN_US = 24_000_000;
+
+    public static final int HELLO_BYTES = 2 * (Outbound.OVERHEAD_BYTES + WelcomeEncoder.BLOCK_LENGTH);
+
+    private Sizes() {}
+
+    public static int answerBytes(int grants) {
+        return Outbound.OVERHEAD_BYTES
+                + AnswerEncoder.BLOCK_LENGTH
+                + AnswerEncoder.GrantsEncoder.sbeHeaderSize()
+                + grants * AnswerEncoder.GrantsEncoder.sbeBlockLength()
+                + AnswerEncoder.PassEncoder.sbeHeaderSize()
+                + AnswerEncoder.PassEncoder.sbeBlockLength();
+    }
+
+    public static int haveBytes(int rungs) {
+        return Outbound.OVERHEAD_BYTES
+                + HaveEncoder.BLOCK_LENGTH
+                + HaveEncoder.RungsEncoder.sbeHeaderSize()
+                + rungs * HaveEncoder.RungsEncoder.sbeBlockLength();
+    }
+}

@@ -1,0 +1,131 @@
+package hearthcast.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The layout of a replica's directory, and its small files. Any of them may be missing or torn. */
+final class DataDir {
+    private static final int FORMAT = 1;
+    private static final Pattern IDENTITY = Pattern.compile("format \\d+, replica \\d+ of \\S+\n");
+    private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,18})$");
+    private static final int HEADROOM_BYTES = 16 << 20;
+
+    private final Path root;
+    private final String identity;
+    private final UUID groupId;
+
+    DataDir(Path root, String group, int index) {
+        this.root = root;
+        this.identity = "format " + FORMAT + ", replica " + index + " of " + group + "\n";
+        this.groupId = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
+    }
+
+    Path root() {
+        return root;
+    }
+
+    UUID groupId() {
+        return groupId;
+    }
+
+    Path snapshot() {
+        return root.resolve("snapshot");
+    }
+
+    Path ratisRoot() {
+        return root.resolve("log");
+    }
+
+    /** Where Ratis keeps its log segments and its vote. */
+    Path segments() {
+        return ratisRoot().resolve(groupId.toString()).resolve("current");
+    }
+
+    /** Refuses a directory that belongs to another replica or format. */
+    void checkIdentity() throws IOException {
+        String found = readIfPresent(root.resolve("identity"));
+        if (IDENTITY.matcher(found).matches() && !found.equals(identity)) {
+            throw new BadInput(root + " holds " + found.strip() + ", but this is " + identity.strip());
+        }
+    }
+
+    /** Creates whatever is missing of the empty layout. */
+    void layOut() throws IOException {
+        if (!Files.isDirectory(segments())) {
+            Path existing = segments().toAbsolutePath();
+            while (!Files.exists(existing)) {
+                existing = existing.resolve("..").normalize();
+            }
+            Files.createDirectories(segments());
+            for (Path dir = segments().toAbsolutePath();
+                    dir != null && dir.startsWith(existing);
+                    dir = dir.getParent()) {
+                DurableFiles.sync(dir);
+            }
+        }
+        if (!readIfPresent(root.resolve("identity")).equals(identity)) {
+            replace(root.resolve("identity"), identity);
+        }
+    }
+
+    /** Whether a loss of data was noticed and has not been made good. This outlasts a restart. */
+    boolean isLost() {
+        return Files.exists(root.resolve("lost"));
+    }
+
+    void markLost() throws IOException {
+        if (!isLost()) {
+            replace(root.resolve("lost"), "");
+        }
+    }
+
+    void markWhole() throws IOException {
+        if (Files.deleteIfExists(root.resolve("lost"))) {
+            DurableFiles.sync(root);
+        }
+    }
+
+    long readTerm() throws IOException {
+        Matcher term = TERM.matcher(readIfPresent(segments().resolve("raft-meta")));
+        return term.find() ? Long.parseLong(term.group(1)) : 0;
+    }
+
+    /** Has Ratis start in this term, with its vote spent on itself. It never stands in a term that it starts in. */
+    void writeTerm(long term, String ownId) throws IOException {
+        // Membership is fixed, so the stored copy of it is one more file that could be torn, and nothing else.
+        Files.deleteIfExists(segments().resolve("raft-meta.conf"));
+        replace(segments().resolve("raft-meta"), "term=" + term + "\nvotedFor=" + ownId + "\n");
+    }
+
+    /** Proves that there is room to carry on, which a count of free blocks would not under a quota. */
+    void checkHeadroom() throws IOException {
+        Path probe = Files.createDirectories(root).resolve("headroom");
+        try {
+            Files.write(probe, new byte[HEADROOM_BYTES]);
+            DurableFiles.sync(probe);
+        } finally {
+            Files.deleteIfExists(probe);
+        }
+    }
+
+    static String readIfPresent(Path file) throws IOException {
+        try {
+            return new String(Files.readAllBytes(file), UTF_8);
+        } catch (NoSuchFileException e) {
+            return "";
+        }
+    }
+
+    private static void replace(Path file, String text) throws IOException {
+        DurableFiles.write(file, text.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,318 @@
+package hearthcast.raft;
+
+import hearthcast.common.io.DurableFiles;
+import hearthcast.raft.ReplicaUnavailable.Reason;
+import hearthcast.raft.Requests.Request;
+import hearthcast.raft.SnapshotFile.Head;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a Ratis server, from a restored snapshot until it is closed, with the guards that stand between it and its
+ * peers. The supervisor starts, checks and closes it; the other methods are thread-safe.
+ */
+final class RatisSession {
+    /** A leader that no follower has answered for this long steps down. Ratis checks only while it is idle. */
+    private static final Duration LONELY = Duration.ofSeconds(2);
+
+    private static final int PURGE_STEPS = 64;
+    private static final Duration CLOSING = Duration.ofSeconds(30);
+
+    private final DataDir dir;
+    private final int lineage;
+    private final Requests requests = new Requests();
+    private final Snapshotter snapshotter;
+    private final Applier applier;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final DivisionInfo info;
+
+    /** Ratis checks an append's term and writes its entries in two steps. A vote must not come between them. */
+    private final ReentrantLock peerCalls = new ReentrantLock();
+
+    private final AtomicReference<@Nullable Throwable> diskFault = new AtomicReference<>();
+    private volatile @Nullable RuntimeException failure;
+    private volatile TermIndex floor;
+    private volatile long followerHeardNs = System.nanoTime();
+    private volatile OptionalInt snapshotSource = OptionalInt.empty();
+    private volatile boolean closing;
+    private long purgedIndex;
+    private long purgeStride;
+
+    private interface PeerCall<T> {
+        T run() throws IOException;
+    }
+
+    /** The machine must hold the state of the snapshot with this head. */
+    RatisSession(
+            ReplicaConfig config, StateMachine machine, Head snapshot, TermIndex floor, AtomicLong snapshotsWritten)
+            throws IOException {
+        this.floor = floor;
+        purgedIndex = snapshot.last().getIndex() - 1;
+        lineage = snapshot.lineage();
+        dir = new DataDir(config.dir(), config.group(), config.index());
+        snapshotter = new Snapshotter(config, machine, new SnapshotFile(dir.snapshot()), snapshot, snapshotsWritten);
+        applier = new Applier(machine, requests, snapshotter, dir.segments(), this);
+        List<RaftPeer> members = IntStream.range(0, ReplicaConfig.MEMBERS)
+                .mapToObj(index ->
+                        RaftPeer.newBuilder().setId(OtherReplicas.id(index)).build())
+                .toList();
+        RaftGroup group = RaftGroup.valueOf(RaftGroupId.valueOf(dir.groupId()), members);
+        server = RaftServer.newBuilder()
+                .setServerId(OtherReplicas.id(config.index()))
+                .setGroup(group)
+                .setStateMachine(applier)
+                .setProperties(RatisSettings.of(dir))
+                .setParameters(new RatisPlug(this, new OtherReplicas(config, lineage), config.listen()).asParameters())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        division = server.getDivision(group.getGroupId());
+        info = division.getInfo();
+    }
+
+    void start() throws IOException {
+        try {
+            server.start();
+        } catch (RuntimeException e) {
+            throw new IOException(e);
+        }
+    }
+
+    /** Throws if the session cannot go on, and otherwise does its periodic duty. */
+    void check() throws IOException {
+        RuntimeException bug = failure;
+        if (bug != null) {
+            throw bug;
+        }
+        Throwable fault = diskFault.get();
+        if (fault != null) {
+            throw new IOException(fault);
+        }
+        if (!info.isAlive() || !division.getRaftLog().isOpened()) {
+            throw new IOException("the log has closed itself");
+        }
+        purgeALittle();
+        if (!info.isLeader()) {
+            onFollowerHeard();
+        } else if (System.nanoTime() - followerHeardNs > LONELY.toNanos()) {
+            var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    requests.client(), server.getId(), division.getGroup().getGroupId(), 0, null, LONELY.toMillis()));
+        }
+    }
+
+    /** Returns once nothing touches the machine or the directory any more. */
+    void close() throws IOException, InterruptedException {
+        closing = true;
+        // Lets the call in progress finish, and is never released.
+        var _ = peerCalls.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        requests.failAll(new ReplicaUnavailable(Reason.NOT_LEADER, -1));
+        server.close();
+        // Where Ratis began to close itself, the call above does not wait.
+        long startNs = System.nanoTime();
+        while (info.getLifeCycleState() == LifeCycle.State.CLOSING) {
+            if (System.nanoTime() - startNs > CLOSING.toNanos()) {
+                throw new IllegalStateException("Ratis did not stop");
+            }
+            Thread.sleep(10);
+        }
+        snapshotter.close();
+        requests.failAll(new ReplicaUnavailable(Reason.NOT_LEADER, -1));
+    }
+
+    <T> CompletableFuture<T> submit(byte[] command, Function<byte[], T> finish) {
+        if (!isLeader()) {
+            return CompletableFuture.failedFuture(notLeader());
+        }
+        Request<T> request = requests.add(command.length, finish, leader());
+        if (request.future().isDone()) {
+            return request.future();
+        }
+        RaftClientRequest write = RaftClientRequest.newBuilder()
+                .setClientId(requests.client())
+                .setServerId(server.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(request.callId())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(command)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            // Straight to the division, which saves a hop through a thread pool. A success has been answered already.
+            var _ = ((RaftClientAsynchronousProtocol) division)
+                    .submitClientRequestAsync(write)
+                    .whenComplete((reply, e) -> {
+                        if (e != null || !reply.isSuccess()) {
+                            requests.fail(request.callId(), notLeader());
+                        }
+                    });
+        } catch (IOException | RuntimeException e) {
+            requests.fail(request.callId(), notLeader());
+        }
+        return request.future();
+    }
+
+    boolean isLeader() {
+        return !closing && info.isLeaderReady();
+    }
+
+    /** A leader that has not yet applied its whole log is not worth asking. */
+    int leader() {
+        RaftPeerId id = info.getLeaderId();
+        return id == null || (id.equals(server.getId()) && !isLeader()) ? -1 : OtherReplicas.index(id);
+    }
+
+    int lineage() {
+        return lineage;
+    }
+
+    /** Whether any replica is known to lead, ready or not. */
+    boolean hasLeader() {
+        return info.getLeaderId() != null;
+    }
+
+    long term() {
+        return info.getCurrentTerm();
+    }
+
+    long commitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
+    CompletableFuture<Void> snapshot() {
+        return applier.snapshotNow();
+    }
+
+    TermIndex applied() {
+        return applier.getLastAppliedTermIndex();
+    }
+
+    Snapshotter snapshotter() {
+        return snapshotter;
+    }
+
+    Standing standing(boolean lost) {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        TermIndex snapshot = snapshotter.latest();
+        return new Standing(term(), last == null ? snapshot : last, snapshot.getIndex(), lineage, lost);
+    }
+
+    void lowerFloor(TermIndex lower) {
+        floor = lower;
+    }
+
+    /** The peer to fetch a snapshot from, once the leader has said that its log is not enough. */
+    OptionalInt snapshotSource() {
+        return snapshotSource;
+    }
+
+    /** Before this replica asks for a vote. Asking counts its own, which must be allowed and durable. */
+    void beforeStanding(RequestVoteRequestProto request) throws IOException {
+        checkFloor(request);
+        DurableFiles.sync(dir.segments());
+    }
+
+    RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
+        checkFloor(request);
+        RequestVoteReplyProto reply = alone(() -> server.requestVote(request));
+        DurableFiles.sync(dir.segments());
+        return reply;
+    }
+
+    AppendEntriesReplyProto onAppend(AppendEntriesRequestProto request) throws IOException {
+        if (!request.hasPreviousLog()
+                && request.getEntriesCount()
+                        == 0) { // A beat acknowledges nothing, and must not wait behind the append that it covers for.
+            return server.appendEntries(request);
+        }
+        return alone(() -> {
+            AppendEntriesReplyProto reply = server.appendEntries(request);
+            // Ratis acknowledges a resent entry that it has in memory, even if writing it failed or has not finished.
+            if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
+                throw new IOException("entry " + reply.getMatchIndex() + " is not on disk");
+            }
+            return reply;
+        });
+    }
+
+    void onBehind(int leader, long snapshotIndex) {
+        if (snapshotIndex > commitIndex()) {
+            snapshotSource = OptionalInt.of(leader);
+        }
+    }
+
+    void onFollowerHeard() {
+        followerHeardNs = System.nanoTime();
+    }
+
+    void onDiskFault(Throwable cause) {
+        diskFault.compareAndSet(null, cause);
+    }
+
+    void onFailure(RuntimeException cause) {
+        failure = cause;
+    }
+
+    private void checkFloor(RequestVoteRequestProto request) throws IOException {
+        if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(floor) < 0) {
+            throw new IOException("the candidate's log ends before " + floor);
+        }
+    }
+
+    private <T> T alone(PeerCall<T> call) throws IOException {
+        try {
+            if (closing || !peerCalls.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+                throw new IOException("busy");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException(e);
+        }
+        try {
+            return call.run();
+        } finally {
+            peerCalls.unlock();
+        }
+    }
+
+    private ReplicaUnavailable notLeader() {
+        int leader = leader();
+        return new ReplicaUnavailable(Reason.NOT_LEADER, leader == OtherReplicas.index(server.getId()) ? -1 : leader);
+    }
+
+    /** Ratis deletes segments on the thread that writes the log, so they are handed to it a few at a time. */
+    private void purgeALittle() {
+        long left = snapshotter.purgeableIndex() - purgedIndex;
+        purgeStride = left <= 0 ? 0 : Math.max(purgeStride, Math.ceilDiv(left, PURGE_STEPS));
+        if (left > 0) {
+            purgedIndex += Math.min(left, purgeStride);
+            var _ = division.getRaftLog().purge(purgedIndex);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package hearthcast.raft;
+
+import hearthcast.BadInput;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+
+/**
+ * One replica's settings.
+ *
+ * @param dir holds data only, and may come back empty or old
+ * @param members where this replica dials each member, by index; its own entry is unused
+ * @param tls presents this server's certificate, and trusts the cluster's authority alone
+ * @param snapshotEveryBytes the most log that is applied between snapshots
+ * @param recoverCommand the command line that calls {@link Replica#recover} for this replica, for messages
+ */
+public record ReplicaConfig(
+        String group,
+        int index,
+        Path dir,
+        InetSocketAddress listen,
+        List<InetSocketAddress> members,
+        SSLContext tls,
+        long snapshotEveryBytes,
+        String recoverCommand) {
+    public static final int MEMBERS = 3;
+
+    public ReplicaConfig {
+        members = List.copyOf(members);
+        if (members.size() != MEMBERS) {
+            throw new BadInput(group + " needs " + MEMBERS + " replicas, not " + members.size());
+        }
+        if (index < 0 || index >= MEMBERS) {
+            throw new BadInput(group + " has no replica " + index);
+        }
+        if (snapshotEveryBytes <= 0) {
+            throw new BadInput(group + ": the log size between snapshots must be positive");
+        }
+    }
+
+    String name() {
+        return group + " replica " + index;
+    }
+}

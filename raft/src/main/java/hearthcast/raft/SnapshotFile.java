@@ -1,0 +1,227 @@
+package hearthcast.raft;
+
+import hearthcast.common.io.DurableFiles;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * A replica's one snapshot: a magic number, the term and index of its last entry, the state, the lineage, and a
+ * CRC-32C of all that. A new one is written beside it and renamed into place, so a crash leaves one or the other. The old one is kept
+ * for the next to overwrite, because freeing a gigabyte at once can hold up the log's fsync for most of a second.
+ */
+final class SnapshotFile {
+    private static final long MAGIC = 0x4843_534e_4150_0001L; // "HCSNAP", version 1
+    private static final int HEADER_BYTES = 3 * Long.BYTES;
+    private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+    /** Every log carries on from a snapshot, the first from this one. Ratis reads term 0 as "no entry". */
+    private static final TermIndex GENESIS = TermIndex.valueOf(1, 0);
+
+    private static final int BUFFER_BYTES = 1 << 18;
+
+    /** The log's fsync can queue behind this file's dirty pages, so they are never left to pile up. */
+    private static final int SYNC_EVERY_BYTES = 4 << 20;
+
+    private final Path file;
+    private final Path draft;
+    private final Path retiring;
+
+    /**
+     * @param last the last entry in the snapshot
+     * @param lineage a checksum of the state that the group was founded with, handed down from snapshot to snapshot.
+     *     Logs alone cannot show that one replica was founded again from a backup and the others were not.
+     */
+    record Head(TermIndex last, int lineage) {
+        static final Head NONE = new Head(Standing.NOTHING, 0);
+    }
+
+    interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    SnapshotFile(Path file) {
+        this.file = file;
+        this.draft = file.resolveSibling(file.getFileName() + ".tmp");
+        this.retiring = file.resolveSibling(file.getFileName() + ".old");
+    }
+
+    /** Clears away what a crash left, and returns the snapshot's head, or nothing if it is missing or damaged. */
+    Optional<Head> inspect() throws IOException {
+        Files.deleteIfExists(draft);
+        Files.deleteIfExists(retiring);
+        return verify(file);
+    }
+
+    void writeFirst(Content state) throws IOException {
+        write(GENESIS, checksum -> checksum, state);
+    }
+
+    void write(Head head, Content state) throws IOException {
+        write(head.last, _ -> head.lineage, state);
+    }
+
+    private void write(TermIndex last, IntUnaryOperator lineageFromChecksum, Content state) throws IOException {
+        try {
+            try (OutputStream out = new SyncingStream(draft)) {
+                CRC32C checksum = new CRC32C();
+                DataOutputStream checked =
+                        new DataOutputStream(
+                                new BufferedOutputStream(new CheckedOutputStream(out, checksum), BUFFER_BYTES)) {
+                            @Override
+                            public void close() {} // The checksum has yet to follow.
+                        };
+                checked.writeLong(MAGIC);
+                checked.writeLong(last.getTerm());
+                checked.writeLong(last.getIndex());
+                state.writeTo(checked);
+                checked.flush();
+                checked.writeInt(lineageFromChecksum.applyAsInt((int) checksum.getValue()));
+                checked.flush();
+                new DataOutputStream(out).writeInt((int) checksum.getValue());
+            }
+            promoteDraft();
+        } catch (IOException | RuntimeException e) {
+            Files.deleteIfExists(draft);
+            Files.deleteIfExists(retiring);
+            throw e;
+        }
+    }
+
+    /** Takes a copy of a peer's file, provided that it carries on from this replica's own. */
+    void adopt(Head own, Content copy) throws IOException {
+        try {
+            try (OutputStream out = new SyncingStream(draft)) {
+                copy.writeTo(out);
+            }
+            Head head = verify(draft).orElseThrow(() -> new PeerException("its snapshot is damaged"));
+            if (!own.equals(Head.NONE) && (head.lineage != own.lineage || head.last.compareTo(own.last) <= 0)) {
+                throw new PeerException("its snapshot does not carry on from ours");
+            }
+            DurableFiles.rename(draft, file);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    long bytes() {
+        return file.toFile().length();
+    }
+
+    /** The whole file, for a peer. */
+    InputStream open() throws IOException {
+        return new FileInputStream(file.toFile());
+    }
+
+    /** Hands the state, which {@link #inspect} has checked, to the machine. */
+    void restore(StateMachine machine) throws IOException {
+        try (InputStream in = open()) {
+            in.skipNBytes(HEADER_BYTES);
+            long stateBytes = Files.size(file) - HEADER_BYTES - TRAILER_BYTES;
+            machine.restore(new BufferedInputStream(new Prefix(in, stateBytes), BUFFER_BYTES));
+        }
+    }
+
+    private void promoteDraft() throws IOException {
+        if (!Files.exists(file)) {
+            DurableFiles.rename(draft, file);
+            return;
+        }
+        Files.createLink(retiring, file);
+        DurableFiles.rename(draft, file);
+        DurableFiles.rename(retiring, draft);
+    }
+
+    private static Optional<Head> verify(Path path) throws IOException {
+        if (!Files.exists(path) || Files.size(path) < HEADER_BYTES + TRAILER_BYTES) {
+            return Optional.empty();
+        }
+        try (DataInputStream in = new DataInputStream(new FileInputStream(path.toFile()))) {
+            CRC32C checksum = new CRC32C();
+            ByteBuffer header = ByteBuffer.wrap(in.readNBytes(HEADER_BYTES));
+            checksum.update(header.duplicate());
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (long left = Files.size(path) - HEADER_BYTES - TRAILER_BYTES; left > 0; left -= buffer.length) {
+                int count = (int) Math.min(left, buffer.length);
+                in.readFully(buffer, 0, count);
+                checksum.update(buffer, 0, count);
+            }
+            ByteBuffer lineage = ByteBuffer.wrap(in.readNBytes(Integer.BYTES));
+            checksum.update(lineage.duplicate());
+            return in.readInt() == (int) checksum.getValue() && header.getLong() == MAGIC
+                    ? Optional.of(new Head(TermIndex.valueOf(header.getLong(), header.getLong()), lineage.getInt()))
+                    : Optional.empty();
+        }
+    }
+
+    /** Overwrites a file in place, and cuts it to length at the end. */
+    private static final class SyncingStream extends OutputStream {
+        private final RandomAccessFile out;
+        private long unsyncedBytes;
+
+        SyncingStream(Path path) throws IOException {
+            out = new RandomAccessFile(path.toFile(), "rw");
+        }
+
+        @Override
+        public void write(int b) throws IOException {
+            write(new byte[] {(byte) b}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+            unsyncedBytes += length;
+            if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+                out.getFD().sync();
+                unsyncedBytes = 0;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (out) {
+                out.setLength(out.getFilePointer());
+                out.getFD().sync();
+            }
+        }
+    }
+
+    /** The first bytes of a stream. */
+    private static final class Prefix extends InputStream {
+        private final InputStream in;
+        private long left;
+
+        Prefix(InputStream in, long length) {
+            this.in = in;
+            this.left = length;
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+            int count = left == 0 ? -1 : in.read(bytes, offset, (int) Math.min(length, left));
+            left -= Math.max(count, 0);
+            return count;
+        }
+    }
+}

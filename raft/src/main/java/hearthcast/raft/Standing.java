@@ -1,0 +1,43 @@
+package hearthcast.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * What a replica tells one that is starting.
+ *
+ * @param last its last log entry, written out or not, or {@link #NOTHING}
+ * @param snapshotIndex the last entry in its snapshot, or -1 if it has none
+ * @param lineage its snapshot's, if it has one
+ * @param lost it knows that it lost data, and has not caught up since
+ */
+record Standing(long term, TermIndex last, long snapshotIndex, int lineage, boolean lost) {
+    static final TermIndex NOTHING = TermIndex.INITIAL_VALUE;
+
+    private static final int BYTES = 4 * Long.BYTES + Integer.BYTES + 1;
+
+    boolean hasSnapshot() {
+        return snapshotIndex >= 0;
+    }
+
+    byte[] toBytes() {
+        return ByteBuffer.allocate(BYTES)
+                .putLong(term)
+                .putLong(last.getTerm())
+                .putLong(last.getIndex())
+                .putLong(snapshotIndex)
+                .putInt(lineage)
+                .put((byte) (lost ? 1 : 0))
+                .array();
+    }
+
+    static Standing fromBytes(byte[] bytes) throws IOException {
+        if (bytes.length != BYTES) {
+            throw new IOException("malformed standing");
+        }
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return new Standing(
+                in.getLong(), TermIndex.valueOf(in.getLong(), in.getLong()), in.getLong(), in.getInt(), in.get() != 0);
+    }
+}

@@ -1,0 +1,305 @@
+package hearthcast.raft;
+
+import hearthcast.common.process.Health;
+import hearthcast.common.process.Health.State;
+import hearthcast.raft.SnapshotFile.Head;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that takes a replica through its life: repair the disk, hear from both peers, fetch a snapshot if need be,
+ * and run a {@link RatisSession}. Only this thread changes the directory while no session runs. After a disk fault it waits
+ * for room and starts over as if the process had restarted.
+ */
+final class Supervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
+    private final ReplicaConfig config;
+    private final StateMachine machine;
+    private final OtherReplicas peers;
+    private final DataDir dir;
+    private final SnapshotFile snapshots;
+    private final AtomicLong snapshotsWritten = new AtomicLong();
+    private final CountDownLatch stopping = new CountDownLatch(1);
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final Thread thread;
+
+    private volatile @Nullable RatisSession session;
+
+    /** Set only while the directory is known and no session runs. */
+    private volatile @Nullable Standing atRest;
+
+    /** Null while there is trouble with the disk. */
+    private volatile @Nullable Inquiry inquiry;
+
+    private volatile String trouble = "";
+    private volatile boolean lost;
+    private volatile boolean loading;
+    private Head snapshot = Head.NONE;
+
+    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir) {
+        this.config = config;
+        this.machine = machine;
+        peers = new OtherReplicas(config, Head.NONE.lineage());
+        this.dir = dir;
+        snapshots = new SnapshotFile(dir.snapshot());
+        thread = Thread.ofPlatform().name("replica-supervisor").daemon().unstarted(this::run);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void stop() throws InterruptedException {
+        stopping.countDown();
+        thread.join();
+    }
+
+    CompletableFuture<Void> failure() {
+        return failure;
+    }
+
+    @Nullable
+    RatisSession sessionIfAny() {
+        return session;
+    }
+
+    RatisSession session(int callersLineage) throws IOException {
+        RatisSession current = session();
+        if (current.lineage() != callersLineage) {
+            throw new IOException("founded from other data");
+        }
+        return current;
+    }
+
+    private RatisSession session() throws IOException {
+        RatisSession current = session;
+        if (current == null) {
+            throw new IOException("not taking part yet");
+        }
+        return current;
+    }
+
+    Standing standing() throws IOException {
+        Standing resting = atRest;
+        return resting != null ? resting : session().standing(lost);
+    }
+
+    InputStream openSnapshot() throws IOException {
+        return snapshots.open();
+    }
+
+    Health health() {
+        RatisSession current = session;
+        Inquiry asking = inquiry;
+        String obstacle = asking == null ? trouble : asking.obstacle();
+        if (current == null || asking == null) {
+            State state =
+                    failure.isDone() ? State.FAILED : asking != null && loading ? State.CATCHING_UP : State.WAITING;
+            return new Health(
+                    state,
+                    state == State.CATCHING_UP ? "loading a snapshot" : obstacle,
+                    -1,
+                    0,
+                    -1,
+                    -1,
+                    -1,
+                    snapshotsWritten.get());
+        }
+        State state = current.isLeader() ? State.LEADER : asking.isSettled() ? State.FOLLOWER : State.CATCHING_UP;
+        return new Health(
+                state,
+                state != State.CATCHING_UP
+                        ? current.snapshotter().trouble()
+                        : obstacle.isEmpty() ? "applying the log" : obstacle,
+                current.leader(),
+                current.term(),
+                current.commitIndex(),
+                current.applied().getIndex(),
+                current.snapshotter().latest().getIndex(),
+                snapshotsWritten.get());
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                try {
+                    takePart();
+                } catch (IOException e) {
+                    awaitDisk(e);
+                }
+            }
+        } catch (CancellationException | InterruptedException e) {
+            LOG.debug("{}: stopped", config.name());
+        } catch (RuntimeException | Error e) {
+            inquiry = null;
+            trouble = "stopped for good: " + e.getMessage();
+            LOG.error("{}: {}", config.name(), trouble, e);
+            failure.completeExceptionally(e);
+        }
+    }
+
+    /** Ends only by an exception. */
+    private void takePart() throws IOException, InterruptedException {
+        Standing own = inspect();
+        try (Inquiry asking = new Inquiry(config, peers, own)) {
+            loading = false;
+            inquiry = asking;
+            OptionalInt source = OptionalInt.empty();
+            while (true) {
+                Optional<TermIndex> floor = asking.floor();
+                if (floor.isPresent() && !own.hasSnapshot()) {
+                    source = asking.snapshotSource();
+                }
+                loading = floor.isPresent() && (own.hasSnapshot() || source.isPresent());
+                if (source.isPresent()) {
+                    fetchSnapshot(source.getAsInt());
+                    source = OptionalInt.empty();
+                    own = inspect();
+                }
+                if (floor.isPresent() && own.hasSnapshot()) {
+                    source = OptionalInt.of(runSession(asking, Math.max(own.term(), asking.term()), floor.get()));
+                    own = inspect();
+                } else {
+                    pause(TICK);
+                }
+            }
+        }
+    }
+
+    /** Repairs the directory, and tells peers what is in it from now on. */
+    private Standing inspect() throws IOException {
+        dir.layOut();
+        Optional<Head> found = snapshots.inspect();
+        snapshot = found.orElse(Head.NONE);
+        LogRepair log = new LogRepair(dir.segments(), snapshot.last());
+        if ((found.isEmpty() || log.isDamaged()) && !dir.isLost()) {
+            LOG.warn("{}: {} is empty or damaged; refilling it from the other replicas", config.name(), dir.root());
+            dir.markLost();
+        }
+        log.apply();
+        lost = dir.isLost();
+        Standing own = new Standing(
+                Math.max(dir.readTerm(), log.last().getTerm()),
+                log.last(),
+                snapshot.last().getIndex(),
+                snapshot.lineage(),
+                lost);
+        atRest = own;
+        return own;
+    }
+
+    /** Snapshots hold only what is committed, so if the preferred peer's is no good, the other's will do. */
+    private void fetchSnapshot(int preferred) throws IOException, InterruptedException {
+        for (int peer : peers.indexes().getFirst() == preferred
+                ? peers.indexes()
+                : peers.indexes().reversed()) {
+            LOG.info("{}: fetching a snapshot from replica {}", config.name(), peer);
+            try {
+                snapshots.adopt(snapshot, out -> peers.copySnapshot(peer, out));
+                return;
+            } catch (PeerException e) {
+                LOG.warn("{}: no snapshot from replica {}: {}", config.name(), peer, e.getMessage());
+            }
+        }
+        pause(RETRY);
+    }
+
+    /** Runs Ratis until the replica needs a snapshot, and returns the peer that has one. */
+    private int runSession(Inquiry asking, long term, TermIndex floor) throws IOException, InterruptedException {
+        dir.writeTerm(term, OtherReplicas.id(config.index()).toString());
+        try {
+            snapshots.restore(machine);
+        } catch (IOException e) {
+            throw new IllegalStateException("cannot restore " + dir.snapshot() + ": " + e, e);
+        }
+        RatisSession current = new RatisSession(config, machine, snapshot, floor, snapshotsWritten);
+        try {
+            atRest = null;
+            current.start();
+            session = current;
+            int leader = -1;
+            while (current.snapshotSource().isEmpty()) {
+                current.check();
+                if (!asking.isSettled()) {
+                    catchUp(current, asking);
+                }
+                if (current.leader() != leader) {
+                    leader = current.leader();
+                    LOG.info(
+                            "{}: {} in term {}",
+                            config.name(),
+                            leader < 0 ? "no leader" : "replica " + leader + " leads",
+                            current.term());
+                }
+                pause(TICK);
+            }
+            return current.snapshotSource().getAsInt();
+        } finally {
+            session = null;
+            asking.onProgress(false);
+            current.close();
+        }
+    }
+
+    private void catchUp(RatisSession current, Inquiry asking) throws IOException {
+        TermIndex floor = asking.floor().orElseThrow();
+        current.lowerFloor(floor);
+        asking.onProgress(current.hasLeader());
+        if (current.applied().compareTo(floor) >= 0) {
+            dir.markWhole();
+            lost = false;
+            asking.settle();
+            LOG.info(
+                    "{}: caught up at entry {}",
+                    config.name(),
+                    current.applied().getIndex());
+        }
+    }
+
+    /** Meanwhile peers that are starting still get an answer, if the directory can be read. */
+    private void awaitDisk(IOException fault) throws InterruptedException {
+        Throwable cause = fault;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        inquiry = null;
+        trouble = "cannot use " + dir.root() + " (" + cause.getMessage()
+                + "); free some space or replace the disk, and the replica carries on by itself";
+        LOG.error("{}: {}", config.name(), trouble);
+        LOG.debug("the fault", fault);
+        atRest = null;
+        while (true) {
+            try {
+                if (atRest == null) {
+                    inspect();
+                }
+                pause(RETRY);
+                dir.checkHeadroom();
+                return;
+            } catch (IOException e) {
+                pause(atRest == null ? RETRY : Duration.ZERO);
+            }
+        }
+    }
+
+    private void pause(Duration time) throws InterruptedException {
+        if (stopping.await(time.toNanos(), TimeUnit.NANOSECONDS)) {
+            throw new CancellationException();
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/** Keeps a state machine on three replicas with Apache Ratis, and lets one that lost its disk rejoin safely. */
-@NullMarked
-package hearthcast.replica;
-
-import org.jspecify.annotations.NullMarked;

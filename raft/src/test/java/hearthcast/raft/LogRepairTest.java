@@ -1,0 +1,107 @@
+package hearthcast.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.lifecycle.AfterTry;
+import net.jqwik.api.lifecycle.BeforeTry;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/** On files from Ratis's own writer: entries 1 to 10 and 11 to 20 in closed segments, 21 to 30 in the open one. */
+class LogRepairTest {
+    private static final TermIndex GENESIS = TermIndex.valueOf(1, 0);
+    private static final int HEADER_BYTES = 8;
+    private static final int ENTRY_BYTES = 1 + entry(1).getSerializedSize() + Integer.BYTES;
+
+    private Path dir;
+
+    @BeforeTry
+    void writeLog() throws IOException {
+        dir = Files.createTempDirectory("log-repair");
+        write("log_1-10", 1);
+        write("log_11-20", 11);
+        write("log_inprogress_21", 21);
+    }
+
+    @AfterTry
+    void deleteLog() throws IOException {
+        Disks.wipe(dir);
+    }
+
+    @Property(tries = 40, seed = "1")
+    void tornTailKeepsExactlyTheWholeEntries(@ForAll @IntRange(max = 508) int kept, @ForAll boolean zeroFilled)
+            throws IOException {
+        Path open = dir.resolve("log_inprogress_21");
+        byte[] head = Arrays.copyOf(Files.readAllBytes(open), kept);
+        Files.write(open, zeroFilled ? Arrays.copyOf(head, 4_096) : head);
+
+        expect(GENESIS, 20 + Math.min(10, Math.max(0, kept - HEADER_BYTES) / ENTRY_BYTES), false);
+    }
+
+    @Property(tries = 40, seed = "2")
+    void flippedBitInAClosedSegmentIsALossOfAllThatFollows(@ForAll @IntRange(max = 4_000) int bit) throws IOException {
+        Path middle = dir.resolve("log_11-20");
+        byte[] bytes = Files.readAllBytes(middle);
+        int at = bit / 8 % bytes.length;
+        bytes[at] ^= (byte) (1 << (bit % 8));
+        Files.write(middle, bytes);
+
+        expect(GENESIS, 10 + Math.max(0, at - HEADER_BYTES) / ENTRY_BYTES, true);
+    }
+
+    @Example
+    void missingSegmentIsALossUnlessTheSnapshotCoversIt() throws IOException {
+        Files.delete(dir.resolve("log_11-20"));
+
+        assertThat(new LogRepair(dir, GENESIS).isDamaged()).isTrue();
+        expect(TermIndex.valueOf(2, 25), 30, false);
+    }
+
+    @Example
+    void logThatContradictsTheSnapshotIsDropped() throws IOException {
+        new LogRepair(dir, TermIndex.valueOf(3, 20)).apply();
+
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    private void expect(TermIndex snapshot, long lastIndex, boolean damaged) throws IOException {
+        LogRepair repair = new LogRepair(dir, snapshot);
+        assertThat(repair.last()).isEqualTo(TermIndex.valueOf(2, lastIndex));
+        assertThat(repair.isDamaged()).isEqualTo(damaged);
+        repair.apply();
+
+        LogRepair again = new LogRepair(dir, snapshot);
+        assertThat(again.last()).isEqualTo(repair.last());
+        assertThat(again.isDamaged()).isFalse();
+    }
+
+    private void write(String name, int first) throws IOException {
+        try (var out = new SegmentedRaftLogOutputStream(
+                dir.resolve(name).toFile(), false, 1 << 20, 1_024, ByteBuffer.allocateDirect(4_096))) {
+            for (int index = first; index < first + 10; index++) {
+                out.write(entry(index));
+            }
+        }
+    }
+
+    private static LogEntryProto entry(long index) {
+        return LogEntryProto.newBuilder()
+                .setTerm(2)
+                .setIndex(index)
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("r".repeat(37))))
+                .build();
+    }
+}

@@ -1,0 +1,206 @@
+package hearthcast.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import hearthcast.common.process.Health.State;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@link StockRatisTest} shows what the first of these stories costs without the guards. */
+@Timeout(180)
+class LostDiskTest {
+    /** Time for a few elections, were one possible. */
+    private static final int ELECTIONS_MS = 2_000;
+
+    @TempDir
+    Path root;
+
+    private Group group;
+    private int leader;
+    private int first;
+    private int second;
+
+    @BeforeEach
+    void start() throws Exception {
+        group = new Group(root);
+        leader = group.startAll();
+        first = (leader + 1) % 3;
+        second = (leader + 2) % 3;
+        group.commit(20);
+        group.awaitAgreement(0, 1, 2);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        group.close();
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(strings = {"empty", "old"})
+    void laggardAndForgetfulFollowerWaitForTheDeadLeader(String disk) throws Exception {
+        commitWithoutFirstThenLoseSecond(disk);
+        group.start(second);
+        group.wires.heal();
+
+        Thread.sleep(ELECTIONS_MS);
+        assertThat(group.hasLeader()).isFalse();
+        assertThat(group.replica(second).health().state()).isEqualTo(State.WAITING);
+        group.awaitDetail(second, Group.RECOVER);
+
+        group.start(leader);
+        group.awaitAgreement(0, 1, 2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void followerThatHeardOfTheLeadersLogButNeverGotItWithholdsItsVote() throws Exception {
+        commitWithoutFirstThenLoseSecond("old");
+        // The old leader answers questions, but cannot take part: it has not heard from the laggard.
+        group.start(leader, second);
+        Await.until(
+                group::toString, () -> group.replica(second).health().detail().contains("replica " + first));
+        group.stop(leader);
+        group.wires.heal();
+
+        Await.until(group::toString, () -> group.replica(second).health().state() == State.CATCHING_UP);
+        Thread.sleep(ELECTIONS_MS);
+        assertThat(group.hasLeader()).isFalse();
+
+        group.start(leader);
+        group.awaitAgreement(0, 1, 2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void emptyThenTornFollowerCatchesUpWithAnIdleLeaderAndCarriesItsShareAgain() throws Exception {
+        group.stop(first);
+        Disks.wipe(group.dir(first));
+        group.start(first);
+        group.awaitAgreement(0, 1, 2);
+
+        group.stop(first);
+        Disks.scribble(Disks.segments(group.dir(first)).getLast(), 0.7);
+        group.start(first);
+        group.awaitAgreement(0, 1, 2);
+
+        group.stop(second);
+        group.commit(5);
+        group.awaitAgreement(leader, first);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void followerBehindThePurgedLogFetchesASnapshotEvenWithTheThirdReplicaDown() throws Exception {
+        group.wires.cutOff(first);
+        for (int round = 0; round < 2; round++) {
+            group.commit(6, Replica.MAX_COMMAND_BYTES);
+            group.replica(leader).snapshot().get();
+        }
+        Await.until(
+                group::toString,
+                () -> !Disks.segments(group.dir(leader))
+                        .getFirst()
+                        .getFileName()
+                        .toString()
+                        .startsWith("log_1-"));
+        group.stop(second);
+        group.wires.heal();
+
+        group.commit(5);
+
+        group.awaitAgreement(leader, first);
+        assertThat(group.replica(first).health().snapshotIndex()).isGreaterThan(20);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void twoLostDisksWaitForTheOperator() throws Exception {
+        group.stop(0, 1, 2);
+        Disks.wipe(group.dir(first));
+        Disks.scribble(group.dir(second).resolve("snapshot"), 0.5);
+        group.start(0, 1, 2);
+        group.awaitDetail(first, "have both lost data");
+        group.awaitDetail(second, "have both lost data");
+        assertThat(group.hasLeader()).isFalse();
+
+        Replica.recover(group.dir(first));
+
+        group.awaitAgreement(0, 1, 2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void operatorsWordLetsTwoGoOnWithoutTheThirdButOnlyOnce() throws Exception {
+        group.stop(leader, first);
+        group.start(first);
+        group.awaitDetail(first, Group.RECOVER);
+
+        Replica.recover(group.dir(first));
+        group.commit(5);
+        group.awaitAgreement(first, second);
+
+        group.stop(first);
+        group.start(first);
+        group.awaitDetail(first, Group.RECOVER);
+        assertThat(group.replica(first).health().state()).isEqualTo(State.WAITING);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void threeEmptyDisksNeverFoundANewGroup() throws Exception {
+        group.stop(0, 1, 2);
+        for (int index = 0; index < 3; index++) {
+            Disks.wipe(group.dir(index));
+        }
+        group.start(0, 1, 2);
+        group.awaitDetail(0, "no replica has any data");
+
+        Replica.recover(group.dir(0));
+        Replica.recover(group.dir(1));
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(group.replica(index).health().state()).isEqualTo(State.WAITING);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void replicaFoundedAgainFromABackupIsNotFedTheOthersLog() throws Exception {
+        group.stop(first);
+        Disks.wipe(group.dir(first));
+        Replica.create(group.dir(first), Group.NAME, first, group.machine(first));
+        List<Long> backup = group.machine(first).ids();
+        group.start(first);
+
+        group.awaitDetail(first, "founded from different data");
+        group.commit(5);
+        Thread.sleep(ELECTIONS_MS);
+
+        assertThat(group.machine(first).ids()).isEqualTo(backup);
+        assertThat(group.replica(first).health().isServing()).isFalse();
+    }
+
+    /** Leaves the newest commands on the leader's disk alone, the leader and second down, and first cut off. */
+    private void commitWithoutFirstThenLoseSecond(String disk) throws Exception {
+        Disks.copy(group.dir(second), root.resolve("copy"));
+        group.wires.cutOff(first);
+        // The call in flight to it arrives when the wires heal, so make sure that it is not the last.
+        group.commit(1);
+        group.commit(20);
+        group.stop(second, leader);
+        Disks.wipe(group.dir(second));
+        if (disk.equals("old")) {
+            Disks.copy(root.resolve("copy"), group.dir(second));
+        }
+    }
+}

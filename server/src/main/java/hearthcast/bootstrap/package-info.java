@@ -1,5 +1,0 @@
-/** Makes a cluster's folder, and sets up the replica groups of its ledger and control. */
-@NullMarked
-package hearthcast.bootstrap;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Tables that operators write by hand or save from a spreadsheet. */
-@NullMarked
-package hearthcast.csv;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,71 @@
+package hearthcast.server.bootstrap;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.raft.Replica;
+import hearthcast.raft.ReplicaConfig;
+import hearthcast.raft.StateMachine;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Places ledger and control servers in their replica groups. Every group starts from a snapshot of zero bytes. */
+public final class Replicas {
+    private Replicas() {}
+
+    public static Path dir(Path dataDir) {
+        return dataDir.resolve("replica");
+    }
+
+    /** Only for a group that has never run. */
+    public static void create(Server server, Path dataDir) {
+        Replica.create(dir(dataDir), group(server), server.index() % ClusterSpec.REPLICAS, new Blank());
+    }
+
+    /** The group's members are dialled as {@code cluster.toml} says, unless {@code peers} lists other addresses. */
+    public static ReplicaConfig config(
+            ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers, long snapshotEveryBytes) {
+        List<Server> members = me.role() == Role.CONTROL
+                ? cluster.spec().controls()
+                : cluster.spec().ledgerGroup(me.index() / ClusterSpec.REPLICAS);
+        return new ReplicaConfig(
+                group(me),
+                me.index() % ClusterSpec.REPLICAS,
+                dir(dataDir),
+                me.listenPrivatelyAt(me.raftPort()),
+                peers.isEmpty()
+                        ? members.stream()
+                                .map(each -> InetSocketAddress.createUnresolved(each.host(), each.raftPort()))
+                                .toList()
+                        : peers,
+                cluster.tls().context(),
+                snapshotEveryBytes,
+                "hearthcast recover --cluster %s --role %s --index %d --data %s"
+                        .formatted(cluster.path(), me.role().label(), me.index(), dataDir));
+    }
+
+    static String group(Server server) {
+        return server.role() == Role.CONTROL ? "control" : "ledger-" + server.index() / ClusterSpec.REPLICAS;
+    }
+
+    private static final class Blank implements StateMachine {
+        @Override
+        public byte[] apply(ByteBuffer command) {
+            throw new IllegalStateException("a group is created without commands");
+        }
+
+        @Override
+        public Snapshot capture() {
+            return _ -> {};
+        }
+
+        @Override
+        public void restore(InputStream in) {
+            throw new IllegalStateException("a group is created without a snapshot");
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package hearthcast.server.cli;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.KeyKind;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
+import hearthcast.server.control.ControlClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that decide which homes are let in. */
+public final class KeyCommands {
+    private KeyCommands() {}
+
+    @Command(name = "revoke", description = "Shuts a box out: servers drop whatever it sends, and it gets no new key.")
+    public static final class Revoke extends OperatorCommand {
+        @Option(names = "--box", required = true, paramLabel = "ID", description = "As in `ledger export`.")
+        long box;
+
+        @Option(names = "--undo", description = "Lets it in again.")
+        boolean undo;
+
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException {
+            return undo
+                    ? spread(control, control.reinstate(box), "Box " + box + " is let in again.")
+                    : spread(control, control.revoke(box), "Box " + box + " is revoked.");
+        }
+    }
+
+    @Command(
+            name = "rotate-keys",
+            description = "Starts a new epoch with a fresh master key. Homes change over by themselves.")
+    public static final class RotateKeys extends OperatorCommand {
+        @Option(
+                names = "--retire",
+                description = "Instead, stops accepting earlier epochs. Homes that have not changed over are shut out.")
+        boolean retire;
+
+        @Option(
+                names = "--stolen",
+                description = "With --retire: the ledger also stops crediting receipts of earlier epochs.")
+        boolean stolen;
+
+        @Option(
+                names = "--enrolment-token",
+                description = "Instead, replaces the token in join.json. Boxes that are enrolled carry on.")
+        boolean enrolmentToken;
+
+        @Option(
+                names = "--over-s",
+                paramLabel = "SECONDS",
+                description =
+                        "Homes change over at random within this time; each box lends nothing for half a minute. Default: ${DEFAULT-VALUE}.")
+        int overS = 21_600;
+
+        @Option(names = "--certificate", description = "Instead, replaces the servers' certificate and its authority.")
+        boolean certificate;
+
+        @Option(names = "--directory-key", description = "Instead, replaces the key that signs the directory.")
+        boolean directoryKey;
+
+        @Option(
+                names = "--manifest-key",
+                description =
+                        "Instead, replaces the key that signs segments. With --retire: signs all titles again, and stops accepting earlier keys.")
+        boolean manifestKey;
+
+        @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
+        boolean force;
+
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException {
+            if (certificate || directoryKey || manifestKey) {
+                return replace(cluster, control);
+            }
+            if (retire && enrolmentToken) {
+                throw new BadInput("give --retire or --enrolment-token, not both");
+            }
+            if ((retire || enrolmentToken)
+                    && (force || command.commandLine().getParseResult().hasMatchedOption("--over-s"))) {
+                throw new BadInput("--force and --over-s go only with a new epoch");
+            }
+            if (overS < 0) {
+                throw new BadInput("--over-s cannot be negative");
+            }
+            if (stolen && !retire) {
+                throw new BadInput("--stolen goes only with --retire");
+            }
+            if (retire) {
+                String receipts = stolen ? "expire." : "are still credited; if a key was stolen, add --stolen.";
+                return spread(
+                        control,
+                        control.retireEpochs(stolen),
+                        "Only the current epoch is accepted. Receipts of earlier ones " + receipts);
+            }
+            return enrolmentToken ? replaceToken(cluster, control) : startEpoch(control);
+        }
+
+        private int replace(ClusterDir cluster, ControlClient control) throws IOException {
+            if (Stream.of(certificate, directoryKey, manifestKey, enrolmentToken)
+                            .filter(given -> given)
+                            .count()
+                    > 1) {
+                throw new BadInput("replace one key at a time");
+            }
+            if (stolen || command.commandLine().getParseResult().hasMatchedOption("--over-s")) {
+                throw new BadInput("--stolen and --over-s go only with master keys");
+            }
+            if (retire && !manifestKey) {
+                throw new BadInput("leave out --retire: replacing this key retires the earlier one");
+            }
+            KeyKind kind = certificate ? KeyKind.CERTIFICATE : directoryKey ? KeyKind.DIRECTORY : KeyKind.MANIFEST;
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                KeyReplacement replacement = new KeyReplacement(this, cluster, control, client, kind, force);
+                return retire ? replacement.retireManifestKeys() : replacement.replace();
+            }
+        }
+
+        private int replaceToken(ClusterDir cluster, ControlClient control) throws IOException {
+            String token = ClusterDir.randomToken();
+            long version = control.setEnrolmentToken(token);
+            cluster.join().with(control.listing().settings().spec(), token).write(cluster.joinFile());
+            return spread(control, version, "New boxes need the new " + cluster.joinFile() + ".");
+        }
+
+        /** A server without the new key would drop every datagram of the homes that had changed over. */
+        private int startEpoch(ControlClient control) throws IOException {
+            List<Server> behind =
+                    control.awaitRollout(control.prepareEpoch(), SPREAD_LIMIT).missing();
+            if (!behind.isEmpty() && !force) {
+                warn("the new key has not reached " + names(behind) + "; run this again when it can, or with --force");
+                return INCOMPLETE;
+            }
+            Listing prepared = control.listing();
+            int epoch = prepared.settings().keys().nextEpoch();
+            return spread(
+                    control,
+                    control.useEpoch(epoch, overS),
+                    "Epoch " + epoch + " has begun. Earlier ones are accepted until `rotate-keys --retire`.");
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package hearthcast.server.cli;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Doubt;
+import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Periods;
+import hearthcast.daemon.cli.Options;
+import hearthcast.server.ledger.LedgerClient;
+import hearthcast.server.ledger.Payouts;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The subcommands of {@code ledger} that call a running ledger. */
+final class LedgerTasks {
+    private static final String HEADER = "box,receipts,bytes";
+    private static final int OUTPUT_BUFFER_CHARS = 1 << 16;
+    private static final int MOST_WAIT_S = 86_400;
+
+    private LedgerTasks() {}
+
+    abstract static class Task implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        ClusterOption cluster;
+
+        @Option(
+                names = "--wait-s",
+                defaultValue = "30",
+                paramLabel = "S",
+                description = "How long to wait for a leader. Default: ${DEFAULT-VALUE}.")
+        int waitS;
+
+        /** Output is buffered, and a header written before a failure never appears. */
+        @Override
+        public final void run() {
+            Options.requireWithin("--wait-s", waitS, 0, MOST_WAIT_S);
+            PrintWriter standard = command.commandLine().getOut();
+            PrintWriter out = new PrintWriter(new BufferedWriter(standard, OUTPUT_BUFFER_CHARS));
+            try (LedgerClient ledger = new LedgerClient(cluster.open(), Duration.ofSeconds(waitS))) {
+                run(ledger, out);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            out.flush();
+            if (standard.checkError() || System.out.checkError()) {
+                throw new BadInput("cannot write all of the result to standard output");
+            }
+        }
+
+        abstract void run(LedgerClient ledger, PrintWriter out) throws IOException;
+
+        final Payouts payouts(LedgerClient ledger) {
+            return new Payouts(cluster.open(), ledger);
+        }
+    }
+
+    @Command(name = "export", description = "Prints box,receipts,bytes as CSV, for every box that has been credited.")
+    static final class Export extends Task {
+        @Option(names = "--period", paramLabel = "NAME", description = "Only this closed period. Default: all time.")
+        @Nullable
+        String period;
+
+        @Option(
+                names = "--split",
+                description = "Adds viewer_bytes and copy_bytes: what went to viewers, and to other boxes.")
+        boolean split;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            out.print(HEADER + (split ? ",viewer_bytes,copy_bytes\n" : "\n"));
+            Consumer<Earned> rows = row -> out.print(csv(row.balance())
+                    + (split ? "," + (row.bytes() - row.copyBytes()) + "," + row.copyBytes() : "") + "\n");
+            if (period == null) {
+                ledger.exportTotals(rows);
+            } else {
+                payouts(ledger).export(period, rows);
+            }
+        }
+    }
+
+    @Command(name = "balance", description = "Prints box,receipts,bytes as CSV, for one box.")
+    static final class OneBalance extends Task {
+        @Parameters(paramLabel = "BOX", description = "The box's id.")
+        long box;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            cluster.open().spec().checkHome(box);
+            out.print(HEADER + "\n" + csv(ledger.balance(box)) + "\n");
+        }
+    }
+
+    @Command(
+            name = "close",
+            description = {
+                "Ends the open payout period and gives it a name. Safe to repeat.",
+                "It is saved under payouts/ in the cluster folder, from where it can always be exported."
+            })
+    static final class ClosePeriod extends Task {
+        @Parameters(paramLabel = "NAME", description = "For example, 2027-01.")
+        String name;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            payouts(ledger).close(name);
+            out.println("Period " + name + " is closed.");
+        }
+    }
+
+    @Command(name = "reconcile", description = "Tells a restored ledger which periods were paid after its backup.")
+    static final class Reconcile extends Task {
+        @Option(names = "--paid", paramLabel = "NAME", description = "A period that was paid. Repeat it for each.")
+        List<String> paid = new ArrayList<>();
+
+        @Option(names = "--nothing-paid", description = "No period was paid after the backup.")
+        boolean nothingPaid;
+
+        @Option(
+                names = "--closed-after-backup",
+                paramLabel = "yes|no",
+                description = "Whether any of them was closed after the backup was taken. It says when it needs this.")
+        @Nullable
+        String closedAfter;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            if (paid.isEmpty() != nothingPaid) {
+                throw new BadInput("give either --paid NAME or --nothing-paid");
+            }
+            Doubt.Carried carried = switch (closedAfter) {
+                case null -> Doubt.Carried.UNKNOWN;
+                case "yes" -> Doubt.Carried.PAID;
+                case "no" -> Doubt.Carried.UNPAID;
+                default -> throw new BadInput("--closed-after-backup takes yes or no");
+            };
+            List<String> learned = payouts(ledger).reconcile(paid, carried);
+            out.println(
+                    learned.isEmpty()
+                            ? "The open period is unchanged, and the next close pays all of it."
+                            : "The credit that the backup held open counts as paid in " + String.join(", ", learned)
+                                    + ".");
+        }
+    }
+
+    @Command(name = "periods", description = "Prints the closed payout periods as CSV.")
+    static final class ListPeriods extends Task {
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            Payouts payouts = payouts(ledger);
+            List<Periods> groups = ledger.periods();
+            out.print("period,group,closed_at,exportable\n");
+            for (int group = 0; group < groups.size(); group++) {
+                Periods periods = groups.get(group);
+                for (Periods.Closed period : periods.closed()) {
+                    Instant at = Instant.ofEpochMilli(period.atMs());
+                    out.print(period.name() + "," + group + "," + at + "," + payouts.isExportable(groups, period.name())
+                            + "\n");
+                }
+                for (String name : periods.forgotten()) {
+                    out.print(name + "," + group + ",," + payouts.isExportable(groups, name) + "\n");
+                }
+            }
+        }
+    }
+
+    @Command(name = "backup", description = "Saves the whole ledger to a new file while it runs.")
+    static final class TakeBackup extends Task {
+        @Parameters(paramLabel = "FILE", description = "A file that does not exist yet.")
+        Path file;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            DurableFiles.requireNew(file);
+            payouts(ledger).catchUp();
+            ledger.backup(file);
+            out.println("Saved " + file + ".");
+        }
+    }
+
+    /** Every field is a number, so nothing needs quoting. */
+    private static String csv(Balance row) {
+        return row.box() + "," + row.receipts() + "," + row.bytes();
+    }
+}

@@ -1,0 +1,88 @@
+package hearthcast.server.cli;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Server;
+import hearthcast.server.control.ControlClient;
+import hearthcast.server.control.Rollout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/**
+ * A command that talks to a running cluster. Whatever it changes is then in force on every server, or it names those where
+ * it is not. It exits with {@link #INCOMPLETE} if one of those answers, or if a server that it needs is out of reach.
+ */
+abstract class OperatorCommand implements Callable<Integer> {
+    static final int DONE = 0;
+    static final int INCOMPLETE = 1;
+    static final Duration SPREAD_LIMIT = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClusterOption option;
+
+    private long confirmedVersion;
+
+    /** Returns the exit status. */
+    abstract int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws InterruptedException {
+        ClusterDir cluster = option.open();
+        try (ControlClient control = new ControlClient(cluster, PATIENCE)) {
+            int status = run(cluster, control);
+            return control.newestChange() > confirmedVersion
+                    ? Math.max(status, confirm(control, control.newestChange()))
+                    : status;
+        } catch (FileSystemException e) {
+            throw new UncheckedIOException(e);
+        } catch (IOException e) {
+            warn(String.valueOf(e.getMessage()));
+            return INCOMPLETE;
+        }
+    }
+
+    final void say(String line) {
+        command.commandLine().getOut().println(line);
+    }
+
+    final void warn(String line) {
+        command.commandLine().getErr().println("hearthcast: " + line);
+    }
+
+    /** Says that a committed change has been made, unless a server turns out to run without it. */
+    final int spread(ControlClient control, long version, String change) throws IOException {
+        int status = confirm(control, version);
+        if (status == DONE) {
+            say(change);
+        }
+        return status;
+    }
+
+    private int confirm(ControlClient control, long version) throws IOException {
+        Rollout rollout = control.awaitRollout(version, SPREAD_LIMIT);
+        confirmedVersion = version;
+        rollout.lagging()
+                .forEach((server, why) ->
+                        warn("the change is stored, but not in force on " + server.name() + ", which " + why));
+        if (!rollout.silent().isEmpty()) {
+            warn("the change is stored, but not in force until they are back on these servers, which do not answer: "
+                    + names(rollout.silent()));
+        }
+        return rollout.lagging().isEmpty() ? DONE : INCOMPLETE;
+    }
+
+    static String names(List<Server> servers) {
+        return servers.stream().map(Server::name).collect(Collectors.joining(", "));
+    }
+}

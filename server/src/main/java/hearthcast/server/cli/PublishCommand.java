@@ -1,0 +1,229 @@
+package hearthcast.server.cli;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.hls.Uris;
+import hearthcast.common.cli.Signals;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.control.ControlClient;
+import hearthcast.server.publish.ClusterDestination;
+import hearthcast.server.publish.Destination;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.EditionUpload.Result;
+import hearthcast.server.publish.Library;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveStream;
+import hearthcast.server.publish.Preheat;
+import hearthcast.server.publish.Stamps;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "publish",
+        sortOptions = false,
+        description = "Publishes an HLS or DASH package, in place of any title of the same name.",
+        footer = "%nIt prints the path at which every gateway then plays it.")
+public final class PublishCommand extends OperatorCommand {
+    /** In the cluster's folder. */
+    private static final String STAMPS = "library-stamps.json";
+
+    @Parameters(
+            paramLabel = "PLAYLIST",
+            arity = "0..*",
+            description = "The path or URL of a playlist or MPD. Several make one title, and share their segments.")
+    List<String> manifests = new ArrayList<>();
+
+    @Option(names = "--title", paramLabel = "NAME", description = "The name that it plays under.")
+    @Nullable
+    String name;
+
+    @Option(
+            names = "--library",
+            paramLabel = "PATH",
+            description = "Publishes every title in a folder, or in a CSV file with the columns title and playlist.")
+    @Nullable
+    Path library;
+
+    @Option(names = "--preheat", description = "Returns once boxes hold the title.")
+    boolean preheat;
+
+    @Option(
+            names = "--preheat-timeout-s",
+            paramLabel = "S",
+            description = "Gives up waiting for that. Default: ${DEFAULT-VALUE}.")
+    int preheatTimeoutS = 3600;
+
+    @Option(names = "--live", description = "Follows a growing playlist until it ends.")
+    boolean live;
+
+    @Option(
+            names = "--standby",
+            description = "Like --live, but takes a running channel over only when it stands still.")
+    boolean standby;
+
+    @Option(
+            names = "--end-after-s",
+            paramLabel = "S",
+            description = "How long the end is held back in case the encoder restarts. Default: 10 plus two segments.")
+    @Nullable
+    Integer endAfterS;
+
+    @Option(
+            names = "--in-place",
+            description = "Leaves the media at their URLs: origins keep the hashes, and read them as needed.")
+    boolean inPlace;
+
+    @Mixin
+    SourceOptions source = new SourceOptions();
+
+    @Override
+    int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
+        checkOptions();
+        try (ClusterDestination destination = new ClusterDestination(cluster, control)) {
+            if (name != null && (live || standby)) {
+                follow(control, destination, name);
+                return DONE;
+            }
+            List<Title> titles = new ArrayList<>();
+            int status;
+            try (var _ = Signals.interruptThisThread()) {
+                try {
+                    status = library != null
+                            ? publishLibrary(cluster, destination, library, titles)
+                            : publishOne(destination, String.valueOf(name), titles);
+                } catch (InterruptedException _) {
+                    warn(library == null ? "interrupted; nothing was published" : "interrupted; run it again to go on");
+                    return INCOMPLETE;
+                }
+            }
+            if (preheat) {
+                Preheat.await(
+                        cluster,
+                        control.listing().settings(),
+                        titles.stream().map(Title::id).toList(),
+                        Duration.ofSeconds(preheatTimeoutS),
+                        new ProgressLines(err(), Duration.ofSeconds(2)));
+            }
+            return status;
+        }
+    }
+
+    private void checkOptions() {
+        if (preheatTimeoutS < 0 || (endAfterS != null && endAfterS < 0)) {
+            throw new BadInput((preheatTimeoutS < 0 ? "--preheat-timeout-s" : "--end-after-s") + " cannot be negative");
+        }
+        if (library != null && (!manifests.isEmpty() || name != null || live || standby)) {
+            throw new BadInput("--library goes without a PLAYLIST, --title, --live or --standby");
+        }
+        if (library == null && (manifests.isEmpty() || name == null)) {
+            throw new BadInput("give a PLAYLIST and --title NAME, or --library PATH");
+        }
+        if (inPlace && (live || standby)) {
+            throw new BadInput(
+                    "--in-place is for on-demand titles: a live segment is copied before its encoder deletes it");
+        }
+        if (name != null) {
+            checkName(name);
+        }
+    }
+
+    private static void checkName(String name) {
+        ControlClient.checkTitleName(name);
+        if (name.isBlank() || name.contains("/") || name.equals(".") || name.equals("..")) {
+            throw new BadInput("a title's name is one step of a URL's path, so it cannot be '" + name + "'");
+        }
+    }
+
+    private int publishOne(Destination destination, String title, List<Title> titles)
+            throws IOException, InterruptedException {
+        Edition edition = new Edition(source.input(manifests));
+        edition.notices().forEach(err()::println);
+        ProgressBar bar = ProgressBar.on(err());
+        try {
+            titles.add(upload(destination, bar).publish(edition, title));
+        } finally {
+            bar.clear();
+        }
+        printPaths(title, edition.entries());
+        return DONE;
+    }
+
+    private int publishLibrary(ClusterDir cluster, Destination destination, Path path, List<Title> titles)
+            throws IOException, InterruptedException {
+        Map<String, List<String>> found = Library.read(path);
+        ProgressBar bar = ProgressBar.on(err());
+        Stamps stamps = new Stamps(cluster.path().resolve(STAMPS), inPlace);
+        LibraryUpload all = new LibraryUpload(destination, upload(destination, bar), stamps, (result, entries) -> {
+            bar.clear();
+            report(result, entries);
+        });
+        List<Result> results = all.run(found.keySet(), title -> {
+            checkName(title);
+            Edition edition = new Edition(source.input(Objects.requireNonNull(found.get(title))));
+            edition.notices().forEach(notice -> err().println(title + ": " + notice));
+            return edition;
+        });
+        try {
+            stamps.save();
+        } catch (IOException e) {
+            warn("cannot write " + STAMPS + ", so the next run will read every title again: " + e.getMessage());
+        }
+        results.stream().filter(one -> one.title() != null).forEach(one -> titles.add(one.title()));
+        long unchanged = results.stream().filter(Result::unchanged).count();
+        int failed = results.size() - titles.size();
+        err().println("%,d published, %,d unchanged, %,d failed."
+                .formatted(titles.size() - unchanged, unchanged, failed));
+        boolean refused = results.stream().anyMatch(one -> one.failure() instanceof BadInput);
+        return refused ? ExitCode.USAGE : failed > 0 ? INCOMPLETE : DONE;
+    }
+
+    private EditionUpload upload(Destination destination, ProgressBar bar) {
+        return new EditionUpload(destination, bar, inPlace);
+    }
+
+    private void report(Result result, List<String> entries) {
+        if (result.failure() != null) {
+            warn((result.name() + ": " + result.failure().getMessage()).replaceAll("\\p{Cc}", "?"));
+        } else if (!result.unchanged()) {
+            printPaths(result.name(), entries);
+        }
+    }
+
+    private void follow(ControlClient control, Destination destination, String title)
+            throws IOException, InterruptedException {
+        if (preheat) {
+            err().println("--preheat adds nothing to --live: segments spread as they are published.");
+        }
+        long endAfterMs = endAfterS == null ? LiveStream.USUAL_END : TimeUnit.SECONDS.toMillis(endAfterS);
+        LiveChannel channel =
+                new LiveChannel(destination, title, source.input(manifests), endAfterMs, standby, err()::println);
+        LiveChannel.State last = LiveLoop.run(
+                channel, () -> control.listing().titleNamed(title), err(), () -> printPaths(title, channel.entries()));
+        err().println(
+                        last == LiveChannel.State.ENDED
+                                ? "The stream has ended."
+                                : title + " has been unpublished or replaced.");
+    }
+
+    private void printPaths(String title, List<String> entries) {
+        entries.forEach(entry -> say("/" + Uris.encodePath(title + "/" + entry)));
+    }
+
+    private PrintWriter err() {
+        return command.commandLine().getErr();
+    }
+}

@@ -1,0 +1,235 @@
+package hearthcast.server.cli;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.hls.Uris;
+import hearthcast.common.io.Mbps;
+import hearthcast.core.catalog.Title;
+import hearthcast.daemon.cli.Options;
+import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.control.ControlClient;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that change a running cluster's servers and settings. */
+public final class SettingsCommands {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+
+    private SettingsCommands() {}
+
+    enum Switch {
+        ON,
+        OFF
+    }
+
+    /** A command that may change the cap. It needs the word of every origin that could pass it, down or not. */
+    abstract static class OfCap extends OperatorCommand {
+        private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
+
+        static String capIs(long bytesPerS) {
+            return "The cap is " + Mbps.format(bytesPerS) + " Mbps.";
+        }
+
+        final int settle(ControlClient control, String change) throws IOException, InterruptedException {
+            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
+            Listing now = control.listing();
+            for (; !now.settings().originsOverCap().isEmpty(); now = control.listing()) {
+                if (System.nanoTime() - untilNs > 0) {
+                    warn(
+                            "the cap is stored, but these origins may still use their earlier share, now or after a restart: "
+                                    + names(now.settings().originsOverCap()));
+                    return INCOMPLETE;
+                }
+                Thread.sleep(LOOK_EVERY);
+            }
+            return spread(control, now.version(), change);
+        }
+    }
+
+    @Command(
+            name = "apply",
+            description = "Puts an edited cluster.toml into force: servers, regions, link budgets, cap.")
+    public static final class Apply extends OfCap {
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
+            ClusterSpec was = control.listing().settings().spec();
+            ClusterSpec spec = cluster.spec();
+            if (spec.equals(was)) {
+                return settle(control, "Nothing has changed.");
+            }
+            control.apply(spec);
+            for (Server ledger :
+                    spec.ledgers().subList(was.ledgers().size(), spec.ledgers().size())) {
+                if (!Files.exists(Replicas.dir(cluster.dataDir(ledger)))) {
+                    Replicas.create(ledger, cluster.dataDir(ledger));
+                    say("Made " + cluster.dataDir(ledger) + ": start " + ledger.name() + " from it.");
+                }
+            }
+            cluster.join().with(spec, cluster.join().enrolmentToken()).write(cluster.joinFile());
+            list("Now in the cluster: ", spec.servers(), was.servers());
+            list("No longer in the cluster: ", was.servers(), spec.servers());
+            String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
+            return settle(control, "Applied " + cluster.specFile() + "." + cap);
+        }
+
+        private void list(String heading, List<Server> these, List<Server> except) {
+            these.stream()
+                    .filter(server -> except.stream().noneMatch(server::isSameAs))
+                    .forEach(server -> say(heading + server.name() + " at " + server.hostAndPort()));
+        }
+    }
+
+    @Command(
+            name = "set",
+            sortOptions = false,
+            description = "Changes the cap, uploads from boxes, a fallback or the share of homes, while running.")
+    public static final class Set extends OfCap {
+        private static final String OFF = "off";
+        private static final String EACH_TITLE = "{title}";
+
+        @Option(names = "--cap-mbps", paramLabel = "MBPS", description = "The most that all origins together may send.")
+        @Nullable
+        BigDecimal capMbps;
+
+        @Option(names = "--peer-upload", paramLabel = "on|off", description = "While off, only origins serve viewers.")
+        @Nullable
+        Switch peerUpload;
+
+        @Option(
+                names = "--fallback",
+                paramLabel = "URL|off",
+                description = "The title's manifest or folder at a CDN, where players go while no scheduler answers.")
+        @Nullable
+        String fallback;
+
+        @Option(
+                names = "--title",
+                paramLabel = "NAME",
+                description =
+                        "Whose fallback. Default: every title's, with its name for " + EACH_TITLE + " in the URL.")
+        @Nullable
+        String title;
+
+        @Option(
+                names = "--share-percent",
+                paramLabel = "P",
+                description = "The share of homes that play from Hearthcast. The rest use each title's fallback.")
+        @Nullable
+        BigDecimal sharePercent;
+
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
+            if (title != null && fallback == null) {
+                throw new BadInput("--title goes with --fallback");
+            }
+            Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
+            Options.requireWithin("--share-percent", sharePercent, 0, 100);
+            StringJoiner changes = new StringJoiner(" ");
+            if (fallback != null) {
+                changes.add(setFallback(control, fallback));
+            }
+            if (sharePercent != null) {
+                control.leaveOut(ServerSettings.ALL_PPM
+                        - (int) Math.round(sharePercent.doubleValue() * ServerSettings.ALL_PPM / 100));
+                changes.add(PilotSummary.share(control.listing()) + ".");
+            }
+            if (peerUpload != null) {
+                boolean on = peerUpload == Switch.ON;
+                control.setPeerUpload(on);
+                changes.add(
+                        "Peer upload is " + (on ? "on." : "off. Boxes stop as their terms end, within about 20 s."));
+            }
+            if (capMbps != null) {
+                long bytesPerS = Mbps.toBytesPerS(capMbps);
+                control.setCap(bytesPerS);
+                return settle(control, changes.add(capIs(bytesPerS)).toString());
+            }
+            if (changes.length() == 0) {
+                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
+            }
+            if (fallback != null || sharePercent != null) {
+                control.awaitPlayers(control.newestChange());
+            }
+            return spread(control, control.newestChange(), changes.toString());
+        }
+
+        private String setFallback(ControlClient control, String url) throws IOException {
+            if (title == null && !url.equals(OFF) && !url.contains(EACH_TITLE)) {
+                throw new BadInput("give --title, or put " + EACH_TITLE + " in the URL to set every title's fallback");
+            }
+            List<String> names = title != null
+                    ? List.of(title)
+                    : control.listing().titles().stream().map(Title::name).toList();
+            Map<String, String> urls = new HashMap<>();
+            for (String name : names) {
+                String own = url.replace(EACH_TITLE, Uris.encodePath(name));
+                urls.put(name, url.equals(OFF) ? "" : FallbackUrl.parse(own).text());
+            }
+            control.fallbacks(urls);
+            return "The fallback of %s is %s.".formatted(title != null ? title : names.size() + " titles", url);
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description = "Moves a scheduler's boxes and viewers to the others, and waits until it is idle.")
+    public static final class Drain extends OperatorCommand {
+        private static final Duration DRAIN_LIMIT = Duration.ofMinutes(5);
+        private static final int LOOKS_PER_REPORT = 20;
+
+        @Option(names = "--region", required = true, paramLabel = "NAME", description = "The scheduler's region.")
+        String region;
+
+        @Option(names = "--index", required = true, paramLabel = "I", description = "Its place in the region, from 0.")
+        int index;
+
+        @Option(names = "--undo", description = "Puts it back to work.")
+        boolean undo;
+
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
+            Server scheduler = control.listing().settings().spec().server(Role.SCHEDULER, region, index);
+            long version = control.drain(scheduler, !undo);
+            if (undo) {
+                return spread(control, version, scheduler.name() + " is back at work.");
+            }
+            long untilNs = System.nanoTime() + DRAIN_LIMIT.toNanos();
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                for (int look = 1; System.nanoTime() - untilNs < 0; look++) {
+                    ServerStatus status = client.get(scheduler, "/status", ServerStatus.class);
+                    long boxes = (long) status.sum("scheduler_boxes");
+                    if (boxes == 0 && status.sum("directory_version") >= (double) version) {
+                        say(scheduler.name() + " is drained and can be stopped. `drain --undo` puts it back to work.");
+                        return DONE;
+                    }
+                    if (look % LOOKS_PER_REPORT == 0) {
+                        warn(scheduler.name() + " has " + boxes + " boxes left");
+                    }
+                    Thread.sleep(LOOK_EVERY);
+                }
+            } catch (IOException e) {
+                throw new IOException(
+                        scheduler.name() + " is marked as drained but does not answer: " + e.getMessage(), e);
+            }
+            warn(scheduler.name() + " still has boxes, and goes on draining");
+            return INCOMPLETE;
+        }
+    }
+}

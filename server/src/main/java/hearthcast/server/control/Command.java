@@ -1,0 +1,136 @@
+package hearthcast.server.control;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.auth.Key;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A change to control's state. The records' names are part of the log's format. One that can be constructed must be safe to
+ * apply, since an exception there would stop every replica at the same entry.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+sealed interface Command {
+    /** The first command of a new cluster, which its leader makes from the cluster's folder. In stored logs it also ends a restore. */
+    record Found(ClusterSpec spec, Key master, String enrolmentTokenHash) implements Command {}
+
+    /** Takes the next serial; an empty region means the first. */
+    record Enrol(String region) implements Command {}
+
+    /** Changes nothing, and so tells the version in force. */
+    record Barrier() implements Command {}
+
+    /** What control learns from the servers after it has lost changes. Nobody else may give these commands. */
+    sealed interface OfRecall extends Command {}
+
+    /** Outranks a version that other nodes hold. Stored logs also hold it with a server's settings. */
+    record CatchUp(long version, ServerSettings settings) implements OfRecall {}
+
+    /** One page of a server's directory. */
+    record CatchUpPage(int number, CatalogPage page) implements OfRecall, OfCatalog {}
+
+    /** Later editions from that directory, in place of those that cannot be played any more. */
+    record Relist(List<Title> titles) implements OfRecall, OfCatalog {
+        public Relist {
+            titles = List.copyOf(titles);
+        }
+    }
+
+    /** The rest of that directory. A restored control resumes with it. */
+    record TakeIn(long version, ServerSettings settings) implements OfRecall {}
+
+    sealed interface OfCatalog extends Command {}
+
+    record Allocate(int count) implements OfCatalog {}
+
+    /** Takes an id for a draft of this name, or finds the draft that the same package left unfinished. */
+    record Begin(String name, String fingerprint, boolean inPlace) implements OfCatalog {}
+
+    /** Lists a title. The edition that it replaces stays playable by its id. */
+    record Publish(Title title) implements OfCatalog {}
+
+    /** Lists a title and withdraws the edition that it replaces. Stored logs hold it. */
+    record Commit(Title title) implements OfCatalog {}
+
+    /** Purges those of these editions that no name leads to. */
+    record Discard(List<Integer> ids) implements OfCatalog {
+        public Discard {
+            ids = List.copyOf(ids);
+        }
+    }
+
+    /** Commits titles whose ids the caller chose. */
+    record Load(List<Title> titles) implements OfCatalog {
+        public Load {
+            titles = List.copyOf(titles);
+        }
+    }
+
+    record Unpublish(String name) implements OfCatalog {}
+
+    record Purge(String name) implements OfCatalog {}
+
+    record Announce(String name, int viewers) implements OfCatalog {}
+
+    record SetPopularity(Map<String, Double> shares) implements OfCatalog {
+        public SetPopularity {
+            shares = Map.copyOf(shares);
+        }
+    }
+
+    /** By title's name. An empty URL takes the fallback away. */
+    record SetFallbacks(Map<String, String> urls) implements OfCatalog {
+        public SetFallbacks {
+            urls = Map.copyOf(urls);
+        }
+    }
+
+    sealed interface OfSettings extends Command {}
+
+    record Apply(ClusterSpec spec) implements OfSettings {}
+
+    /** The addresses of the hosts that are names. The leader looks them up, since replicas might not agree. */
+    record SetLookups(Map<String, List<String>> found) implements OfSettings {
+        public SetLookups {
+            found = found.entrySet().stream()
+                    .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, each -> List.copyOf(each.getValue())));
+        }
+    }
+
+    record SetCap(long bytesPerS) implements OfSettings {}
+
+    record ConfirmShare(int origin, long version) implements OfSettings {}
+
+    record SetPeerUpload(boolean on) implements OfSettings {}
+
+    record LeaveOut(int ppm) implements OfSettings {}
+
+    record Drain(String scheduler, boolean on) implements OfSettings {}
+
+    record Revoke(long home, boolean on) implements OfSettings {}
+
+    /** Makes servers accept the next epoch, before any home has a key in it. */
+    record PrepareEpoch(Key master) implements OfSettings {}
+
+    record UseEpoch(int epoch, int changeOverS) implements OfSettings {}
+
+    /** Drops every earlier key, and with it the receipts made under it. */
+    record RetireEpochs() implements OfSettings {}
+
+    record RetireKeepingReceipts() implements OfSettings {}
+
+    /** Every rotation of the public keys so far, and new ones. */
+    record Rotate(List<Rotation> all) implements OfSettings {
+        public Rotate {
+            all = List.copyOf(all);
+        }
+    }
+
+    record SetEnrolmentToken(String hash) implements OfSettings {}
+}

@@ -1,0 +1,286 @@
+package hearthcast.server.control;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Trust;
+import hearthcast.client.directory.DirectoryFetcher;
+import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.Listing;
+import hearthcast.common.io.Sha256;
+import hearthcast.common.process.Pause;
+import hearthcast.core.catalog.Title;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's side of control, for any thread. Each call finds the leader, retries, and takes effect once. A change
+ * returns the version of the directory that shows it. A refusal is {@code BadInput}; after an {@link IOException} the
+ * change may or may not have been made.
+ */
+public final class ControlClient implements AutoCloseable {
+    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(6);
+    private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    /** Batches of these sizes fit one log entry, whatever their names. */
+    private static final int TRACKS_PER_BATCH = 8_000;
+
+    private static final int NAMES_PER_BATCH = 2_000;
+
+    private interface Call<T> {
+        T on(Server control) throws IOException;
+    }
+
+    private final List<Server> controls;
+    private final Duration patience;
+    private final AdminClient client;
+    private final DirectoryFetcher fetcher;
+    private final SecureRandom random = new SecureRandom();
+    private final AtomicLong newestChange = new AtomicLong();
+    private volatile int leader;
+    private volatile @Nullable Listing known;
+
+    public ControlClient(ClusterDir cluster) {
+        this(cluster, DEFAULT_PATIENCE);
+    }
+
+    /** Patience is how long a call keeps trying. */
+    public ControlClient(ClusterDir cluster, Duration patience) {
+        this.controls = cluster.spec().controls();
+        this.patience = patience;
+        this.client = AdminClient.operator(cluster).withTimeout(CALL_TIMEOUT);
+        this.fetcher = new DirectoryFetcher(client, cluster.trust(), true);
+    }
+
+    /** Refuses a name that {@link #commit} would refuse, before any work has been done for it. */
+    public static void checkTitleName(String name) {
+        CatalogRules.checkName(name);
+    }
+
+    /** The replica that leads now, from one quick question to each. */
+    public OptionalInt leader() {
+        return ServerSurvey.of(client, controls, Duration.ofSeconds(1)).answers().entrySet().stream()
+                .filter(answer -> answer.getValue().sum("replica_leader") > 0)
+                .sorted(Comparator.comparingDouble(answer -> -answer.getValue().sum("replica_term")))
+                .mapToInt(answer -> answer.getKey().index())
+                .findFirst();
+    }
+
+    /** Returns the first of {@code count} ids that have never been used. */
+    public int allocateTitles(int count) throws IOException {
+        return (int) send(new Command.Allocate(count)).value();
+    }
+
+    /** Returns an id to upload under: that of an unfinished upload with this name and fingerprint, or a new one. */
+    public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
+        return (int) send(new Command.Begin(name, fingerprint, inPlace)).value();
+    }
+
+    /** Purges an upload that will never be committed. */
+    public long discard(int title) throws IOException {
+        return change(new Command.Discard(List.of(title)));
+    }
+
+    /** Publishes a title in one step, in place of any other of its name. The same id again updates it. */
+    public long commit(Title title) throws IOException {
+        return change(new Command.Publish(title));
+    }
+
+    /** Publishes many titles under ids of the caller's choosing, a batch at a time. Safe to repeat. */
+    public long load(List<Title> titles) throws IOException {
+        List<Title> batch = new ArrayList<>();
+        int tracks = 0;
+        for (Title title : titles) {
+            if (tracks >= TRACKS_PER_BATCH || batch.size() == NAMES_PER_BATCH) {
+                change(new Command.Load(batch));
+                batch.clear();
+                tracks = 0;
+            }
+            batch.add(title);
+            tracks += title.tracks().size();
+        }
+        return change(new Command.Load(batch));
+    }
+
+    public long unpublish(String name) throws IOException {
+        return change(new Command.Unpublish(name));
+    }
+
+    /** Unpublishes, and marks every edition of this name for deletion. */
+    public long purge(String name) throws IOException {
+        return change(new Command.Purge(name));
+    }
+
+    public long announce(String name, int viewers) throws IOException {
+        return change(new Command.Announce(name, viewers));
+    }
+
+    /** Sets yesterday's share of all requests for each title named. */
+    public long popularity(Map<String, Double> shares) throws IOException {
+        return inBatches(shares, Command.SetPopularity::new);
+    }
+
+    /** Sets the fallback of each title named, or takes it away where the URL is empty. */
+    public long fallbacks(Map<String, String> urls) throws IOException {
+        return inBatches(urls, Command.SetFallbacks::new);
+    }
+
+    public long leaveOut(int homesPpm) throws IOException {
+        return change(new Command.LeaveOut(homesPpm));
+    }
+
+    /** Changes the servers and regions, and the cap if the spec's has changed since it was last applied. */
+    public long apply(ClusterSpec spec) throws IOException {
+        return change(new Command.Apply(spec));
+    }
+
+    public long setCap(long bytesPerS) throws IOException {
+        return change(new Command.SetCap(bytesPerS));
+    }
+
+    public long setPeerUpload(boolean on) throws IOException {
+        return change(new Command.SetPeerUpload(on));
+    }
+
+    public long drain(Server scheduler, boolean on) throws IOException {
+        return change(new Command.Drain(scheduler.name(), on));
+    }
+
+    public long revoke(long home) throws IOException {
+        return change(new Command.Revoke(home, true));
+    }
+
+    public long reinstate(long home) throws IOException {
+        return change(new Command.Revoke(home, false));
+    }
+
+    /** Gives servers a fresh master key for the next epoch. Wait for them all before {@link #useEpoch}. */
+    public long prepareEpoch() throws IOException {
+        return change(new Command.PrepareEpoch(ClusterDir.randomKey()));
+    }
+
+    /** Homes spread their changes of key over the given time. */
+    public long useEpoch(int epoch, int changeOverS) throws IOException {
+        return change(new Command.UseEpoch(epoch, changeOverS));
+    }
+
+    /** Stops accepting every epoch but the current one. The ledger still credits their receipts, unless stolen. */
+    public long retireEpochs(boolean stolen) throws IOException {
+        return change(stolen ? new Command.RetireEpochs() : new Command.RetireKeepingReceipts());
+    }
+
+    public long rotate(Trust next) throws IOException {
+        return change(new Command.Rotate(next.rotations()));
+    }
+
+    public long setEnrolmentToken(String token) throws IOException {
+        return change(new Command.SetEnrolmentToken(Sha256.ofToken(token)));
+    }
+
+    /** The directory with every change made before this call. */
+    public Listing listing() throws IOException {
+        Listing newest = atLeader(control -> {
+            client.get(control, ControlServer.VERSION, Long.class);
+            return fetcher.newest(control.adminUri(), known);
+        });
+        known = newest;
+        return newest;
+    }
+
+    /** The content of a {@link ControlBackup}, with every change made before this call. */
+    byte[] backup() throws IOException {
+        return atLeader(
+                control -> client.withTimeout(BACKUP_TIMEOUT).send(control, "GET", ControlServer.BACKUP, new byte[0]));
+    }
+
+    /** The version that shows every change made through this client, or 0 if it has made none. */
+    public long newestChange() {
+        return newestChange.get();
+    }
+
+    /** Waits until this version is in force on every server that answers. */
+    public Rollout awaitRollout(long version, Duration limit) throws IOException {
+        return Rollout.await(client, listing().settings().spec().servers(), version, limit);
+    }
+
+    /** Waits for servers that are down as well, and returns those where the version is not in force in time. */
+    public List<Server> awaitServers(long version, Duration limit) throws IOException {
+        long untilNs = System.nanoTime() + limit.toNanos();
+        while (true) {
+            List<Server> missing = awaitRollout(version, Duration.ZERO).missing();
+            if (missing.isEmpty() || System.nanoTime() - untilNs >= 0) {
+                return missing;
+            }
+            Pause.of(PAUSE);
+        }
+    }
+
+    /**
+     * Gives a change of the catalogue time to reach players: first the servers, then one poll by homes. That is enough
+     * where schedulers have few homes each. In a large fleet, homes learn of a new name when it is asked for, and of other
+     * changes at their next poll.
+     */
+    public void awaitPlayers(long version) throws IOException {
+        awaitRollout(version, Duration.ofSeconds(3));
+        Pause.of(Duration.ofMillis(DirectoryOffer.MIN_POLL_MS * 3 / 2));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private <V> long inBatches(Map<String, V> byName, Function<Map<String, V>, Command> command) throws IOException {
+        for (List<Map.Entry<String, V>> batch : byName.entrySet().stream()
+                .gather(Gatherers.windowFixed(NAMES_PER_BATCH))
+                .toList()) {
+            change(command.apply(batch.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+        }
+        return change(new Command.Barrier());
+    }
+
+    private long change(Command command) throws IOException {
+        long version = send(command).version();
+        newestChange.accumulateAndGet(version, Math::max);
+        return version;
+    }
+
+    private Outcome send(Command command) throws IOException {
+        String path = ControlServer.COMMAND + "?request=" + random.nextLong(1, Long.MAX_VALUE);
+        return atLeader(control -> client.post(control, path, command, Outcome.class));
+    }
+
+    private <T> T atLeader(Call<T> call) throws IOException {
+        long untilNs = System.nanoTime() + patience.toNanos();
+        int first = leader;
+        for (int tried = 0; ; tried++) {
+            int index = (first + tried) % controls.size();
+            try {
+                T result = call.on(controls.get(index));
+                leader = index;
+                return result;
+            } catch (IOException e) {
+                if (tried >= controls.size() - 1 && System.nanoTime() - untilNs >= 0) {
+                    throw new IOException(
+                            "control has no leader in reach (" + e.getMessage() + "); see `hearthcast status`", e);
+                }
+                Pause.of(tried < controls.size() ? Duration.ZERO : PAUSE);
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package hearthcast.server.control;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.Json;
+import hearthcast.raft.Replica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Sees a command through the log. A refusal is {@link BadInput}; after an {@link IOException} it may yet commit. */
+record ControlLog(Replica replica) {
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+
+    Outcome commit(long request, Command command) throws IOException, InterruptedException {
+        byte[] entry = Json.MAPPER.writeValueAsBytes(
+                new ControlEntry(ControlEntry.FORMAT, request, System.currentTimeMillis(), command));
+        if (entry.length > Replica.MAX_COMMAND_BYTES) {
+            throw new BadInput("the command is over " + Replica.MAX_COMMAND_BYTES + " bytes");
+        }
+        Outcome outcome = Json.MAPPER.readValue(await(replica.submit(entry)), Outcome.class);
+        if (!outcome.refusal().isEmpty()) {
+            throw new BadInput(outcome.refusal());
+        }
+        return outcome;
+    }
+
+    /** Runs a query on the apply thread, where it sees every command that was answered before. */
+    <T> T read(Supplier<T> query) throws IOException, InterruptedException {
+        return await(replica.read(query));
+    }
+
+    private static <T> T await(Future<T> committed) throws IOException, InterruptedException {
+        try {
+            return committed.get(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+        } catch (TimeoutException e) {
+            throw new IOException("the other control replicas do not answer", e);
+        }
+    }
+}

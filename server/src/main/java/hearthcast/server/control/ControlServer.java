@@ -1,0 +1,274 @@
+package hearthcast.server.control;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
+import hearthcast.common.io.Sha256;
+import hearthcast.common.process.Resources;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminRequest;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Listener;
+import hearthcast.raft.Replica;
+import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.directory.DirectorySupply;
+import hearthcast.server.directory.DirectorySync;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One control replica. It takes commands while it leads, and signs and supplies the directory while it is a member. */
+public final class ControlServer implements AutoCloseable {
+    static final String COMMAND = "/control/command";
+    static final String VERSION = "/control/version";
+    static final String BACKUP = "/control/backup";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
+    private static final String AWAITS_SERVERS =
+            "restored from a backup, and waiting for the other servers to say what has changed since; start them";
+    private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
+    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    /** One turn of a background thread. It is tried again after an {@link IOException}. */
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final Semaphore changes = new Semaphore(0);
+    private final ControlState state = new ControlState(changes::release);
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final Resources resources;
+    private final Command.Found founding;
+    private final ClusterDir cluster;
+    private final AdminServer admin;
+    private final Listener homes;
+    private final Replica replica;
+    private final ControlLog log;
+    private final DirectorySupply supply;
+    private final Recall recall;
+    private final Lookups lookups;
+    private final Thread signer =
+            Thread.ofPlatform().name("control-signer").daemon().unstarted(() -> repeat(this::sign));
+    private final Thread reconciler =
+            Thread.ofPlatform().name("control-reconciler").daemon().unstarted(() -> repeat(this::reconcile));
+    private volatile @Nullable Listing listing;
+
+    private ControlServer(
+            Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers)
+            throws IOException {
+        this.resources = resources;
+        founding = new Command.Found(
+                cluster.spec(),
+                cluster.initialMasterKey(),
+                Sha256.ofToken(cluster.join().enrolmentToken()));
+        this.cluster = cluster;
+        cluster.trust().keepIn(dataDir);
+        var _ = cluster.directorySigningKey();
+        admin = resources.add(AdminServer.start(cluster, me));
+        admin.health(
+                "directory",
+                () -> state.restored() != null ? AWAITS_SERVERS : listing == null ? "none signed yet" : null);
+        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null));
+        Replica started =
+                resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
+        replica = started;
+        log = new ControlLog(started);
+        supply = new DirectorySupply(cluster.trust(), () -> started.health().isServing());
+        lookups = new Lookups(log);
+        resources.add(new Housekeeper(cluster, log, () -> listing));
+        recall = resources.add(new Recall(cluster, log, state::view));
+    }
+
+    public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
+        return start(cluster, index, dataDir, List.of());
+    }
+
+    /** Returns at once, and joins the other replicas in the background. See {@link Replicas#config} for the peers. */
+    public static ControlServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers)
+            throws IOException {
+        Server me = cluster.spec().server(Role.CONTROL, "", index);
+        ControlServer server =
+                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers));
+        server.serve();
+        server.signer.start();
+        server.reconciler.start();
+        return server;
+    }
+
+    /** Completes exceptionally if the replica, or its signing, stops for good. */
+    public CompletableFuture<Void> failure() {
+        return replica.failure().acceptEither(failure, _ -> {});
+    }
+
+    @Override
+    public void close() {
+        signer.interrupt();
+        reconciler.interrupt();
+        resources.close();
+    }
+
+    private void serve() {
+        admin.watch(replica::health);
+        admin.health("names", () -> {
+            Listing now = listing;
+            List<String> unknown = now == null
+                    ? List.of()
+                    : Lookups.unknown(now.settings().spec(), now.settings().lookups());
+            return unknown.isEmpty() ? null : "the leader cannot look up " + String.join(", ", unknown);
+        });
+        admin.metrics().gauge("directory_version", "The version of the directory in use.", () -> {
+            Listing now = listing;
+            return now == null ? 0 : (double) now.version();
+        });
+        admin.metrics().gauge("control_titles", "Titles published.", () -> {
+            Listing now = listing;
+            return now == null ? 0 : now.titles().size();
+        });
+        admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
+        admin.route("POST", DirectorySync.CONFIRM_SHARE, Access.SERVER, 0, this::confirmShare);
+        admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
+        admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
+        supply.serveServers(admin);
+        supply.serveHomes(homes);
+        homes.reportTo(admin.metrics(), "homes");
+        new EnrolmentDesk(log, () -> view().settings().keys()).serve(homes, admin.metrics());
+        homes.ready();
+        admin.ready();
+    }
+
+    private AdminReply command(AdminRequest request) throws IOException, InterruptedException {
+        Command command = request.json(Command.class);
+        vet(command, view());
+        return AdminReply.json(log.commit(request.number("request"), command));
+    }
+
+    /** These refusals come before the log, since entries that are in it already must replay as they first did. */
+    private void vet(Command command, ControlState.View view) throws IOException, InterruptedException {
+        if (command instanceof Command.OfRecall) {
+            throw new BadInput("only control itself gives this command");
+        }
+        if (command instanceof Command.Rotate(List<Rotation> all)) {
+            try {
+                var _ = cluster.trust().now().following(all);
+            } catch (IllegalArgumentException e) {
+                throw new BadInput(String.valueOf(e.getMessage()), e);
+            }
+        }
+        if (command instanceof Command.Apply(ClusterSpec spec)) {
+            lookups.prepare(view.settings(), spec);
+        }
+        if (command instanceof Command.Revoke(long home, boolean _)
+                && !view.settings().keys().revoked().contains(home)
+                && !log.read(() -> state.mayHaveEnrolled(home))) {
+            throw new BadInput("no box has enrolled under the id " + home);
+        }
+    }
+
+    private AdminReply confirmShare(AdminRequest request) throws IOException, InterruptedException {
+        int origin = Math.clamp(request.number("origin"), -1, Integer.MAX_VALUE);
+        return AdminReply.json(
+                log.commit(ControlEntry.REPEATABLE, new Command.ConfirmShare(origin, request.number("version"))));
+    }
+
+    /** Answers once this replica, as leader, has signed every change made before the call. */
+    private AdminReply version() throws IOException, InterruptedException {
+        view();
+        long version =
+                log.commit(ControlEntry.REPEATABLE, new Command.Barrier()).version();
+        if (!supply.awaitNewer(version - 1, Duration.ofSeconds(5).toMillis())) {
+            throw new IOException("the directory is not signed yet");
+        }
+        return AdminReply.json(version);
+    }
+
+    private AdminReply backup() throws IOException, InterruptedException {
+        view();
+        return AdminReply.bytes(
+                ControlBackup.encode(cluster.clusterId(), log.read(() -> state.toBackup(System.currentTimeMillis()))));
+    }
+
+    /** A replica that is replaying its log, or is cut off, could give out keys and settings that no longer hold. */
+    private ControlState.View view() throws IOException {
+        ControlState.View view = state.view();
+        if (view == null || !replica.health().isServing()) {
+            throw new IOException(
+                    state.restored() == null ? "this control replica is not in a quorum" : AWAITS_SERVERS);
+        }
+        return view;
+    }
+
+    private void repeat(Step step) {
+        try {
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    step.run();
+                } catch (IOException | BadInput e) {
+                    LOG.trace("Not yet: {}", e.getMessage());
+                }
+            }
+        } catch (InterruptedException closing) {
+            LOG.debug("Stopped");
+        } catch (RuntimeException bug) {
+            failure.completeExceptionally(bug);
+        }
+    }
+
+    private void sign() throws IOException, InterruptedException {
+        if (changes.tryAcquire(LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS)) {
+            changes.drainPermits();
+        }
+        ControlState.View view = view();
+        Listing previous = listing;
+        if (previous == null || view.version() > previous.version()) {
+            Listing next = Listing.sign(view.version(), view.settings(), view.pages(), signingKey(view), previous);
+            supply.publish(next);
+            listing = next;
+        }
+    }
+
+    private PrivateKey signingKey(ControlState.View view) throws IOException {
+        try {
+            cluster.trust().learn(view.settings().rotations());
+            return cluster.directorySigningKey();
+        } catch (BadInput | IllegalArgumentException notCopiedYet) {
+            throw new IOException(notCopiedYet.getMessage(), notCopiedYet);
+        }
+    }
+
+    /** The leader founds a new cluster, resumes a restored one, and answers a server that is ahead of it. */
+    private void reconcile() throws IOException, InterruptedException {
+        Thread.sleep(LOOK_EVERY);
+        if (!replica.isLeader()) {
+            return;
+        }
+        ControlState.View restored = state.restored();
+        List<Rotation> rotations = cluster.trust().now().rotations();
+        long newestAtServers = supply.takeNewestAtCallers();
+        ControlState.View view = state.view();
+        if (restored != null) {
+            recall.afterRestore(restored);
+        } else if (view == null) {
+            log.commit(ControlEntry.REPEATABLE, founding);
+        } else if (newestAtServers > view.version()) {
+            recall.afterSetback(view);
+        } else if (rotations.size() > view.settings().rotations().size()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.Rotate(rotations));
+        } else {
+            lookups.refresh(view.settings());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package hearthcast.server.control;
+
+import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.io.Json;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** How settings come through a {@link Gap}. It goes by their JSON, so that a new setting needs no rule here. */
+final class Gaps {
+    private Gaps() {}
+
+    static ServerSettings opened(ServerSettings settings, long heard, long version) {
+        return settings.withGaps(Stream.concat(settings.gaps().stream(), Stream.of(new Gap(version, heard, Set.of())))
+                .toList());
+    }
+
+    /** Notes in each gap what a command has changed. */
+    static ServerSettings noted(ServerSettings before, ServerSettings after) {
+        if (after.gaps().isEmpty()) {
+            return after;
+        }
+        ObjectNode was = Json.MAPPER.valueToTree(before);
+        ObjectNode now = Json.MAPPER.valueToTree(after);
+        Set<String> changed = new HashSet<>(was.propertyNames());
+        changed.addAll(now.propertyNames());
+        changed.removeIf(name -> Objects.equals(choice(was, name), choice(now, name)));
+        return after.withGaps(each(
+                after.gaps(),
+                gap -> new Gap(
+                        gap.resumedIn(),
+                        gap.heard(),
+                        Stream.concat(gap.changed().stream(), changed.stream()).collect(Collectors.toSet()))));
+    }
+
+    /**
+     * A server's settings, except for those changed since control lost sight of it. Keys and revocations only go forward,
+     * and shares of the cap stay held for whichever origins may be using them.
+     */
+    static ServerSettings merged(ServerSettings ours, ServerSettings theirs, long theirVersion, long version) {
+        List<Gap> crossed = ours.gapsSince(theirs);
+        ObjectNode own = Json.MAPPER.valueToTree(ours);
+        ObjectNode chosen = Json.MAPPER.valueToTree(theirs);
+        for (Gap gap : crossed) {
+            chosen.remove(gap.changed());
+            chosen.setAll(own.deepCopy().retain(gap.changed()));
+        }
+        ServerSettings settings = Json.MAPPER.treeToValue(chosen, ServerSettings.class);
+        CapSplit cap = ours.cap()
+                .alsoHeld(theirs.cap(), version)
+                .change(settings.cap().bytesPerS(), settings.spec().origins().size(), version);
+        List<Gap> gaps = each(
+                ours.gaps(),
+                gap -> crossed.contains(gap)
+                        ? new Gap(gap.resumedIn(), Math.max(gap.heard(), theirVersion), gap.changed())
+                        : gap);
+        return settings.with(cap)
+                .with(settings.keys().mergedWith(ours.keys()).mergedWith(theirs.keys()))
+                .withRotations(
+                        ours.rotations().size() < theirs.rotations().size() ? theirs.rotations() : ours.rotations())
+                .withGaps(Stream.concat(gaps.stream(), theirs.gapsSince(ours).stream())
+                        .toList());
+    }
+
+    /** Of the cap and the keys, only the part that {@link #merged} has to choose. */
+    private static @Nullable JsonNode choice(ObjectNode settings, String name) {
+        return switch (name) {
+            case "cap" -> settings.path(name).get("bytesPerS");
+            case "keys" -> settings.path(name).get("enrolmentTokenHash");
+            default -> settings.get(name);
+        };
+    }
+
+    private static List<Gap> each(List<Gap> gaps, UnaryOperator<Gap> change) {
+        return gaps.stream().map(change).toList();
+    }
+}

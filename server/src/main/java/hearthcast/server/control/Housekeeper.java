@@ -1,0 +1,93 @@
+package hearthcast.server.control;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.BusyTitles;
+import hearthcast.client.directory.Listing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. */
+final class Housekeeper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int MOST_PER_COMMAND = 10_000;
+
+    private final AdminClient client;
+    private final ControlLog log;
+    private final Supplier<@Nullable Listing> listing;
+    private final Thread thread;
+
+    Housekeeper(ClusterDir cluster, ControlLog log, Supplier<@Nullable Listing> listing) {
+        this.client = AdminClient.server(cluster);
+        this.log = log;
+        this.listing = listing;
+        thread = Thread.ofVirtual().name("control-housekeeper").start(this::keepHouse);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        client.close();
+    }
+
+    private void keepHouse() {
+        Leftovers leftovers = new Leftovers();
+        while (true) {
+            try {
+                Thread.sleep(LOOK_EVERY);
+                Listing now = listing.get();
+                if (now != null && log.replica().isLeader()) {
+                    look(now, leftovers);
+                } else {
+                    leftovers = new Leftovers();
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot purge unused editions yet: {}", e.toString());
+            } catch (InterruptedException closing) {
+                return;
+            }
+        }
+    }
+
+    private void look(Listing now, Leftovers leftovers) throws IOException, InterruptedException {
+        Map<Integer, Duration> candidates = Leftovers.of(now.pages());
+        if (candidates.isEmpty()) {
+            return;
+        }
+        List<Server> asked = now.settings().spec().servers().stream()
+                .filter(server -> server.role() == Role.SCHEDULER || server.role() == Role.ORIGIN)
+                .toList();
+        Map<Server, int[]> answers = ServerSurvey.of(client, asked, TIMEOUT, BusyTitles.PATH, int[].class)
+                .answers();
+        Set<Integer> busy = new HashSet<>();
+        answers.values().forEach(ids -> Arrays.stream(ids).forEach(busy::add));
+        if (!regions(answers.keySet()).equals(regions(Set.copyOf(asked)))) {
+            // Nobody can speak for one region's viewers, or for the origins.
+            busy.addAll(candidates.keySet());
+        }
+        List<Integer> unused = leftovers.unused(candidates, busy, System.nanoTime());
+        if (!unused.isEmpty()) {
+            List<Integer> ids = unused.subList(0, Math.min(unused.size(), MOST_PER_COMMAND));
+            log.commit(ControlEntry.REPEATABLE, new Command.Discard(ids));
+            LOG.info("Purged {} editions that nobody uses, such as id {}", ids.size(), ids.getFirst());
+        }
+    }
+
+    private static Set<String> regions(Set<Server> servers) {
+        return Set.copyOf(servers.stream().map(Server::region).toList());
+    }
+}

@@ -1,0 +1,63 @@
+package hearthcast.server.control;
+
+import hearthcast.client.directory.CatalogPage;
+import hearthcast.core.catalog.Title;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when a replaced edition or an unfinished upload has been idle for long enough to go. Idleness is counted on
+ * the leader's own monotonic clock, so a wrong calendar or a new leader can only make something stay longer.
+ */
+final class Leftovers {
+    /** An edition may be idle for its running time, within these bounds: a long film gets a long pause. */
+    private static final Duration SHORTEST_PAUSE = Duration.ofMinutes(5);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofHours(3);
+
+    /** An upload that broke off in the evening can be resumed the next day. */
+    private static final Duration DRAFTS_KEPT = Duration.ofDays(1);
+
+    private final Map<Integer, Long> idleSinceNs = new HashMap<>();
+
+    /** The editions that could go, each with how long it must be idle. An unpublished name keeps its bytes until purged. */
+    static Map<Integer, Duration> of(Collection<CatalogPage> pages) {
+        Set<String> published = pages.stream()
+                .flatMap(page -> page.titles().values().stream())
+                .map(Title::name)
+                .collect(Collectors.toSet());
+        Map<Integer, Duration> candidates = new HashMap<>();
+        for (CatalogPage page : pages) {
+            page.withdrawn().forEach((id, name) -> {
+                if (published.contains(name)) {
+                    candidates.put(id, LONGEST_PAUSE);
+                }
+            });
+            page.replaced().forEach((id, title) -> candidates.put(id, pause(title)));
+            page.drafts().keySet().forEach(id -> candidates.put(id, DRAFTS_KEPT));
+        }
+        return candidates;
+    }
+
+    List<Integer> unused(Map<Integer, Duration> candidates, Set<Integer> busy, long nowNs) {
+        idleSinceNs.keySet().removeIf(id -> !candidates.containsKey(id) || busy.contains(id));
+        return candidates.entrySet().stream()
+                .filter(candidate -> nowNs - idleSinceNs.computeIfAbsent(candidate.getKey(), _ -> nowNs)
+                        >= candidate.getValue().toNanos())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Duration pause(Title title) {
+        long runningMs = title.tracks().stream()
+                .mapToLong(track -> (long) track.segments() * track.segmentMs())
+                .max()
+                .orElse(0);
+        return Duration.ofMillis(Math.clamp(runningMs, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
+    }
+}

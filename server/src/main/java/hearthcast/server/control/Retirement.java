@@ -1,0 +1,42 @@
+package hearthcast.server.control;
+
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.RetiredKey;
+import hearthcast.protocol.auth.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Ends key epochs. Nobody can tell when the last receipt of an epoch has reached the ledger, since a box may be switched
+ * off with some on its disk. So the key stays, for the ledger alone, unless it was stolen.
+ */
+final class Retirement {
+    /** A key is dropped by the first retirement after this, so a wrong calendar does nothing by itself. */
+    static final Duration KEPT_FOR = Duration.ofDays(30);
+
+    /** Well short of the half of all epochs that the ledger reads as past ones. */
+    static final int MAX_KEPT = 64;
+
+    private Retirement() {}
+
+    static AdmissionKeys routine(AdmissionKeys keys, long nowMs) {
+        List<RetiredKey> kept = new ArrayList<>(keys.retired());
+        kept.removeIf(key -> nowMs - key.retiredAtMs() > KEPT_FOR.toMillis());
+        new TreeMap<>(keys.masters()).forEach((epoch, master) -> {
+            // A key that was only prepared has no receipts, and its epoch will be used again.
+            if (epoch != keys.epoch() && epoch != keys.nextEpoch()) {
+                kept.add(new RetiredKey(epoch, master, nowMs));
+            }
+        });
+        return afterTheft(keys).withRetired(kept.subList(Math.max(0, kept.size() - MAX_KEPT), kept.size()));
+    }
+
+    static AdmissionKeys afterTheft(AdmissionKeys keys) {
+        Key current = Objects.requireNonNull(keys.masters().get(keys.epoch()));
+        return keys.withMasters(Map.of(keys.epoch(), current)).withRetired(List.of());
+    }
+}

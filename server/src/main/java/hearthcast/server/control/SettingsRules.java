@@ -1,0 +1,181 @@
+package hearthcast.server.control;
+
+import static hearthcast.server.control.CatalogRules.require;
+
+import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.io.Mbps;
+import hearthcast.protocol.auth.Key;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** How each command changes the settings, or why it may not. */
+final class SettingsRules {
+    static final int MAX_REVOKED = 100_000;
+    static final int MAX_EPOCHS = 8;
+
+    private SettingsRules() {}
+
+    static ServerSettings found(Command.Found found, long version) {
+        ClusterSpec spec = found.spec();
+        return new ServerSettings(
+                spec,
+                true,
+                Set.of(),
+                CapSplit.NONE.change(spec.capBytesPerS(), spec.origins().size(), version),
+                new AdmissionKeys(Map.of(0, found.master()), 0, 0, Set.of(), found.enrolmentTokenHash(), List.of()));
+    }
+
+    /** The version is that of the directory which will show the change. */
+    static ServerSettings apply(ServerSettings old, Command.OfSettings command, long version) {
+        AdmissionKeys keys = old.keys();
+        return switch (command) {
+            case Command.Apply(ClusterSpec spec) -> reshape(old, spec, version);
+            case Command.SetLookups(Map<String, List<String>> found) -> old.withLookups(found);
+            case Command.Rotate(List<Rotation> all) -> {
+                int made = old.rotations().size();
+                require(
+                        all.size() >= made && all.subList(0, made).equals(old.rotations()),
+                        "another rotation of keys came first; run this again");
+                yield old.withRotations(all);
+            }
+            case Command.SetCap(long bytesPerS) -> {
+                long most = Mbps.toBytesPerS(BigDecimal.valueOf(Mbps.MAX));
+                require(bytesPerS >= 0 && bytesPerS <= most, "the cap must be from 0 to " + Mbps.MAX + " Mbps");
+                yield old.with(old.cap().change(bytesPerS, old.spec().origins().size(), version));
+            }
+            case Command.ConfirmShare(int origin, long stored) -> {
+                require(origin >= 0 && origin < old.spec().origins().size(), "there is no origin " + origin);
+                yield old.with(old.cap().confirm(origin, stored));
+            }
+            case Command.SetPeerUpload(boolean on) ->
+                new ServerSettings(
+                        old.spec(),
+                        on,
+                        old.drained(),
+                        old.cap(),
+                        keys,
+                        old.lookups(),
+                        old.rotations(),
+                        old.leftOutPpm(),
+                        old.gaps());
+            case Command.LeaveOut(int ppm) -> {
+                require(ppm >= 0 && ppm <= ServerSettings.ALL_PPM, "a share of homes must be from 0 to 100%");
+                yield old.leavingOut(ppm);
+            }
+            case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
+            case Command.Revoke(long home, boolean on) -> old.with(revoke(old, home, on));
+            case Command.PrepareEpoch(Key master) -> old.with(prepareEpoch(keys, master));
+            case Command.UseEpoch(int epoch, int changeOverS) -> {
+                require(changeOverS >= 0, "the time to change over cannot be negative");
+                require(
+                        epoch == keys.nextEpoch() && keys.masters().containsKey(epoch),
+                        "epoch " + epoch + " is not the one that was prepared");
+                yield old.with(new AdmissionKeys(
+                        keys.masters(), epoch, changeOverS, keys.revoked(), keys.enrolmentTokenHash(), keys.retired()));
+            }
+            case Command.RetireEpochs() -> old.with(Retirement.afterTheft(keys));
+            case Command.RetireKeepingReceipts() -> old.with(Retirement.routine(keys, version));
+            case Command.SetEnrolmentToken(String hash) ->
+                old.with(new AdmissionKeys(
+                        keys.masters(), keys.epoch(), keys.changeOverS(), keys.revoked(), hash, keys.retired()));
+        };
+    }
+
+    /** Homes' ids hold region and ledger group by number, and an origin's share is held by number, so those only grow. */
+    private static ServerSettings reshape(ServerSettings old, ClusterSpec spec, long version) {
+        ClusterSpec was = old.spec();
+        require(ClusterFile.parse("cluster.toml", ClusterFile.write(spec)).equals(spec), "the servers are misnumbered");
+        List<String> regions = spec.regionNames();
+        for (int index = 0; index < was.regions().size(); index++) {
+            String name = was.regions().get(index).name();
+            require(
+                    regions.indexOf(name) == index,
+                    "region '" + name + "' cannot be removed, renamed or moved in the list");
+        }
+        require(spec.ledgerGroups() >= was.ledgerGroups(), "a ledger group cannot be removed");
+        require(spec.origins().size() >= was.origins().size(), "an origin cannot be removed");
+        for (Server origin : was.origins()) {
+            require(
+                    spec.origins().stream()
+                            .noneMatch(after -> after.isSameAs(origin) && after.index() != origin.index()),
+                    origin.name() + " cannot be moved in the list");
+        }
+        long cap = spec.capBytesPerS() == was.capBytesPerS() ? old.cap().bytesPerS() : spec.capBytesPerS();
+        Set<String> drained = new HashSet<>();
+        for (Server before : was.servers()) {
+            if (old.drained().contains(before.name())) {
+                spec.servers().stream().filter(before::isSameAs).forEach(after -> drained.add(after.name()));
+            }
+        }
+        CapSplit split = old.cap().change(cap, spec.origins().size(), version);
+        return new ServerSettings(
+                spec,
+                old.peerUpload(),
+                drained,
+                split,
+                old.keys(),
+                old.lookups(),
+                old.rotations(),
+                old.leftOutPpm(),
+                old.gaps());
+    }
+
+    private static ServerSettings drain(ServerSettings old, String scheduler, boolean on) {
+        Set<String> drained = toggle(old.drained(), scheduler, on);
+        List<List<String>> regions = old.spec().regions().stream()
+                .map(region -> region.schedulers().stream().map(Server::name).toList())
+                .filter(names -> names.contains(scheduler))
+                .toList();
+        require(!regions.isEmpty(), "the cluster has no " + scheduler);
+        require(
+                !on || !drained.containsAll(regions.getFirst()),
+                scheduler + " is the last scheduler at work in its region, so nothing could take over from it");
+        return new ServerSettings(
+                old.spec(),
+                old.peerUpload(),
+                drained,
+                old.cap(),
+                old.keys(),
+                old.lookups(),
+                old.rotations(),
+                old.leftOutPpm(),
+                old.gaps());
+    }
+
+    private static AdmissionKeys revoke(ServerSettings old, long home, boolean on) {
+        old.spec().checkHome(home);
+        AdmissionKeys keys = old.keys();
+        Set<Long> revoked = toggle(keys.revoked(), home, on);
+        require(revoked.size() <= MAX_REVOKED, "no more than " + MAX_REVOKED + " boxes can be revoked");
+        return new AdmissionKeys(
+                keys.masters(), keys.epoch(), keys.changeOverS(), revoked, keys.enrolmentTokenHash(), keys.retired());
+    }
+
+    /** A rotation that was cut short carries on with the key that it had already spread. */
+    private static AdmissionKeys prepareEpoch(AdmissionKeys keys, Key master) {
+        Map<Integer, Key> masters = new HashMap<>(keys.masters());
+        masters.putIfAbsent(keys.nextEpoch(), master);
+        require(masters.size() <= MAX_EPOCHS, MAX_EPOCHS + " epochs are in use; run `rotate-keys --retire` first");
+        return keys.withMasters(masters);
+    }
+
+    private static <T> Set<T> toggle(Set<T> set, T member, boolean on) {
+        Set<T> next = new HashSet<>(set);
+        if (on) {
+            next.add(member);
+        } else {
+            next.remove(member);
+        }
+        return next;
+    }
+}

@@ -1,0 +1,128 @@
+package hearthcast.server.dashboard;
+
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Turns rounds of answers into what the page draws. Thread-safe. */
+final class History {
+    static final int MAX_FRAMES = 300;
+
+    /** The figures of one round. One that no process reported is absent, not zero. */
+    record Frame(long atMs, Map<String, Double> all, Map<String, Map<String, Double>> regions) {}
+
+    /** The state is {@code ok}, {@code leader}, {@code drained}, {@code unhealthy} or {@code down}. */
+    record ServerRow(String name, String role, String address, String state, String detail) {}
+
+    /** {@code borrowers} are the regions whose viewers may use other regions' boxes. */
+    record View(List<String> regions, List<String> borrowers, List<ServerRow> servers, int homes, List<Frame> frames) {}
+
+    private final ClusterSpec spec;
+    private final List<String> regions;
+    private final List<URI> homes;
+    private final Map<URI, Readings> readings = new HashMap<>();
+    private final Deque<Frame> frames = new ArrayDeque<>();
+    private List<ServerRow> servers = List.of();
+
+    /** Processes are named by their metrics URLs. */
+    History(ClusterSpec spec, List<URI> homes) {
+        this.spec = spec;
+        this.regions = spec.regions().stream().map(RegionSpec::name).toList();
+        this.homes = homes;
+    }
+
+    synchronized void add(long atMs, long atNs, Map<URI, ServerStatus> answers) {
+        Frame frame = new Frame(atMs, new HashMap<>(), new HashMap<>());
+        List<ServerRow> rows = new ArrayList<>();
+        for (Server server : spec.servers()) {
+            ServerStatus status = answers.get(server.metricsUri());
+            if (status == null) {
+                rows.add(row(
+                        server,
+                        "down",
+                        "does not answer at " + server.metricsUri().getAuthority()));
+            } else {
+                rows.add(row(server, state(status), String.join("; ", status.problems())));
+                readings(server.metricsUri(), Figure.OF_SERVERS).add(atNs, status, totals(frame, server.region()));
+            }
+        }
+        for (URI home : homes) {
+            ServerStatus status = answers.get(home);
+            if (status != null) {
+                String region = regions.stream()
+                        .filter(name -> status.sum("home_info", name) > 0)
+                        .findFirst()
+                        .orElse("");
+                readings(home, Figure.OF_HOMES).add(atNs, status, totals(frame, region));
+            }
+        }
+        frame.all.put("ledger_groups_stopped", (double) stoppedLedgerGroups(answers));
+        servers = rows;
+        frames.addLast(frame);
+        if (frames.size() > MAX_FRAMES) {
+            frames.removeFirst();
+        }
+    }
+
+    synchronized View after(long atMs) {
+        return new View(
+                regions,
+                spec.regions().stream()
+                        .filter(region -> region.inboundBytesPerS() > 0)
+                        .map(RegionSpec::name)
+                        .toList(),
+                servers,
+                homes.size(),
+                frames.stream().filter(frame -> frame.atMs > atMs).toList());
+    }
+
+    /** A group that cannot commit takes no receipts in, so its own lag stays at zero. */
+    private long stoppedLedgerGroups(Map<URI, ServerStatus> answers) {
+        return spec.servers().stream()
+                .filter(server -> server.role() == Role.LEDGER)
+                .collect(Collectors.groupingBy(server -> server.index() / ClusterSpec.REPLICAS))
+                .values()
+                .stream()
+                .filter(group -> !canCommit(group, answers))
+                .count();
+    }
+
+    private static boolean canCommit(List<Server> group, Map<URI, ServerStatus> answers) {
+        List<ServerStatus> up = group.stream()
+                .flatMap(server -> Stream.ofNullable(answers.get(server.metricsUri())))
+                .toList();
+        return up.size() > group.size() / 2 && up.stream().anyMatch(status -> status.sum("replica_leader") > 0);
+    }
+
+    private Readings readings(URI process, List<Figure> figures) {
+        return readings.computeIfAbsent(process, _ -> new Readings(figures));
+    }
+
+    private static List<Map<String, Double>> totals(Frame frame, String region) {
+        return region.isEmpty()
+                ? List.of(frame.all)
+                : List.of(frame.all, frame.regions.computeIfAbsent(region, _ -> new HashMap<>()));
+    }
+
+    private static ServerRow row(Server server, String state, String detail) {
+        return new ServerRow(server.name(), server.role().label(), server.hostAndPort(), state, detail);
+    }
+
+    private static String state(ServerStatus status) {
+        if (!status.problems().isEmpty()) {
+            return "unhealthy";
+        }
+        return status.sum("replica_leader") > 0 ? "leader" : status.sum("scheduler_drained") > 0 ? "drained" : "ok";
+    }
+}

@@ -1,0 +1,57 @@
+package hearthcast.server.dashboard;
+
+import hearthcast.client.admin.ServerStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One process's latest answers, from which its rates come. A restart, which zeroes its counters, forgets them. */
+final class Readings {
+    /** A viewer fetches one segment every few seconds, so a shorter window shows only that rhythm. */
+    static final long WINDOW_NS = 10_000_000_000L;
+
+    /** A player with a full buffer, or near a title's end, asks for nothing for longer; and so long may a refusal take. */
+    static final long SLOW_WINDOW_NS = 30_000_000_000L;
+
+    private record Reading(long atNs, double startedS, Map<String, Double> values) {}
+
+    private final List<Figure> figures;
+    private final Deque<Reading> recent = new ArrayDeque<>();
+
+    Readings(List<Figure> figures) {
+        this.figures = figures;
+    }
+
+    /** Takes an answer, and combines the process's figures into each of {@code totals}. Rates need a second answer. */
+    void add(long atNs, ServerStatus status, List<Map<String, Double>> totals) {
+        Reading now = new Reading(atNs, status.sum("start_time_seconds"), new HashMap<>());
+        recent.removeIf(old -> old.startedS != now.startedS);
+        while (recent.size() > 1 && atNs - recent.getFirst().atNs > SLOW_WINDOW_NS) {
+            recent.removeFirst();
+        }
+        Reading longAgo = recent.peekFirst();
+        Reading lately = recent.stream()
+                .filter(old -> atNs - old.atNs <= WINDOW_NS)
+                .findFirst()
+                .orElse(recent.peekLast());
+        recent.addLast(now);
+        for (Figure figure : figures) {
+            Map<String, Double> values = new HashMap<>();
+            status.samples().stream()
+                    .filter(sample -> sample.name().equals(figure.metric()))
+                    .forEach(sample -> values.merge(figure.key(sample), sample.value(), figure::combine));
+            now.values.putAll(values);
+            if (figure.kind() == Figure.Kind.RATE || figure.kind() == Figure.Kind.SLOW_RATE) {
+                Reading then = figure.kind() == Figure.Kind.RATE ? lately : longAgo;
+                if (then == null) {
+                    continue;
+                }
+                double seconds = (double) (atNs - then.atNs) / 1e9;
+                values.replaceAll((key, value) -> Math.max(0, value - then.values.getOrDefault(key, 0.0)) / seconds);
+            }
+            values.forEach((key, value) -> totals.forEach(total -> total.merge(key, value, figure::combine)));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package hearthcast.server.directory;
+
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.TrustStore;
+import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.Head;
+import hearthcast.client.directory.Listing;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminRequest;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Listener;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Hands a server's directory on: all of it to other servers, and its public parts to homes. */
+public final class DirectorySupply {
+    /** Homes are told to come back this far apart, which holds their polls to 200 a second however many they are. */
+    private static final long POLL_SPACING_MS = 5;
+
+    /** Versions stay exact as gauges, whatever the thief of a directory key shows. This is 35,000 years of milliseconds. */
+    private static final long MAX_SHOWN_VERSION = 1L << 50;
+
+    /** The parts include the previous version's, for callers who are in the middle of fetching that. */
+    private record Stock(Listing listing, Map<String, byte[]> forServers, Map<String, byte[]> forHomes) {}
+
+    private final TrustStore trust;
+    private final BooleanSupplier isCurrent;
+    private final AtomicLong newestAtCallers = new AtomicLong();
+    private final AtomicLong newestAtHomes = new AtomicLong();
+    private volatile @Nullable Stock stock;
+    private long lastPollSlotMs = Long.MIN_VALUE;
+
+    /** Callers are turned away while {@code isCurrent} is false. */
+    public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent) {
+        this.trust = trust;
+        this.isCurrent = isCurrent;
+    }
+
+    public synchronized void publish(Listing listing) {
+        Stock old = stock;
+        Listing previous = old == null ? listing : old.listing;
+        stock = new Stock(listing, parts(previous, listing, true), parts(previous, listing, false));
+        notifyAll();
+    }
+
+    public void serveServers(AdminServer admin) {
+        admin.route("GET", DirectoryOffer.HEAD, Access.SERVER, 0, request -> {
+            newestAtCallers.accumulateAndGet(
+                    request.number(request.optional("seen") == null ? "after" : "seen"), Math::max);
+            awaitNewer(request.number("after"), Math.clamp(request.number("wait_ms"), 0, DirectoryOffer.MAX_WAIT_MS));
+            return offer(request, 0);
+        });
+        admin.route("GET", DirectoryOffer.PART, Access.SERVER, 0, request -> part(request, stock().forServers));
+    }
+
+    /** The highest version that a server has said it holds since the last call. */
+    public long takeNewestAtCallers() {
+        return newestAtCallers.getAndSet(0);
+    }
+
+    /** The highest version that a home has proved it holds, when that was later than this server's. */
+    long newestAtHomes() {
+        return newestAtHomes.get();
+    }
+
+    public void serveHomes(Listener listener) {
+        listener.route("POST", DirectoryOffer.LATER, Access.ANYONE, Listener.DEFAULT_MAX_BODY_BYTES, request -> {
+            long version = Head.verify(request.body(), trust.now()).version();
+            newestAtHomes.accumulateAndGet(Math.min(version, MAX_SHOWN_VERSION), Math::max);
+            return AdminReply.empty();
+        });
+        listener.route(
+                "GET",
+                TrustStore.ROUTE,
+                Access.ANYONE,
+                0,
+                _ -> AdminReply.json(trust.now().rotations()));
+        listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, request -> offer(request, nextPollInMs()));
+        listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, request -> part(request, stock().forHomes));
+    }
+
+    /** Waits for a version above this one, and says whether there is one. */
+    public synchronized boolean awaitNewer(long version, long waitMs) throws InterruptedException {
+        long untilMs = nowMs() + waitMs;
+        for (Stock now = stock; now == null || now.listing.version() <= version; now = stock) {
+            long leftMs = untilMs - nowMs();
+            if (leftMs <= 0) {
+                return false;
+            }
+            wait(leftMs);
+        }
+        return true;
+    }
+
+    private AdminReply offer(AdminRequest request, long pollAfterMs) throws IOException {
+        Listing listing = stock().listing;
+        boolean isNewer = listing.version() > request.number("after");
+        List<Rotation> rotations = trust.now().rotations();
+        boolean lacksSome = request.optional("rotations") != null && request.number("rotations") < rotations.size();
+        return AdminReply.json(new DirectoryOffer(
+                isNewer ? listing.signed() : new byte[0],
+                pollAfterMs,
+                lacksSome ? rotations : List.of(),
+                request.number("after") > Math.max(listing.version(), newestAtHomes.get())));
+    }
+
+    private static AdminReply part(AdminRequest request, Map<String, byte[]> parts) throws IOException {
+        byte[] bytes = parts.get(request.query("hash"));
+        if (bytes == null) {
+            throw new IOException("the directory has no such part now");
+        }
+        return AdminReply.bytes(bytes);
+    }
+
+    private Stock stock() throws IOException {
+        Stock now = stock;
+        if (now == null || !isCurrent.getAsBoolean()) {
+            throw new IOException("this server has no current directory");
+        }
+        return now;
+    }
+
+    private synchronized long nextPollInMs() {
+        long nowMs = nowMs();
+        lastPollSlotMs = Math.clamp(
+                lastPollSlotMs + POLL_SPACING_MS,
+                nowMs + DirectoryOffer.MIN_POLL_MS,
+                nowMs + DirectoryOffer.MAX_POLL_MS);
+        return lastPollSlotMs - nowMs;
+    }
+
+    private static Map<String, byte[]> parts(Listing previous, Listing next, boolean withSettings) {
+        Map<String, byte[]> parts = new HashMap<>(previous.parts(withSettings));
+        parts.putAll(next.parts(withSettings));
+        return parts;
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

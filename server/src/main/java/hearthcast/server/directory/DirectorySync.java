@@ -1,0 +1,348 @@
+package hearthcast.server.directory;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.BusyTitles;
+import hearthcast.client.directory.CachedDirectory;
+import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.Played;
+import hearthcast.core.catalog.Title;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Listener;
+import hearthcast.protocol.auth.Keyring;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's directory. It holds a long poll open to each control replica, asks other servers while no replica answers,
+ * and supplies them in turn, so that control is needed for changes only.
+ */
+public final class DirectorySync extends CachedDirectory implements Supplier<Keyring> {
+    /** Control's route on which an origin confirms its share: {@code ?origin=INDEX&version=VERSION}. */
+    public static final String CONFIRM_SHARE = "/shares/confirm";
+
+    /** A gauge: the server listens elsewhere, or runs other shards, than the directory says. */
+    public static final String NEEDS_RESTART = "directory_needs_restart";
+
+    /** A gauge, from which control learns of versions that only homes remember. */
+    public static final String VERSION_AT_HOMES = "directory_version_at_homes";
+
+    private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
+    private static final String UNHEARD =
+            "control was restored, and has yet to take in the changes that this server knows";
+    private static final Duration RETRY_AFTER = Duration.ofMillis(250);
+    private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(2);
+    private static final int PEERS_ASKED = 8;
+
+    /** The cap is judged over one second, so the old rate must have left that window before another origin speeds up. */
+    private static final Duration SHARE_SETTLES = Duration.ofMillis(1_500);
+
+    private final ClusterSpec configured;
+    private final Server me;
+    private final Witnesses witnesses;
+    private volatile boolean heardControl;
+    private final Set<Server> heardPeers = ConcurrentHashMap.newKeySet();
+
+    /** Whether anything since its start rules out that the disk was old. */
+    private volatile boolean isLevel;
+
+    /** One past the last version that it refused, or 0. */
+    private volatile long unheardBelow;
+
+    private final DirectorySupply supply;
+    private final BusyTitles playedFromCaches = new BusyTitles();
+    private final @Nullable Listener homes;
+    private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
+    private final CountDownLatch ready = new CountDownLatch(1);
+
+    private DirectorySync(ClusterDir cluster, Server me, Path dataDir, @Nullable Listener homes) {
+        super(AdminClient.server(cluster), cluster.trust(), true, dataDir);
+        this.configured = cluster.spec();
+        this.me = me;
+        this.supply = new DirectorySupply(trust, () -> true);
+        this.homes = homes;
+        this.witnesses = new Witnesses(client, threads);
+    }
+
+    /**
+     * Returns once it has a directory that lists this server, and has given the others a chance to correct it. An origin starts only on the word of control or of most
+     * {@link Witnesses}, because an old disk could hold a share of the cap that has since been lowered.
+     */
+    public static DirectorySync start(ClusterDir cluster, Server me, Path dataDir, AdminServer admin)
+            throws IOException {
+        Listener homes = me.role() == Role.SCHEDULER ? Listener.plain(me.listenAt(me.port())) : null;
+        DirectorySync sync = new DirectorySync(cluster, me, dataDir, homes);
+        sync.serve(admin);
+        sync.follow();
+        sync.awaitFirst(sync.ready, "a directory that lists " + me.name() + " (a new server needs `hearthcast apply`)");
+        return sync;
+    }
+
+    @Override
+    public Keyring get() {
+        return listing().keyring();
+    }
+
+    public ClusterSpec spec() {
+        return listing().settings().spec();
+    }
+
+    /** This origin's share of the cap: nothing, once another server has taken its place. */
+    public long originCapBytesPerS() {
+        Listing now = listing();
+        return listedAs(now)
+                .map(origin -> now.settings().cap().shares().get(origin.index()).granted())
+                .orElse(0L);
+    }
+
+    /** The replaced editions that homes have lately played from their own caches, and so asked no shard for. */
+    public List<Integer> playedFromCaches() {
+        return playedFromCaches.recent();
+    }
+
+    /** Whether this scheduler should shed its work. */
+    public boolean isDrained() {
+        Listing now = listing();
+        return listedAs(now)
+                .map(Server::name)
+                .map(now.settings().drained()::contains)
+                .orElse(true);
+    }
+
+    /** Where this scheduler's own shard number {@code local} stands in its region's ring, or -1. */
+    public int placeInRing(int local) {
+        Listing now = listing();
+        ClusterSpec spec = now.settings().spec();
+        Server listed = listedAs(now)
+                .filter(server -> server.region().equals(me.region()))
+                .orElse(null);
+        if (listed == null) {
+            return -1;
+        }
+        RegionSpec region = spec.regions().get(spec.regionIndex(listed.region()));
+        return local < region.shardsPerScheduler() ? local * region.schedulers().size() + listed.index() : -1;
+    }
+
+    /** Null if the title has not appeared in time. */
+    public @Nullable Title awaitTitle(int id, Duration limit) throws InterruptedException {
+        long untilNs = System.nanoTime() + limit.toNanos();
+        Listing now = listing();
+        while (now.catalog().title(id) == null
+                && supply.awaitNewer(
+                        now.version(),
+                        Duration.ofNanos(untilNs - System.nanoTime()).toMillis())) {
+            now = listing();
+        }
+        return now.catalog().title(id);
+    }
+
+    @Override
+    public void close() {
+        if (homes != null) {
+            homes.close();
+        }
+        super.close();
+    }
+
+    @Override
+    protected void onAdopted(Listing adopted) {
+        unheardBelow = 0;
+        supply.publish(adopted);
+    }
+
+    /** Keeps what a restored control has not heard. Its next poll has control come and fetch that. */
+    @Override
+    protected void vet(Listing known, Listing next) throws IOException {
+        if (next.settings().hasNotHeard(known)) {
+            unheardBelow = next.version() + 1;
+            throw new IOException(UNHEARD);
+        }
+    }
+
+    @Override
+    protected long versionToOutrank() {
+        return Math.max(unheardBelow, supply.newestAtHomes());
+    }
+
+    private @Nullable String problem() {
+        if (unheardBelow > 0) {
+            return UNHEARD;
+        }
+        if (ready.getCount() > 0) {
+            return "waiting for one that lists this server";
+        }
+        return isLevel ? null : "its copy may be old: neither control nor a server that has heard it is in reach";
+    }
+
+    private void serve(AdminServer admin) {
+        admin.health("directory", this::problem);
+        reportTo(admin.metrics());
+        admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
+        admin.metrics()
+                .gauge(
+                        NEEDS_RESTART,
+                        "1 if its addresses, ports or shards are not as listed.",
+                        () -> needsRestart() ? 1 : 0);
+        admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
+                (double) supply.newestAtHomes());
+        supply.serveServers(admin);
+        Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
+        if (homes != null) {
+            Played played = new Played();
+            homes.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
+                Played.Report report = request.json(Played.Report.class);
+                for (int id : played.collect(report, request.body(), request.number("seal"), get())) {
+                    if (id >= 0 && listing().isReplaced(id)) {
+                        playedFromCaches.touch(id);
+                    }
+                }
+                return AdminReply.empty();
+            });
+            played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
+            supply.serveHomes(homes);
+            homes.reportTo(admin.metrics(), "homes");
+        }
+    }
+
+    private void follow() {
+        Listing cached = current();
+        if (cached != null) {
+            supply.publish(cached);
+        }
+        for (Server control : configured.controls()) {
+            repeat(() -> pollControl(control.index()));
+        }
+        repeat(this::askPeers);
+        if (me.role() == Role.ORIGIN) {
+            repeat(this::confirmShare);
+        }
+    }
+
+    private void pollControl(int index) throws InterruptedException {
+        long waitMs = answeringControls.contains(index) ? DirectoryOffer.MAX_WAIT_MS : 0;
+        if (pull(knownSpec().controls().get(index).adminUri(), waitMs) == null) {
+            answeringControls.remove(index);
+            Thread.sleep(RETRY_AFTER);
+        } else {
+            heardControl = true;
+            isLevel = true;
+            answeringControls.add(index);
+            markReadyIfListed();
+        }
+    }
+
+    private void askPeers() throws InterruptedException {
+        Thread.sleep(ready.getCount() == 0 ? ASK_PEERS_EVERY : RETRY_AFTER);
+        if (!answeringControls.isEmpty()) {
+            return;
+        }
+        boolean isStarting = ready.getCount() > 0;
+        List<Server> peers = new ArrayList<>(knownSpec().servers());
+        peers.removeIf(peer -> peer.role() == Role.CONTROL || peer.isSameAs(me));
+        Collections.shuffle(peers);
+        threads.invokeAll(Stream.concat(
+                        peers.stream().limit(PEERS_ASKED), isStarting ? configured.controls().stream() : Stream.of())
+                .map(peer -> Executors.callable(() -> ask(peer)))
+                .toList());
+        if (heardPeers.containsAll(peers)) {
+            isLevel = true;
+        }
+        if (isStarting
+                && current() != null
+                && (me.role() != Role.ORIGIN
+                        || witnesses.knowNothingNewer(spec(), listing().version()))) {
+            markReadyIfListed();
+        }
+    }
+
+    /** The peer's word comes first, so that it covers what is then taken. */
+    private void ask(Server peer) {
+        boolean vouches = !isLevel && peer.role() != Role.CONTROL && witnesses.hasHeardControl(peer);
+        if (pull(peer.adminUri(), 0) != null) {
+            heardPeers.add(peer);
+            if (vouches) {
+                isLevel = true;
+                if (me.role() != Role.ORIGIN) {
+                    markReadyIfListed();
+                }
+            }
+        }
+    }
+
+    private void confirmShare() throws InterruptedException {
+        ready.await();
+        long version = settledVersion();
+        Thread.sleep(SHARE_SETTLES);
+        Listing now = listing();
+        Server origin = listedAs(now).orElse(null);
+        if (origin == null) {
+            return;
+        }
+        CapSplit.Share share = now.settings().cap().shares().get(origin.index());
+        if (share.held() == share.granted()
+                || version < share.loweredInVersion()
+                || !witnesses.mostlyKnow(spec(), share.loweredInVersion())) {
+            return;
+        }
+        for (Server control : spec().controls()) {
+            try {
+                client.send(
+                        control,
+                        "POST",
+                        CONFIRM_SHARE + "?origin=" + origin.index() + "&version=" + version,
+                        new byte[0]);
+                return;
+            } catch (IOException | BadInput e) {
+                LOG.debug("{} did not take the confirmation: {}", control.name(), e.getMessage());
+            }
+        }
+    }
+
+    private boolean needsRestart() {
+        Listing now = current();
+        Server listed = now == null ? null : listedAs(now).orElse(null);
+        return now != null
+                && listed != null
+                && !(now.settings().spec().ports(listed).equals(configured.ports(me))
+                        && listed.hosts().equals(me.hosts())
+                        && listed.bind().equals(me.bind()));
+    }
+
+    private void markReadyIfListed() {
+        if (listedAs(listing()).isPresent()) {
+            ready.countDown();
+        }
+    }
+
+    private Optional<Server> listedAs(Listing listing) {
+        return listing.settings().spec().servers().stream().filter(me::isSameAs).findFirst();
+    }
+
+    /** The local file counts until the directory lists this server, since the cached addresses may be older. */
+    private ClusterSpec knownSpec() {
+        return ready.getCount() == 0 ? spec() : configured;
+    }
+}

@@ -1,0 +1,128 @@
+package hearthcast.server.ledger;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.Draft;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import org.agrona.IoUtil;
+
+/** A ZIP file with one entry for each ledger group that it covers. One that cannot be read is {@link BadInput}. */
+enum Archive {
+    /** Entries in {@link AccountsFormat}. */
+    BACKUP("ledger backup", "accounts"),
+    /** Entries as a {@link BalanceStream}. */
+    PAYOUT("record of a payout", "payout");
+
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    /** Puts each group's entry in a file under {@code scratch}. */
+    interface Source {
+        SortedMap<Integer, Path> fetch(Path scratch) throws IOException;
+    }
+
+    interface Reader<T> {
+        T read(InputStream entry) throws IOException;
+    }
+
+    private interface Use<T> {
+        T of(ZipFile zip) throws IOException;
+    }
+
+    private final String what;
+    private final String suffix;
+
+    Archive(String what, String suffix) {
+        this.what = what;
+        this.suffix = suffix;
+    }
+
+    /** The file appears complete or not at all. */
+    void write(Path file, Source source) throws IOException {
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        Path scratch = Files.createTempDirectory(folder, Draft.PREFIX);
+        try (Draft draft = Draft.ownerOnly(file)) {
+            SortedMap<Integer, Path> groups = source.fetch(scratch);
+            try (ZipOutputStream zip =
+                    new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(draft.path()), BUFFER_BYTES))) {
+                zip.setLevel(Deflater.NO_COMPRESSION);
+                for (Map.Entry<Integer, Path> group : groups.entrySet()) {
+                    zip.putNextEntry(new ZipEntry(entryName(group.getKey())));
+                    Files.copy(group.getValue(), zip);
+                }
+            }
+            draft.commit();
+        } finally {
+            IoUtil.delete(scratch.toFile(), true);
+        }
+    }
+
+    List<Integer> groups(Path file) {
+        Pattern names = Pattern.compile("ledger-group-(0|[1-9]\\d{0,2})\\." + suffix);
+        return open(file, zip -> {
+            List<Matcher> entries =
+                    zip.stream().map(entry -> names.matcher(entry.getName())).toList();
+            if (entries.isEmpty() || !entries.stream().allMatch(Matcher::matches)) {
+                throw new IOException("it holds other files than a ledger's");
+            }
+            return entries.stream()
+                    .map(name -> Integer.valueOf(name.group(1)))
+                    .sorted()
+                    .toList();
+        });
+    }
+
+    /** Reads the whole file, and returns its groups if none is damaged. */
+    List<Integer> verify(Path file) {
+        List<Integer> groups = groups(file);
+        return open(file, zip -> {
+            for (int group : groups) {
+                ZipEntry entry = zip.getEntry(entryName(group));
+                try (CheckedInputStream in = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+                    in.transferTo(OutputStream.nullOutputStream());
+                    if (in.getChecksum().getValue() != entry.getCrc()) {
+                        throw new IOException("wrong checksum for " + entry.getName());
+                    }
+                }
+            }
+            return groups;
+        });
+    }
+
+    /** The group must be one of {@link #groups}. */
+    <T> T read(Path file, int group, Reader<T> reader) {
+        return open(
+                file,
+                zip -> reader.read(
+                        new BufferedInputStream(zip.getInputStream(zip.getEntry(entryName(group))), BUFFER_BYTES)));
+    }
+
+    private <T> T open(Path file, Use<T> use) {
+        try (ZipFile zip = new ZipFile(file.toFile())) {
+            return use.of(zip);
+        } catch (IOException e) {
+            String reason = Files.exists(file) ? Objects.toString(e.getMessage(), "it ends early") : "no such file";
+            throw new BadInput(file + " is not a usable " + what + ": " + reason, e);
+        }
+    }
+
+    private String entryName(int group) {
+        return "ledger-group-" + group + "." + suffix;
+    }
+}

@@ -1,0 +1,75 @@
+package hearthcast.server.ledger;
+
+import hearthcast.core.ledger.Account;
+import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Records;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Rows of credit as a stream: a version, then blocks of box, receipts, bytes and copies' bytes, each after its count. */
+final class BalanceStream {
+    private static final int VERSION = 2;
+    private static final int ROW_BYTES = 4 * Long.BYTES;
+    private static final int BLOCK_ROWS = 1_024;
+    private static final int END = -1;
+
+    private BalanceStream() {}
+
+    /** Writes a row for every account of which {@code part} holds any receipts. */
+    static void write(SharedAccounts.View view, Function<Account, Earned> part, OutputStream out) throws IOException {
+        out.write(VERSION);
+        Account account = new Account();
+        for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
+            List<Earned> rows = new ArrayList<>();
+            for (int record = 0; record < chunk.size(); record++) {
+                if (account.wrap(chunk, record).isAccount()) {
+                    rows.add(part.apply(account));
+                }
+            }
+            rows.removeIf(row -> row.receipts() == 0);
+            writeBlock(rows.size(), rows, out);
+        }
+        writeBlock(END, List.of(), out);
+    }
+
+    static void write(List<Earned> rows, OutputStream out) throws IOException {
+        out.write(VERSION);
+        for (int from = 0; from < rows.size(); from += BLOCK_ROWS) {
+            List<Earned> block = rows.subList(from, Math.min(from + BLOCK_ROWS, rows.size()));
+            writeBlock(block.size(), block, out);
+        }
+        writeBlock(END, List.of(), out);
+    }
+
+    static void read(InputStream stream, Consumer<Earned> rows) throws IOException {
+        DataInputStream in = new DataInputStream(stream);
+        int version = in.readByte();
+        if (version != VERSION) {
+            throw new IOException("the export has format version " + version + "; this program reads " + VERSION);
+        }
+        for (int count = in.readInt(); count != END; count = in.readInt()) {
+            ByteBuffer block = ByteBuffer.allocate(count * ROW_BYTES);
+            in.readFully(block.array());
+            while (block.hasRemaining()) {
+                rows.accept(new Earned(block.getLong(), block.getLong(), block.getLong(), block.getLong()));
+            }
+        }
+    }
+
+    private static void writeBlock(int count, List<Earned> rows, OutputStream out) throws IOException {
+        ByteBuffer block =
+                ByteBuffer.allocate(Integer.BYTES + rows.size() * ROW_BYTES).putInt(count);
+        rows.forEach(row -> block.putLong(row.box())
+                .putLong(row.receipts())
+                .putLong(row.bytes())
+                .putLong(row.copyBytes()));
+        out.write(block.array());
+    }
+}

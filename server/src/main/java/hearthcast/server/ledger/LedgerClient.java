@@ -1,0 +1,156 @@
+package hearthcast.server.ledger;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.common.io.Json;
+import hearthcast.common.process.Health;
+import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Doubt;
+import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Records;
+import hearthcast.protocol.auth.HomeId;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.IoUtil;
+
+/**
+ * The ledger's public interface, across all its groups. Reads are linearizable within each group, so they see every
+ * credit acknowledged before they began. Thread-safe.
+ */
+public final class LedgerClient implements AutoCloseable {
+    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+    private final AdminClient admin;
+    private final List<LedgerGroup> groups;
+
+    public LedgerClient(ClusterDir cluster) {
+        this(cluster, DEFAULT_PATIENCE);
+    }
+
+    /** Each call waits up to {@code patience} for a group to have a leader, then throws {@link IOException}. */
+    public LedgerClient(ClusterDir cluster, Duration patience) {
+        this.admin = AdminClient.operator(cluster);
+        this.groups = IntStream.range(0, cluster.spec().ledgerGroups())
+                .mapToObj(group -> new LedgerGroup(group, cluster.spec().ledgerGroup(group), admin, patience))
+                .toList();
+    }
+
+    /** Which of the group's three replicas leads now, if any. Does not wait for one. */
+    public OptionalInt leader(int group) {
+        return groups.get(group).leader();
+    }
+
+    /** What each of the group's replicas says of itself; empty for one that does not answer. */
+    public List<Optional<Health>> health(int group) {
+        return groups.get(group).health();
+    }
+
+    public Balance balance(long box) throws IOException {
+        int group = HomeId.ledgerGroup(box);
+        if (box <= 0 || group >= groups.size()) {
+            throw new BadInput(box + " is not the id of a box in this cluster");
+        }
+        return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.BALANCE + "?box=" + box, Balance.class));
+    }
+
+    /** Every box that has been credited, in no particular order. */
+    public void export(Consumer<Balance> rows) throws IOException {
+        exportTotals(row -> rows.accept(row.balance()));
+    }
+
+    /** The same, with the bytes for copies. No row is delivered until every group has answered in full. */
+    public void exportTotals(Consumer<Earned> rows) throws IOException {
+        export(scratch -> download(LedgerRoutes.EXPORT, allGroups(), scratch), rows);
+    }
+
+    /** Each group's periods. */
+    public List<Periods> periods() throws IOException {
+        List<Periods> periods = new ArrayList<>();
+        for (int group : allGroups()) {
+            periods.add(periods(group));
+        }
+        return periods;
+    }
+
+    /** Writes every group's whole state to a file, in place of any other. It appears complete or not at all. */
+    public void backup(Path file) throws IOException {
+        Archive.BACKUP.write(file, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
+    }
+
+    /** Asks each of the group's replicas to start a snapshot now; {@link #health} counts those finished. */
+    public void snapshot(int group) {
+        groups.get(group).snapshot();
+    }
+
+    @Override
+    public void close() {
+        admin.close();
+    }
+
+    List<Integer> allGroups() {
+        return IntStream.range(0, groups.size()).boxed().toList();
+    }
+
+    Periods periods(int group) throws IOException {
+        return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class));
+    }
+
+    void closePeriod(int group, String name, int spannedGroups) throws IOException {
+        String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups;
+        groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
+    }
+
+    /** False if the group is still in doubt, and has to be told more of its carried credit. */
+    boolean reconcile(int group, List<String> paid, Doubt.Carried carried) throws IOException {
+        String path = LedgerRoutes.RECONCILE + "?carried=" + carried;
+        return !groups.get(group)
+                .call(leader -> admin.post(leader, path, paid, Periods.class))
+                .inDoubt();
+    }
+
+    /** False once the group has no use for more. */
+    boolean rememberPaid(int group, Records closed) throws IOException {
+        byte[] answer =
+                groups.get(group).call(leader -> admin.send(leader, "POST", LedgerRoutes.REMEMBER, closed.encode()));
+        return Json.MAPPER.readValue(answer, Boolean.class);
+    }
+
+    Archive.Source payout(String name, List<Integer> from) {
+        return scratch -> download(LedgerRoutes.EXPORT + "?period=" + name, from, scratch);
+    }
+
+    static void export(Archive.Source source, Consumer<Earned> rows) throws IOException {
+        Path scratch = Files.createTempDirectory("hearthcast-export-");
+        try {
+            for (Path part : source.fetch(scratch).values()) {
+                try (InputStream in = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
+                    BalanceStream.read(in, rows);
+                }
+            }
+        } finally {
+            IoUtil.delete(scratch.toFile(), true);
+        }
+    }
+
+    private SortedMap<Integer, Path> download(String path, List<Integer> from, Path scratch) throws IOException {
+        SortedMap<Integer, Path> parts = new TreeMap<>();
+        for (int group : from) {
+            parts.put(group, groups.get(group).download(path, scratch.resolve("group-" + group)));
+        }
+        return parts;
+    }
+}

@@ -1,0 +1,109 @@
+package hearthcast.server.ledger;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Front;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.raft.Replica;
+import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.LoopEnv;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+
+/** One ledger replica: its accounts behind a replicated log, and several fronts that share its datagram address. */
+public final class LedgerServer implements AutoCloseable {
+    /** About the size of a full fleet's snapshot, so that neither replaying nor snapshotting dominates. */
+    static final long SNAPSHOT_EVERY_BYTES = 1L << 30;
+
+    /** Enough for twice the peak of a 14M-box fleet. */
+    private static final int MAX_FRONTS = 8;
+
+    private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+
+    private LedgerServer() {}
+
+    /**
+     * Returns once it has the keys that boxes use, from its own cache or another server, and joins its group in the
+     * background. See {@link Replicas#config} for the peers.
+     */
+    public static LedgerServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers)
+            throws IOException {
+        LedgerServer server = new LedgerServer();
+        try {
+            server.serve(cluster, cluster.spec().server(Role.LEDGER, "", index), dataDir, peers);
+            return server;
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Completes exceptionally if the replica stops for good. */
+    public CompletableFuture<Void> failure() {
+        return failure.copy();
+    }
+
+    @Override
+    public void close() {
+        for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
+            CloseHelper.close(part);
+        }
+    }
+
+    private void serve(ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers) throws IOException {
+        // First, because its port is exclusive and the fronts' is not: a second copy of this replica stops here.
+        AdminServer admin = own(AdminServer.start(cluster, me));
+        admin.health("fronts", () -> "waiting for keys");
+        SharedAccounts accounts = new SharedAccounts(new Accounts());
+        Replica replica =
+                own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
+        var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
+        admin.watch(replica::health);
+        LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
+        new LedgerRoutes(replica, accounts).register(admin);
+
+        DirectorySync directory = own(DirectorySync.start(cluster, me, dataDir, admin));
+        ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
+        int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
+        for (int number = 0; number < fronts; number++) {
+            startFront(number, me, replica, keys, metrics);
+        }
+        admin.ready();
+        admin.health("fronts", () -> null);
+    }
+
+    private void startFront(int number, Server me, Replica replica, Supplier<Keyring> keys, LedgerMetrics metrics) {
+        Loop loop = own(new Loop("front-" + number));
+        DatagramSocket socket =
+                own(me.answering(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port())))));
+        LoopEnv env = new LoopEnv(loop, socket);
+        ReplicaLog log = new ReplicaLog(replica, loop);
+        Front front = new Front(env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, log);
+        metrics.watch(number, front, log);
+        loop.run(() -> {
+            env.start(front);
+            socket.receive(front::onDatagram);
+        });
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
+}

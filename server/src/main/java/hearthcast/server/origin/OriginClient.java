@@ -1,0 +1,353 @@
+package hearthcast.server.origin;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Server;
+import hearthcast.common.io.Json;
+import hearthcast.common.io.Sha256;
+import hearthcast.common.process.Pause;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.SegmentCodec;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The publisher's side of the origins. Thread-safe, and every call may be repeated. An upload goes to any one origin,
+ * which passes it on, so it crosses the publisher's line once. A refusal is thrown as {@link BadInput}, and
+ * an {@link IOException} means that no origin could be used.
+ */
+public final class OriginClient implements AutoCloseable {
+    /** For origins that are still starting, until one has been heard from. */
+    private static final Duration START_PATIENCE = Duration.ofSeconds(10);
+
+    /** For a broken line or a restart, counted from the last answer. */
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** An origin that has failed an upload comes last for this long. */
+    private static final Duration TRIED_LAST = Duration.ofMinutes(1);
+
+    private static final Duration RETRY_AFTER = Duration.ofMillis(500);
+    private static final int TITLES_PER_CALL = 200;
+    private static final int MAX_SEGMENTS_PER_UPLOAD = 256;
+
+    /** Something to try with the origins. */
+    public interface Attempt<T> {
+        T run() throws IOException;
+    }
+
+    private interface Call<T> {
+        T on(Server origin) throws IOException;
+    }
+
+    private final OriginWatch watch;
+    private final long openedNs = System.nanoTime();
+    private final SliceSize sliceSize = new SliceSize();
+    private final Map<Server, Long> failedNs = new ConcurrentHashMap<>();
+    private volatile boolean answered;
+    private volatile long progressNs = openedNs;
+
+    private OriginClient(ClusterDir cluster) {
+        watch = new OriginWatch(AdminClient.operator(cluster), cluster.spec()::origins);
+    }
+
+    public static OriginClient open(ClusterDir cluster) {
+        return new OriginClient(cluster);
+    }
+
+    /** On return the segments are on the disk of every origin that is well, and of one at least. */
+    public void put(List<Segment> signed) throws IOException {
+        put(signed, _ -> {});
+    }
+
+    /** {@code progress} hears how many bytes have arrived, manifests included. Repeating the call resumes it. */
+    public void put(List<Segment> signed, LongConsumer progress) throws IOException {
+        put(signed, 0, progress);
+    }
+
+    /** The same for a live edition. Throws {@link Superseded} if a later term has been {@linkplain #claim claimed}. */
+    public void putInTerm(List<Segment> signed, int term) throws IOException {
+        try {
+            put(signed, term, _ -> {});
+        } catch (BadInput refusal) {
+            if (isOvertaken(refusal)) {
+                throw new Superseded();
+            }
+            throw refusal;
+        }
+    }
+
+    /**
+     * Shuts a live edition's publishers out of every origin. Null if that cannot be done, or they might have used keys
+     * that no origin knows of. Throws {@link Superseded} if another publisher is claiming it too.
+     */
+    public @Nullable Claim claim(int title) throws IOException {
+        String path = OriginRoutes.TERM + "?title=" + title;
+        List<Fence.Word> before = wordOfAll("GET", path);
+        int term = 1 + before.stream().mapToInt(Fence.Word::term).max().orElse(0);
+        List<Fence.Word> after = before.isEmpty() ? before : wordOfAll("PUT", path + "&term=" + term);
+        return after.isEmpty()
+                ? null
+                : new Claim(term, byTrack(after.stream().flatMap(word -> word.newest().stream())));
+    }
+
+    /** Empty unless every origin of the cluster answers and vouches. */
+    private List<Fence.Word> wordOfAll(String method, String path) throws IOException {
+        try {
+            List<Fence.Word> words =
+                    onEach(origin -> Json.MAPPER.readValue(call(origin, method, path, new byte[0]), Fence.Word.class));
+            return words.stream().allMatch(word -> word.vouches() && word.origins() == words.size())
+                    ? words
+                    : List.of();
+        } catch (BadInput refusal) {
+            if (isOvertaken(refusal)) {
+                throw new Superseded();
+            }
+            return List.of(); // An origin of an earlier version has no fence.
+        }
+    }
+
+    private static boolean isOvertaken(BadInput refusal) {
+        return String.valueOf(refusal.getMessage()).endsWith(Fence.OVERTAKEN);
+    }
+
+    private void put(List<Segment> signed, int term, LongConsumer progress) throws IOException {
+        long done = 0;
+        int from = 0;
+        while (from < signed.size()) {
+            int until = from + 1;
+            long bytes = SegmentCodec.bytes(signed.get(from));
+            while (until < signed.size()
+                    && until - from < MAX_SEGMENTS_PER_UPLOAD
+                    && bytes + SegmentCodec.bytes(signed.get(until)) <= OriginRoutes.MAX_UPLOAD_BYTES) {
+                bytes += SegmentCodec.bytes(signed.get(until++));
+            }
+            byte[] body = SegmentCodec.encode(signed.subList(from, until));
+            long before = done;
+            done += onAny(origin -> upload(origin, body, term, held -> progress.accept(before + held)));
+            from = until;
+        }
+    }
+
+    /** Stores links of one title, in place of any that state the same. The access replaces the title's. */
+    public void link(int title, SourceAccess access, List<SourceLink> links) throws IOException {
+        byte[] json = Json.MAPPER.writeValueAsBytes(new Links(title, new Links.Permit(access, 0), links));
+        onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS, json));
+        progressNs = System.nanoTime();
+    }
+
+    /** Gives one origin new headers for in-place titles. Returns how many of them read from the headers' hosts. */
+    public int replaceHeaders(Server origin, List<Integer> titles, List<SourceAccess.Header> headers)
+            throws IOException {
+        int changed = 0;
+        for (List<Integer> some :
+                titles.stream().gather(Gatherers.windowFixed(TITLES_PER_CALL)).toList()) {
+            byte[] json = Json.MAPPER.writeValueAsBytes(new Links.NewHeaders(some, headers));
+            changed += Json.MAPPER.readValue(call(origin, "PUT", OriginRoutes.HEADERS, json), int[].class).length;
+        }
+        return changed;
+    }
+
+    /** Repeats an attempt for as long as a broken line or a restart may take, and says why it waits. */
+    public <T> T persist(Attempt<T> attempt, Consumer<String> trouble) throws IOException {
+        long startNs = System.nanoTime();
+        while (true) {
+            try {
+                return attempt.run();
+            } catch (InterruptedIOException e) {
+                throw e;
+            } catch (IOException e) {
+                long nowNs = System.nanoTime();
+                if (!answered || Math.min(nowNs - startNs, nowNs - progressNs) > PATIENCE.toNanos()) {
+                    throw e;
+                }
+                trouble.accept(String.valueOf(e.getMessage()));
+                Pause.of(RETRY_AFTER);
+            }
+        }
+    }
+
+    public boolean allAnswer() throws InterruptedIOException {
+        watch.awaitFirstProbes();
+        return watch.reachable().size() == watch.all().size();
+    }
+
+    /** What the origins in reach hold of a title between them, by key. The signatures are not checked. */
+    public Map<Long, Manifest> manifests(int title) throws IOException {
+        Map<Long, Manifest> manifests = new HashMap<>();
+        for (byte[] series : onEach("GET", OriginRoutes.MANIFESTS + "?title=" + title, new byte[0])) {
+            for (byte[] signed : Manifest.split(series)) {
+                Manifest manifest = Manifest.parse(signed);
+                if (manifest != null) {
+                    manifests.put(manifest.segment(), manifest);
+                }
+            }
+        }
+        return manifests;
+    }
+
+    /** The keys that the origins in reach hold of a title between them. */
+    public Set<Long> stock(int title) throws IOException {
+        return onEach("GET", OriginRoutes.STOCK + "?title=" + title, new byte[0]).stream()
+                .flatMap(json -> Arrays.stream(Json.MAPPER.readValue(json, Long[].class)))
+                .collect(Collectors.toSet());
+    }
+
+    /** The key of the newest segment on each of a title's tracks, by track. */
+    public Map<Integer, Long> newest(int title) throws IOException {
+        return byTrack(onEach("GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0]).stream()
+                .flatMap(json -> Arrays.stream(Json.MAPPER.readValue(json, Long[].class))));
+    }
+
+    private static Map<Integer, Long> byTrack(Stream<Long> keys) {
+        return keys.collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
+    }
+
+    /** Null if no origin in reach holds it. */
+    public @Nullable Segment read(long key) throws IOException {
+        return onEach(origin -> OtherOrigins.copies(watch, origin, List.of(key))).stream()
+                .flatMap(List::stream)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Deletes the segments that have left a live track's window. An origin that misses this gets the next. */
+    public void trim(int title, int track, int beforeSequence) throws IOException {
+        String query = "?title=" + title + "&track=" + track + "&before=" + beforeSequence;
+        onEach("DELETE", OriginRoutes.SEGMENTS + query, new byte[0]);
+    }
+
+    /** Deletes a title from the origins in reach. */
+    public void purge(int title) throws IOException {
+        onEach("DELETE", OriginRoutes.TITLE + "?title=" + title, new byte[0]);
+    }
+
+    @Override
+    public void close() {
+        watch.close();
+    }
+
+    /** The body's hash names the upload, so any later attempt finds what the origin already has of it. */
+    private int upload(Server origin, byte[] body, int term, LongConsumer progress) throws IOException {
+        String path =
+                OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + "&term=" + term + "&of=" + body.length + "&at=";
+        int held = 0;
+        while (held < body.length) {
+            int size = sliceSize.bytes();
+            byte[] slice = Arrays.copyOfRange(body, held, Math.min(body.length, held + size));
+            int before = held;
+            long startNs = System.nanoTime();
+            try {
+                held = Json.MAPPER.readValue(call(origin, "PUT", path + held, slice), Integer.class);
+            } finally {
+                sliceSize.onAnswer(size, held - before, Duration.ofNanos(System.nanoTime() - startNs));
+            }
+            if (held == body.length) {
+                progressNs = System.nanoTime();
+            }
+            progress.accept(held);
+        }
+        return held;
+    }
+
+    /** While no origin answers probes, the line may only be full, so the call is left to run. */
+    private byte[] call(Server origin, String method, String path, byte[] body) throws IOException {
+        return watch.call(origin, method, path, body, () -> watch.isDown(origin));
+    }
+
+    /** Tries origins in the order of the cluster's file, so that two publishers of one stream meet at the same one. */
+    private <T> T onAny(Call<T> call) throws IOException {
+        return onceStarted(() -> {
+            failedNs.values().removeIf(atNs -> System.nanoTime() - atNs > TRIED_LAST.toNanos());
+            List<String> failures = new ArrayList<>();
+            for (Server origin : candidates().stream()
+                    .sorted(Comparator.comparing(failedNs::containsKey))
+                    .toList()) {
+                try {
+                    return call.on(origin);
+                } catch (InterruptedIOException e) {
+                    throw e;
+                } catch (IOException e) {
+                    failedNs.put(origin, System.nanoTime());
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+            // The line is at fault, and the first origin still has the part that arrived.
+            failedNs.clear();
+            throw noOrigin(failures);
+        });
+    }
+
+    private List<byte[]> onEach(String method, String path, byte[] body) throws IOException {
+        return onEach(origin -> call(origin, method, path, body));
+    }
+
+    /** Asks all at once, and returns the answers of those that gave one. */
+    private <T> List<T> onEach(Call<T> call) throws IOException {
+        return onceStarted(() -> {
+            List<FutureTask<T>> calls = candidates().stream()
+                    .map(origin -> new FutureTask<>(() -> call.on(origin)))
+                    .toList();
+            calls.forEach(Thread::startVirtualThread);
+            List<T> answers = new ArrayList<>();
+            List<String> failures = new ArrayList<>();
+            for (FutureTask<T> each : calls) {
+                try {
+                    answers.add(OriginWatch.await(each, () -> false));
+                } catch (InterruptedIOException e) {
+                    throw e;
+                } catch (IOException e) {
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+            if (answers.isEmpty()) {
+                throw noOrigin(failures);
+            }
+            return answers;
+        });
+    }
+
+    private List<Server> candidates() {
+        List<Server> usable =
+                watch.all().stream().filter(origin -> !watch.isDown(origin)).toList();
+        return usable.isEmpty() ? watch.all() : usable;
+    }
+
+    private <T> T onceStarted(Attempt<T> attempt) throws IOException {
+        while (true) {
+            try {
+                T result = attempt.run();
+                answered = true;
+                return result;
+            } catch (IOException e) {
+                if (answered || System.nanoTime() - openedNs > START_PATIENCE.toNanos()) {
+                    throw e;
+                }
+                Pause.of(RETRY_AFTER);
+            }
+        }
+    }
+
+    private static IOException noOrigin(List<String> failures) {
+        return new IOException("no origin can be used (" + String.join("; ", failures) + ")");
+    }
+}

@@ -1,0 +1,301 @@
+package hearthcast.server.origin;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.RoutedSocket;
+import hearthcast.common.process.FolderLock;
+import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.origin.Origin;
+import hearthcast.daemon.LoopWatch;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.scheduler.Hosted;
+import hearthcast.server.scheduler.Wiring;
+import hearthcast.transport.media.SegmentStore;
+import hearthcast.transport.media.Verifier;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.Endpoint;
+import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.Pacer;
+import hearthcast.transport.net.Uploaders;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An origin: takes segments from the publisher, and serves them under leases through its share of the cap. */
+public final class OriginProcess implements AutoCloseable {
+    public static final int DEFAULT_CACHE_GB = 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(OriginProcess.class);
+
+    /** An idle connection takes about 3 KB of the heap. */
+    private static final int MOST_CONNECTIONS = 1 << 18;
+
+    private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
+    private static final Duration SWEEP_EVERY = Duration.ofMinutes(1);
+    private static final Duration DECIDE_EVERY = Duration.ofMillis(200);
+
+    /** A large store takes minutes to list, and serving waits only for the start of that. */
+    private static final Duration FIRST_CHECK = Duration.ofSeconds(2);
+
+    /**
+     * Where a drill takes part.
+     *
+     * @param store given the store on disk, returns the one to serve from; with another, the disk is not repaired
+     * @param beforeEgress told of all bytes before they go out, by one thread at a time
+     * @param headDivisor see {@link Uploaders}
+     */
+    public record Hooks(Wiring wiring, UnaryOperator<SegmentStore> store, LongConsumer beforeEgress, int headDivisor) {
+        public static final Hooks NONE = new Hooks(Wiring.DIRECT, UnaryOperator.identity(), _ -> {}, 1);
+    }
+
+    private final Resources resources;
+    private final DirectorySync directory;
+    private final OriginStore store;
+    private final Loop loop;
+    private final Pacer pacer;
+    private final SharedOrigin origin;
+    private final Uploaders uploaders;
+    private final HotStretches hot;
+    private final Repair repair;
+    private final SourceCache cache;
+    private final Sources sources;
+    private final ReadThrough reads;
+    private final Janitor janitor;
+    private final StalledChannels channels = new StalledChannels(this::content);
+    private final PartialUploads partials =
+            new PartialUploads(Runtime.getRuntime().maxMemory() / 4);
+
+    private volatile @Nullable OriginRoutes routes;
+    private volatile boolean lending;
+    private volatile long ableBytesPerS = Long.MAX_VALUE;
+    private Set<Title> liveTitles = Set.of();
+
+    private OriginProcess(
+            Resources resources, ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
+            throws IOException {
+        this.resources = resources;
+        AdminServer admin = resources.add(AdminServer.start(cluster, me));
+        admin.health("start", () -> routes != null ? null : "waiting for the directory");
+        OriginRoutes.serve(admin, () -> routes);
+        channels.serve(admin);
+        resources.add(FolderLock.take(dataDir));
+        loop = resources.add(new Loop("origin"));
+        directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
+        Verifier verifier = directory.verifier();
+        store = resources.add(new OriginStore(dataDir.resolve("segments"), verifier, directory::isPurged));
+        OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
+        OtherOrigins peers = new OtherOrigins(watch);
+        repair = new Repair(store, directory::listing, peers, this::onStored);
+        cache = new SourceCache(dataDir.resolve("cache"), verifier, cacheBytes);
+        sources = new Sources(store, peers, directory::listing);
+        reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair));
+        janitor = new Janitor(store, cache);
+
+        Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
+        me.answering(endpoint.socket());
+        EgressLimiter limiter = new EgressLimiter(directory.originCapBytesPerS(), Loop.nowUs());
+        pacer = new Pacer(loop, limiter, hooks.beforeEgress());
+        origin = loop.call(() -> {
+            SharedOrigin shared = Hosted.start(
+                    loop,
+                    new RoutedSocket(endpoint.socket(), directory),
+                    hooks.wiring(),
+                    env -> new SharedOrigin(new Origin(env, directory, directory, limiter)));
+            shared.with(core -> core.lend(false));
+            return shared;
+        });
+        SegmentStore served = hooks.store().apply(reads);
+        hot = new HotStretches(served, Runtime.getRuntime().maxMemory() / 4);
+        uploaders = new Uploaders(sendingLoops(admin), origin, hot, pacer, mostConnections(), hooks.headDivisor());
+        uploaders.watch(loop, this::canSend);
+        endpoint.serve(uploaders);
+        // A manifest's key may have been retired, or a title purged.
+        directory.onChange(hot::forgetAll);
+        directory.onChange(this::followCap);
+        Chores chores = resources.add(new Chores());
+        directory.onChange(chores.repeat("bring the store up to date with the directory", this::sweep));
+        if (served.equals(reads)) {
+            startRepairs(chores, watch);
+            LinkRepair links = new LinkRepair(store, directory::listing, peers);
+            chores.repeat("compare links", links);
+            admin.health("links", links::problem);
+        }
+        decideLending();
+        chores.repeat("decide whether to lend", this::decideLending);
+        chores.repeat("look for frozen channels", this::checkChannels);
+        report(admin);
+        admin.ready();
+        routes = new OriginRoutes(store, directory, peers, repair, partials, this::onStored);
+        LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
+    }
+
+    /** Blocks until it has a directory. */
+    public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, Hooks hooks) throws IOException {
+        return start(cluster, me, dataDir, DEFAULT_CACHE_GB * 1_000_000_000L, hooks);
+    }
+
+    /** {@code cacheBytes} is the disk for segments of in-place titles. */
+    public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
+            throws IOException {
+        return Resources.opening(resources -> new OriginProcess(resources, cluster, me, dataDir, cacheBytes, hooks));
+    }
+
+    /** Tells the schedulers of a live title's new segment. From any thread. */
+    public void published(long segment) {
+        loop.execute(() -> origin.with(core -> core.onPublished(segment)));
+    }
+
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private List<Server> othersThan(Server me) {
+        return directory.spec().origins().stream()
+                .filter(other -> !other.isSameAs(me))
+                .toList();
+    }
+
+    /** One for each core. The core's own loop only answers shards, accepts connections and times the cap. */
+    private List<Loop> sendingLoops(AdminServer admin) {
+        List<Loop> loops = IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .mapToObj(index -> resources.add(new Loop("origin-sender-" + index)))
+                .toList();
+        LoopWatch.report(Stream.concat(Stream.of(loop), loops.stream()).toList(), "origin", admin);
+        return loops;
+    }
+
+    /** Leaves a fifth of the descriptors to files and the admin port. */
+    private static int mostConnections() {
+        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount() / 5 * 4
+                : Long.MAX_VALUE;
+        long heap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+        return Math.clamp(Math.min(descriptors, heap), 1, MOST_CONNECTIONS);
+    }
+
+    private void canSend(long bytesPerS) {
+        ableBytesPerS = bytesPerS;
+        origin.with(core -> core.canSend(bytesPerS));
+    }
+
+    /** Returns once the origin knows roughly how its disk compares with the others'. */
+    private void startRepairs(Chores chores, OriginWatch watch) throws IOException {
+        CompletableFuture<Boolean> checked = new CompletableFuture<>();
+        Runnable mendNow = chores.repeat("repair the store", repair::mendDue);
+        directory.onChange(chores.repeat("check the store", () -> {
+            repair.follow();
+            checked.complete(true);
+            mendNow.run();
+            return SWEEP_EVERY;
+        }));
+        chores.repeat("catch up with live titles", repair::catchUpLive);
+        chores.repeat("try failing sources again", sources::retry);
+        chores.repeat("sample a source", sources::sample);
+        chores.repeat("scrub the store", new Scrub(store, directory::catalog, repair));
+        checked.completeOnTimeout(false, FIRST_CHECK.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (repair.lacking() > 0) {
+            watch.awaitFirstProbes();
+        }
+    }
+
+    private Duration decideLending() {
+        boolean on = !repair.isFarBehind();
+        lending = on;
+        origin.with(core -> core.lend(on));
+        return DECIDE_EVERY;
+    }
+
+    /** Waits for the new cap to take effect, since control may raise another origin's share once this returns. */
+    private void followCap() {
+        long cap = directory.originCapBytesPerS();
+        // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
+        origin.with(_ -> pacer.setCap(cap));
+    }
+
+    /** Announces what live titles already have on disk, which covers a restart and a new track, and deletes what nobody needs. */
+    private Duration sweep() throws IOException {
+        Set<Title> live = new HashSet<>();
+        for (Title title : directory.catalog().titles()) {
+            if (title.live() && live.add(title) && !liveTitles.contains(title)) {
+                store.newest(title.id()).forEach(this::announceIfLive);
+            }
+        }
+        liveTitles = live;
+        partials.forgetAbandoned();
+        janitor.sweep(directory.listing(), System.nanoTime());
+        return SWEEP_EVERY;
+    }
+
+    private void onStored(long segment) {
+        hot.forget(segment);
+        announceIfLive(segment);
+    }
+
+    private void announceIfLive(long segment) {
+        Title title = directory.catalog().title(SegmentKey.title(segment));
+        if (title != null
+                && title.live()
+                && SegmentKey.track(segment) < title.tracks().size()) {
+            published(segment);
+            channels.onStored(segment, Loop.nowUs() / 1000);
+        }
+    }
+
+    private Duration checkChannels() {
+        channels.check(directory.listing().titles(), Loop.nowUs() / 1000);
+        return StalledChannels.CHECK_EVERY;
+    }
+
+    private byte @Nullable [] content(long key) {
+        Segment segment = store.read(key);
+        return segment == null ? null : segment.content();
+    }
+
+    private void report(AdminServer admin) {
+        Metrics metrics = admin.metrics();
+        origin.with(core -> metrics.counters(core.counters(), OriginSeries::of));
+        metrics.gauge("origin_cap_bytes_per_second", "This origin's share of the cap.", directory::originCapBytesPerS);
+        metrics.counter("origin_egress_bytes", "Bytes sent, with headers and manifests.", pacer::paidBytes);
+        metrics.gauge(
+                "origin_able_bytes_per_second",
+                "Its share of the cap, or less while its cores, disk or line cannot carry that.",
+                () -> Math.min(ableBytesPerS, directory.originCapBytesPerS()));
+        metrics.counter(
+                "origin_leases_shed", "Leases turned away because the machine was behind.", uploaders::turnedAway);
+        metrics.counter("origin_segments_missing", "Leased segments that could be had nowhere.", reads::failedReads);
+        metrics.gauge(
+                "origin_segments_lacking",
+                "Segments of the catalogue that are missing or damaged here.",
+                repair::lacking);
+        metrics.counter("origin_segments_repaired", "Segments fetched from other origins.", repair::repaired);
+        metrics.gauge(
+                "origin_lending", "0 while it is too far behind the others to take requests.", () -> lending ? 1 : 0);
+        metrics.gauge("origin_swept_version", "The directory whose purges are all done.", janitor::sweptVersion);
+        metrics.gauge("origin_cache_bytes", "Disk that segments of in-place titles take.", cache::usedBytes);
+        sources.report(admin);
+        admin.health("segments", repair::problem);
+    }
+}

@@ -1,0 +1,286 @@
+package hearthcast.server.origin;
+
+import hearthcast.BadInput;
+import hearthcast.client.directory.BusyTitles;
+import hearthcast.common.io.Json;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminRequest;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Handler;
+import hearthcast.daemon.admin.Listener;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.scheduler.Arguments;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.SegmentCodec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What publishers and other origins may ask of an origin. */
+final class OriginRoutes {
+    static final String SEGMENTS = "/origin/segments";
+    static final String SLICE = "/origin/slice";
+    static final String TITLE = "/origin/title";
+    static final String MANIFESTS = "/origin/manifests";
+    static final String STANDING = "/origin/standing";
+    static final String NEWEST = "/origin/newest";
+    static final String TERM = "/origin/term";
+    static final String STOCK = "/origin/stock";
+    static final String COPIES = "/origin/copies";
+    static final String LINKS = "/origin/links";
+    static final String HEADERS = "/origin/headers";
+    static final String LINK_COPIES = "/origin/link-copies";
+    static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
+
+    /** An answer with copies ends with the segment that passes this size. */
+    private static final int COPIES_BYTES = 8 << 20;
+
+    /** How long an upload waits for the other origins: a live one must not fall behind its encoder. */
+    private static final Duration LIVE_PATIENCE = Duration.ofSeconds(1);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(12);
+
+    private interface Route {
+        AdminReply handle(OriginRoutes routes, AdminRequest request) throws IOException;
+    }
+
+    private final OriginStore store;
+    private final Fence fence;
+    private final DirectorySync directory;
+    private final OtherOrigins peers;
+    private final Repair repair;
+    private final PartialUploads partials;
+    private final LongConsumer onStored;
+    private final BusyTitles uploading = new BusyTitles();
+
+    OriginRoutes(
+            OriginStore store,
+            DirectorySync directory,
+            OtherOrigins peers,
+            Repair repair,
+            PartialUploads partials,
+            LongConsumer onStored) {
+        this.store = store;
+        this.fence = new Fence(store);
+        this.directory = directory;
+        this.peers = peers;
+        this.repair = repair;
+        this.partials = partials;
+        this.onStored = onStored;
+    }
+
+    /** Done before there is anything to serve, so that a caller is told to try again and not that it is wrong. */
+    static void serve(AdminServer admin, Supplier<@Nullable OriginRoutes> routes) {
+        int small = Listener.DEFAULT_MAX_BODY_BYTES;
+        admin.route("PUT", SEGMENTS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putWhole));
+        admin.route("PUT", SLICE, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putSlice));
+        admin.route("DELETE", SEGMENTS, Access.ADMIN, small, on(routes, OriginRoutes::trim));
+        admin.route("DELETE", TITLE, Access.ADMIN, small, on(routes, OriginRoutes::purge));
+        admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
+        admin.route("PUT", MANIFESTS, Access.ADMIN, small, on(routes, OriginRoutes::resign));
+        admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
+        admin.route("GET", TERM, Access.ADMIN, small, on(routes, OriginRoutes::word));
+        admin.route("PUT", TERM, Access.ADMIN, small, on(routes, OriginRoutes::claim));
+        admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
+        admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
+        admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
+        admin.route("PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinks));
+        admin.route("GET", LINKS, Access.SERVER, small, on(routes, OriginRoutes::summary));
+        admin.route("PUT", HEADERS, Access.ADMIN, small, on(routes, OriginRoutes::putHeaders));
+        admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinkCopies));
+        admin.route("POST", LINK_COPIES, Access.SERVER, small, on(routes, OriginRoutes::linkCopies));
+        admin.route("GET", STANDING, Access.SERVER, small, on(routes, (self, _) -> self.standing()));
+        admin.route(
+                "GET",
+                BusyTitles.PATH,
+                Access.SERVER,
+                small,
+                on(routes, (self, _) -> AdminReply.json(self.uploading.recent())));
+    }
+
+    private static Handler on(Supplier<@Nullable OriginRoutes> routes, Route route) {
+        return request -> {
+            OriginRoutes started = routes.get();
+            return started == null ? AdminReply.error(503, "the origin is starting") : route.handle(started, request);
+        };
+    }
+
+    private AdminReply putWhole(AdminRequest request) throws IOException {
+        storeAndShare(request.body(), term(request));
+        return AdminReply.empty();
+    }
+
+    private AdminReply putSlice(AdminRequest request) throws IOException {
+        int totalBytes = Arguments.upTo(request, "of", MAX_UPLOAD_BYTES);
+        PartialUploads.Progress progress = partials.add(
+                request.query("upload"), Arguments.upTo(request, "at", totalBytes), totalBytes, request.body());
+        byte[] whole = progress.whole();
+        if (whole != null) {
+            storeAndShare(whole, term(request));
+        }
+        return AdminReply.json(progress.heldBytes());
+    }
+
+    private AdminReply putCopies(AdminRequest request) throws IOException {
+        List<Segment> segments = decode(request.body());
+        fence.putCopies(segments, term(request));
+        segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
+        return AdminReply.empty();
+    }
+
+    private AdminReply putLinks(AdminRequest request) throws IOException {
+        Links sent = request.json(Links.class);
+        if (sent.title() < 0 || sent.title() >= SegmentKey.MAX_TITLES) {
+            throw new BadInput("there is no title id " + sent.title());
+        }
+        Links stored = store.publish(sent);
+        uploading.touch(stored.title());
+        long unshared = peers.unshared();
+        peers.share(LINK_COPIES, Json.MAPPER.writeValueAsBytes(stored), PATIENCE);
+        if (peers.unshared() != unshared) {
+            peers.onRelinked();
+        }
+        return AdminReply.empty();
+    }
+
+    private AdminReply summary(AdminRequest request) throws IOException {
+        return AdminReply.json(store.summary(Arguments.title(request)));
+    }
+
+    private AdminReply putHeaders(AdminRequest request) throws IOException {
+        Links.NewHeaders sent = request.json(Links.NewHeaders.class);
+        List<Integer> changed = new ArrayList<>();
+        for (int title : sent.titles()) {
+            if (store.replaceHeaders(title, sent.headers())) {
+                changed.add(title);
+                peers.onRelinked();
+            }
+        }
+        return AdminReply.json(changed);
+    }
+
+    private AdminReply putLinkCopies(AdminRequest request) throws IOException {
+        store.put(request.json(Links.class));
+        return AdminReply.empty();
+    }
+
+    private AdminReply linkCopies(AdminRequest request) throws IOException {
+        return AdminReply.json(store.links(Arguments.title(request), List.of(request.json(Long[].class))));
+    }
+
+    /** Stores first, so that what this origin refuses goes no further. */
+    private void storeAndShare(byte[] body, int term) throws IOException {
+        List<Segment> segments = decode(body);
+        List<Long> written = fence.put(segments, term);
+        List<Long> keys = segments.stream().map(SegmentCodec::key).toList();
+        keys.forEach(key -> uploading.touch(SegmentKey.title(key)));
+        try {
+            peers.share(
+                    COPIES + "?term=" + term, body, keys.stream().anyMatch(this::isLive) ? LIVE_PATIENCE : PATIENCE);
+        } catch (BadInput taken) {
+            store.retract(written);
+            keys.forEach(key -> repair.suspect(SegmentKey.title(key)));
+            throw taken;
+        }
+        keys.forEach(onStored::accept);
+    }
+
+    private static List<Segment> decode(byte[] body) {
+        List<Segment> segments = SegmentCodec.decode(body);
+        if (segments == null) {
+            throw new BadInput("the body is not a series of signed segments");
+        }
+        return segments;
+    }
+
+    private boolean isLive(long key) {
+        Title title = directory.catalog().title(SegmentKey.title(key));
+        return title != null && title.live();
+    }
+
+    /** It counts as use, since a publisher also trims the earlier editions whose segments it still lists. */
+    private AdminReply trim(AdminRequest request) throws IOException {
+        uploading.touch(Arguments.title(request));
+        store.trim(Arguments.title(request), track(request), Arguments.upTo(request, "before", Integer.MAX_VALUE));
+        return AdminReply.empty();
+    }
+
+    private AdminReply purge(AdminRequest request) throws IOException {
+        int purged = Arguments.title(request);
+        store.purge(title -> title == purged);
+        return AdminReply.empty();
+    }
+
+    private AdminReply manifests(AdminRequest request) throws IOException {
+        List<byte[]> manifests = store.manifests(Arguments.title(request), request.optional("unsound") != null);
+        return AdminReply.stream("application/octet-stream", out -> {
+            for (byte[] signed : manifests) {
+                out.write(signed);
+            }
+        });
+    }
+
+    private AdminReply resign(AdminRequest request) throws IOException {
+        for (byte[] signed : Manifest.split(request.body())) {
+            store.resign(signed);
+        }
+        return AdminReply.empty();
+    }
+
+    private AdminReply newest(AdminRequest request) throws IOException {
+        return AdminReply.json(store.newest(Arguments.title(request)));
+    }
+
+    private AdminReply word(AdminRequest request) throws IOException {
+        return AdminReply.json(fence.word(Arguments.title(request), peers.count() + 1));
+    }
+
+    private AdminReply claim(AdminRequest request) throws IOException {
+        fence.claim(Arguments.title(request), term(request));
+        return word(request);
+    }
+
+    private AdminReply stock(AdminRequest request) throws IOException {
+        int title = Arguments.title(request);
+        return AdminReply.json(
+                request.optional("track") == null ? store.stock(title) : store.stock(title, track(request)));
+    }
+
+    private AdminReply copies(AdminRequest request) {
+        List<Segment> found = new ArrayList<>();
+        long bytes = 0;
+        for (long key : request.json(long[].class)) {
+            Segment segment = store.read(key);
+            if (segment != null) {
+                found.add(segment);
+                bytes += SegmentCodec.bytes(segment);
+            } else if (!store.damaged(SegmentKey.title(key)).isEmpty()) {
+                repair.suspect(SegmentKey.title(key));
+            }
+            if (bytes >= COPIES_BYTES) {
+                break;
+            }
+        }
+        return AdminReply.bytes(SegmentCodec.encode(found));
+    }
+
+    private AdminReply standing() {
+        return AdminReply.json(new OriginWatch.Standing(repair.lacking(), peers.unshared(), peers.relinked()));
+    }
+
+    private static int term(AdminRequest request) {
+        return request.optional("term") == null ? 0 : Arguments.upTo(request, "term", Integer.MAX_VALUE);
+    }
+
+    private static int track(AdminRequest request) {
+        return Arguments.upTo(request, "track", SegmentKey.MAX_TRACKS - 1);
+    }
+}

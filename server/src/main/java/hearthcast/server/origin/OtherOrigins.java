@@ -1,0 +1,136 @@
+package hearthcast.server.origin;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.Server;
+import hearthcast.common.io.Json;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.SegmentCodec;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What an origin asks of the other origins. Thread-safe; every call blocks. */
+final class OtherOrigins {
+    private static final Logger LOG = LoggerFactory.getLogger(OtherOrigins.class);
+
+    /** A peer that held an upload up gets none for this long, and fetches what it missed by itself. */
+    private static final Duration REST = Duration.ofSeconds(5);
+
+    private final OriginWatch watch;
+    private final Map<Server, Long> restingUntilNs = new ConcurrentHashMap<>();
+
+    /** Starts anywhere, so that a restart is a change too. */
+    private final AtomicLong unshared = new AtomicLong(new SecureRandom().nextInt());
+
+    private final AtomicLong relinked = new AtomicLong(new SecureRandom().nextLong(1, 1L << 52));
+
+    OtherOrigins(OriginWatch watch) {
+        this.watch = watch;
+    }
+
+    boolean exist() {
+        return !watch.all().isEmpty();
+    }
+
+    int count() {
+        return watch.all().size();
+    }
+
+    List<Server> reachable() {
+        return watch.reachable();
+    }
+
+    Map<Server, OriginWatch.Standing> standings() {
+        return watch.standings();
+    }
+
+    long unshared() {
+        return unshared.get();
+    }
+
+    long relinked() {
+        return relinked.get();
+    }
+
+    /** Has the others compare their links with this origin's. */
+    void onRelinked() {
+        relinked.incrementAndGet();
+    }
+
+    /**
+     * Passes an upload on to all of them at once. One that fails or takes too long is left to catch up.
+     *
+     * @throws BadInput if one holds other bytes under its keys, as when two publishers of a stream use different origins
+     */
+    void share(String path, byte[] body, Duration patience) throws IOException {
+        long untilNs = System.nanoTime() + patience.toNanos();
+        List<FutureTask<Boolean>> sends = watch.all().stream()
+                .map(peer -> new FutureTask<>(() -> send(peer, path, body, untilNs)))
+                .toList();
+        sends.forEach(Thread::startVirtualThread);
+        for (FutureTask<Boolean> sent : sends) {
+            if (!OriginWatch.await(sent, () -> false)) {
+                unshared.incrementAndGet();
+            }
+        }
+    }
+
+    /** The keys that the peer holds, of one title or, with {@code &track=K} as the filter, of one track. */
+    List<Long> stock(Server peer, int title, String filter) throws IOException {
+        byte[] json = watch.call(peer, "GET", OriginRoutes.STOCK + "?title=" + title + filter, new byte[0]);
+        return Arrays.stream(Json.MAPPER.readValue(json, long[].class)).boxed().toList();
+    }
+
+    /** Those of the first few keys that the peer has, in order and unverified. Empty if it has none of them all. */
+    List<Segment> copies(Server peer, List<Long> keys) throws IOException {
+        return copies(watch, peer, keys);
+    }
+
+    /** The links that the peer has for these keys, unverified. */
+    Links links(Server peer, int title, List<Long> keys) throws IOException {
+        String path = OriginRoutes.LINK_COPIES + "?title=" + title;
+        return Json.MAPPER.readValue(watch.call(peer, "POST", path, Json.MAPPER.writeValueAsBytes(keys)), Links.class);
+    }
+
+    Links.Summary summary(Server peer, int title) throws IOException {
+        byte[] json = watch.call(peer, "GET", OriginRoutes.LINKS + "?title=" + title, new byte[0]);
+        return Json.MAPPER.readValue(json, Links.Summary.class);
+    }
+
+    static List<Segment> copies(OriginWatch watch, Server origin, List<Long> keys) throws IOException {
+        List<Segment> segments = SegmentCodec.decode(
+                watch.call(origin, "POST", OriginRoutes.COPIES, Json.MAPPER.writeValueAsBytes(keys)));
+        if (segments == null) {
+            throw new IOException(origin.name() + " did not answer with segments");
+        }
+        return segments;
+    }
+
+    private boolean send(Server peer, String path, byte[] body, long untilNs) {
+        Long restingUntil = restingUntilNs.get(peer);
+        if (watch.isSilent(peer) || (restingUntil != null && System.nanoTime() - restingUntil < 0)) {
+            return false;
+        }
+        try {
+            watch.call(peer, "PUT", path, body, () -> watch.isSilent(peer) || System.nanoTime() - untilNs > 0);
+            return true;
+        } catch (IOException | BadInput e) {
+            if (e instanceof BadInput refusal && String.valueOf(e.getMessage()).endsWith(OriginStore.TAKEN)) {
+                throw refusal;
+            }
+            if (System.nanoTime() - untilNs > 0) {
+                restingUntilNs.put(peer, System.nanoTime() + REST.toNanos());
+            }
+            LOG.warn("cannot pass an upload on: {}", e.getMessage());
+            return false;
+        }
+    }
+}

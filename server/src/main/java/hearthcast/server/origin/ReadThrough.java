@@ -1,0 +1,209 @@
+package hearthcast.server.origin;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.Server;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.daemon.DiskThreads;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.Backlog;
+import hearthcast.transport.media.SegmentStore;
+import hearthcast.transport.media.Stretch;
+import hearthcast.transport.media.Verifier;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What viewers are served from: the disk, and for what that lacks, the service's store or another origin. Requests for one segment share one
+ * search, and one that found nothing answers for the next requests too. Thread-safe.
+ */
+final class ReadThrough implements SegmentStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
+
+    /** They check what they read, which takes cores, and they wait for the disk, which takes none. */
+    private static final int READERS = Math.max(8, Runtime.getRuntime().availableProcessors());
+
+    private static final int MAX_QUEUED_READS = 8_192;
+    private static final int MAX_SEARCHES = 128;
+
+    /** A viewer is turned away after this, while it still has time to ask elsewhere. The search goes on. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration FAILURE_HOLDS = Duration.ofSeconds(1);
+
+    /** After this a request starts a search of its own, so that one slow answer does not hold up everyone's. */
+    private static final Duration SHARED_FOR = Duration.ofSeconds(5);
+
+    private final OriginStore store;
+    private final SourceCache cache;
+    private final Sources sources;
+    private final Verifier verifier;
+    private final OtherOrigins peers;
+    private final Repair repair;
+    private final DiskThreads readers = new DiskThreads("origin-disk", READERS, MAX_QUEUED_READS);
+    private final Map<Long, CompletableFuture<Optional<Segment>>> searches = new ConcurrentHashMap<>();
+    private final Semaphore room = new Semaphore(MAX_SEARCHES);
+    private final LongAdder failedReads = new LongAdder();
+
+    ReadThrough(
+            OriginStore store,
+            SourceCache cache,
+            Sources sources,
+            Verifier verifier,
+            OtherOrigins peers,
+            Repair repair) {
+        this.store = store;
+        this.cache = cache;
+        this.sources = sources;
+        this.verifier = verifier;
+        this.peers = peers;
+        this.repair = repair;
+    }
+
+    @Override
+    public void read(long key, Consumer<@Nullable Segment> done) {
+        readers.<Segment>read(() -> store.read(key), segment -> {
+            if (segment == null) {
+                lookElsewhere(key, done);
+            } else {
+                done.accept(segment);
+            }
+        });
+    }
+
+    @Override
+    public Reader reader(long key, int first, int end) {
+        Supplier<@Nullable Stretch> cached = cache.cursor(key, first, end);
+        Supplier<@Nullable Stretch> cursor = cached != null ? cached : store.cursor(key, first, end);
+        return new Reader() {
+            private volatile int next = first;
+
+            @Override
+            public void next(Consumer<@Nullable Stretch> done) {
+                readers.<Stretch>read(cursor, stretch -> {
+                    if (stretch == null) {
+                        lookElsewhere(key, whole -> done.accept(whole == null ? null : Stretch.of(whole, next, end)));
+                    } else {
+                        next = stretch.end();
+                        done.accept(stretch);
+                    }
+                });
+            }
+        };
+    }
+
+    @Override
+    public Backlog backlog() {
+        return readers.backlog();
+    }
+
+    /** How often a leased segment could be had nowhere. */
+    long failedReads() {
+        return failedReads.sum();
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+    }
+
+    private void lookElsewhere(long key, Consumer<@Nullable Segment> done) {
+        var _ = search(key)
+                .copy()
+                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenAccept(found -> {
+                    failedReads.add(found.isEmpty() ? 1 : 0);
+                    done.accept(found.orElse(null));
+                });
+    }
+
+    private CompletableFuture<Optional<Segment>> search(long key) {
+        CompletableFuture<Optional<Segment>> result = new CompletableFuture<>();
+        CompletableFuture<Optional<Segment>> running = searches.putIfAbsent(key, result);
+        if (running != null) {
+            return running;
+        }
+        if (room.tryAcquire()) {
+            Thread.startVirtualThread(() -> runSearch(key, result));
+            forgetAfter(SHARED_FOR, key, result);
+        } else {
+            searches.remove(key);
+            result.complete(Optional.empty());
+        }
+        return result;
+    }
+
+    private void runSearch(long key, CompletableFuture<Optional<Segment>> result) {
+        try {
+            find(key, segment -> result.complete(Optional.of(segment)));
+        } catch (IOException | BadInput e) {
+            LOG.warn("cannot keep segment {}: {}", SegmentKey.format(key), e.getMessage());
+        } finally {
+            room.release();
+            forgetAfter(result.complete(Optional.empty()) ? FAILURE_HOLDS : Duration.ZERO, key, result);
+        }
+    }
+
+    /** It keeps no hold on the search, which would keep a segment in memory. */
+    private void forgetAfter(Duration wait, long key, CompletableFuture<Optional<Segment>> search) {
+        WeakReference<Object> own = new WeakReference<>(search);
+        CompletableFuture.delayedExecutor(wait.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> searches.remove(key, own.get()));
+    }
+
+    /** Tells of the segment before it stores it, so that neither a slow disk nor a full one holds the viewer up. */
+    private void find(long key, Consumer<Segment> found) throws IOException {
+        Segment segment = cache.read(key);
+        segment = segment != null ? segment : store.read(key);
+        if (segment != null) {
+            found.accept(segment);
+            return;
+        }
+        if (store.isTrimmed(key)) {
+            return;
+        }
+        segment = sources.isInPlace(SegmentKey.title(key)) ? sources.read(key) : null;
+        if (segment != null) {
+            found.accept(segment);
+            cache.put(key, segment);
+            return;
+        }
+        try {
+            segment = fromPeers(key);
+            if (segment != null) {
+                found.accept(segment);
+                repair.accept(List.of(segment));
+            }
+        } finally {
+            repair.suspect(SegmentKey.title(key));
+        }
+    }
+
+    private @Nullable Segment fromPeers(long key) {
+        for (Server peer : peers.reachable()) {
+            try {
+                for (Segment copy : peers.copies(peer, List.of(key))) {
+                    if (verifier.isGenuine(key, copy)) {
+                        return copy;
+                    }
+                }
+            } catch (IOException | BadInput e) {
+                LOG.debug("no copy of {}: {}", SegmentKey.format(key), e.getMessage());
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,278 @@
+package hearthcast.server.origin;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.SegmentCodec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps count of what this origin lacks, and fetches it from the others. Thread-safe.
+ *
+ * <p>The catalogue says which segments an on-demand title has. It does not list keys or live segments, so of those the
+ * origin wants whatever another holds.
+ */
+final class Repair {
+    private static final int TITLES_AT_ONCE = 4;
+    private static final int KEYS_PER_CALL = 256;
+    private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+
+    /** Rounds that fetch nothing take at most a tenth of the time. */
+    private static final int IDLE_FACTOR = 9;
+
+    /** Below one segment in this many, serving through costs less than giving up the origin's share of the cap. */
+    private static final int FAR_BEHIND = 100;
+
+    private final OriginStore store;
+    private final Supplier<Listing> listing;
+    private final OtherOrigins peers;
+    private final LongConsumer onStored;
+    private final Map<Integer, Long> lackingByTitle = new ConcurrentHashMap<>();
+    private final Set<Integer> due = ConcurrentHashMap.newKeySet();
+    private final LongAdder repaired = new LongAdder();
+    private volatile long listedSegments;
+    private volatile @Nullable String obstacle;
+
+    /** {@link #follow} owns these. */
+    private Set<Integer> known = Set.of();
+
+    private @Nullable Catalog followed;
+    private int followedRotations;
+
+    /** {@link #catchUpLive} owns it. */
+    private final Map<Server, Long> unsharedSeen = new HashMap<>();
+
+    Repair(OriginStore store, Supplier<Listing> listing, OtherOrigins peers, LongConsumer onStored) {
+        this.store = store;
+        this.listing = listing;
+        this.peers = peers;
+        this.onStored = onStored;
+    }
+
+    long lacking() {
+        return lackingByTitle.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    long repaired() {
+        return repaired.sum();
+    }
+
+    /** Judged against the best other origin, so that two which have both lost much never both stand back. */
+    boolean isFarBehind() {
+        long lacking = lacking();
+        return peers.standings().values().stream()
+                .anyMatch(peer -> (lacking - peer.lacking()) * FAR_BEHIND > listedSegments);
+    }
+
+    /** For the health check. */
+    @Nullable
+    String problem() {
+        long lacking = lacking();
+        if (lacking == 0) {
+            return null;
+        }
+        String outlook = peers.reachable().isEmpty()
+                ? "no other origin is in reach"
+                : Objects.requireNonNullElse(obstacle, "fetching them from the other origins");
+        if (!listing.get().settings().rotations().isEmpty()
+                && store.outdated().stream().anyMatch(this::isCurrent)) {
+            outlook += "; some are signed with a retired key, which `rotate-keys --manifest-key --retire` mends";
+        }
+        return "%,d missing or damaged in %,d titles; %s%s"
+                .formatted(lacking, lackingByTitle.size(), outlook, isFarBehind() ? "; taking no requests" : "");
+    }
+
+    /** Has the next round look at this title. */
+    void suspect(int title) {
+        due.add(title);
+    }
+
+    /** Counts what is lacking of a title now, and has the next round look at it. */
+    void check(Title title) throws IOException {
+        count(title, store.stock(title.id()));
+        suspect(title.id());
+    }
+
+    /** Checks the titles that are new in the catalogue, those of which the disk has nothing first. From one thread. */
+    void follow() throws IOException {
+        Catalog now = listing.get().catalog();
+        int rotations = listing.get().settings().rotations().size();
+        if (rotations != followedRotations) {
+            // A key may have been retired.
+            known = Set.of();
+        } else if (now.equals(followed)) {
+            return;
+        }
+        listedSegments =
+                listing.get().titles().stream().mapToLong(Repair::segments).sum();
+        lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
+        Set<Integer> present = new HashSet<>(store.titles());
+        for (Title title : now.titles().stream()
+                .filter(title -> !known.contains(title.id()))
+                .sorted(Comparator.comparing(title -> present.contains(title.id())))
+                .toList()) {
+            check(title);
+        }
+        known = Set.copyOf(now.titles().stream().map(Title::id).toList());
+        followed = now;
+        followedRotations = rotations;
+    }
+
+    /** One round over the titles that are due: live ones first, then the most popular. */
+    Duration mendDue() throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        long before = repaired();
+        Catalog now = listing.get().catalog();
+        lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
+        due.removeIf(id -> now.title(id) == null);
+        List<Callable<Boolean>> jobs = due.stream()
+                .map(now::title)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparing(Title::live)
+                        .thenComparingDouble(Title::popularity)
+                        .reversed())
+                .<Callable<Boolean>>map(title -> () -> mend(title))
+                .toList();
+        try (ExecutorService threads =
+                Executors.newFixedThreadPool(TITLES_AT_ONCE, Thread.ofVirtual().factory())) {
+            for (Future<Boolean> job : threads.invokeAll(jobs)) {
+                OriginWatch.await(job, () -> false);
+            }
+        }
+        long idleNs = repaired() == before ? (System.nanoTime() - startNs) * IDLE_FACTOR : 0;
+        return Duration.ofNanos(Math.clamp(idleNs, SHORTEST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
+    }
+
+    /** Mends the live titles whenever another origin has taken something that it could not pass on. From one thread. */
+    Duration catchUpLive() {
+        boolean missed = false;
+        for (Map.Entry<Server, OriginWatch.Standing> peer : peers.standings().entrySet()) {
+            Long unshared = peer.getValue().unshared();
+            missed |= !unshared.equals(unsharedSeen.put(peer.getKey(), unshared));
+        }
+        if (missed) {
+            listing.get().catalog().titles().stream().filter(Title::live).forEach(this::mend);
+        }
+        return SHORTEST_PAUSE;
+    }
+
+    /** Stores what another origin sent, if it is the publisher's. */
+    void accept(List<Segment> segments) throws IOException {
+        store.put(segments);
+        repaired.add(segments.size());
+        segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
+    }
+
+    /** Returns whether the title is settled; otherwise it stays due. */
+    private boolean mend(Title title) {
+        due.remove(title.id());
+        boolean settled = false;
+        try {
+            NavigableSet<Long> held = store.stock(title.id());
+            boolean compared = !peers.exist();
+            String failure = null;
+            for (Server peer : peers.reachable()) {
+                try {
+                    fetchFrom(peer, title, held);
+                    compared = true;
+                } catch (IOException | BadInput e) {
+                    failure = "cannot repair: " + e.getMessage();
+                }
+            }
+            if (count(title, held) > 0) {
+                obstacle = Objects.requireNonNullElse(failure, "the other origins lack some of them too");
+            } else {
+                settled = compared && failure == null;
+            }
+        } catch (IOException e) {
+            obstacle = "cannot read the disk: " + e;
+        } finally {
+            if (!settled) {
+                due.add(title.id());
+            }
+        }
+        return settled;
+    }
+
+    private void fetchFrom(Server peer, Title title, NavigableSet<Long> held) throws IOException {
+        String filter = title.live() || count(title, held) > 0 ? "" : "&track=" + Track.KEYS;
+        List<Long> wanted = peers.stock(peer, title.id(), filter).stream()
+                .filter(key -> !held.contains(key) && !store.isTrimmed(key))
+                .toList();
+        while (!wanted.isEmpty() && listing.get().catalog().title(title.id()) != null) {
+            List<Long> asked = wanted.subList(0, Math.min(wanted.size(), KEYS_PER_CALL));
+            obstacle = null;
+            Links links = peers.links(peer, title.id(), asked);
+            store.put(links);
+            repaired.add(links.links().size());
+            links.links().forEach(link -> held.add(link.key()));
+            fetchCopies(peer, asked.stream().filter(key -> !held.contains(key)).toList(), held);
+            count(title, held);
+            wanted = wanted.subList(asked.size(), wanted.size());
+        }
+    }
+
+    private void fetchCopies(Server peer, List<Long> keys, Set<Long> held) throws IOException {
+        List<Long> left = keys;
+        while (!left.isEmpty()) {
+            List<Segment> copies = peers.copies(peer, left);
+            accept(copies);
+            copies.forEach(segment -> held.add(SegmentCodec.key(segment)));
+            int last = copies.isEmpty() ? -1 : left.indexOf(SegmentCodec.key(copies.getLast()));
+            left = left.subList(last < 0 ? left.size() : last + 1, left.size());
+        }
+    }
+
+    private long count(Title title, NavigableSet<Long> held) {
+        long lacking = store.damaged(title.id()).stream()
+                .filter(key -> title.live() || SegmentKey.track(key) == Track.KEYS || held.contains(key))
+                .count();
+        for (int track = 0; !title.live() && track < title.tracks().size(); track++) {
+            int segments = title.tracks().get(track).segments();
+            lacking += segments
+                    - held.subSet(SegmentKey.of(title.id(), track, 0), SegmentKey.of(title.id(), track, segments))
+                            .size();
+        }
+        if (lacking == 0 || !isCurrent(title.id())) {
+            lackingByTitle.remove(title.id());
+        } else {
+            lackingByTitle.put(title.id(), lacking);
+        }
+        return lacking;
+    }
+
+    /** A replaced edition is repaired too, but is not counted: publishing again is the cure for a lost title. */
+    private boolean isCurrent(int title) {
+        return listing.get().pageOf(title).titles().containsKey(title);
+    }
+
+    private static long segments(Title title) {
+        return title.live()
+                ? 0
+                : title.tracks().stream().mapToLong(Track::segments).sum();
+    }
+}

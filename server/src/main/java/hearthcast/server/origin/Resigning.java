@@ -1,0 +1,60 @@
+package hearthcast.server.origin;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.KeyKind;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Trust;
+import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.Signer;
+import hearthcast.transport.media.Verifier;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Puts the manifest key's signature in place of earlier keys' on what an origin holds, so that those can be retired. Keys
+ * that are retired already count too, since a backup brings their signatures back.
+ */
+public final class Resigning {
+    /** The origin writes each segment again, so a call must stay short. */
+    private static final int PER_CALL = 32;
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final AdminClient client;
+    private final Signer signer;
+    private final List<Verifier> earlier;
+
+    public Resigning(ClusterDir cluster, AdminClient client) {
+        Trust trust = cluster.trust().now();
+        Trust.Numbered inUse = trust.inUse(KeyKind.MANIFEST);
+        this.client = client.withTimeout(TIMEOUT);
+        signer = Signer.of(cluster.keys().signingKey(KeyKind.MANIFEST, inUse));
+        earlier = Stream.concat(trust.accepted(KeyKind.MANIFEST).stream(), trust.retired(KeyKind.MANIFEST).stream())
+                .filter(key -> !key.equals(inUse))
+                .map(key -> Verifier.of(key.bytes()))
+                .toList();
+    }
+
+    /** Signs only what an earlier key had signed, and returns how many manifests that was. */
+    public int title(Server origin, int title) throws IOException {
+        List<byte[]> fresh = Manifest.split(
+                        client.send(origin, "GET", OriginRoutes.MANIFESTS + "?unsound=1&title=" + title, new byte[0]))
+                .parallelStream()
+                .flatMap(signed -> Stream.ofNullable(Manifest.parse(signed))
+                        .filter(claim -> earlier.stream().anyMatch(key -> key.verify(signed, claim.segment()) != null)))
+                .map(signer::sign)
+                .toList();
+        for (List<byte[]> batch :
+                fresh.stream().gather(Gatherers.windowFixed(PER_CALL)).toList()) {
+            ByteBuffer series = ByteBuffer.allocate(batch.size() * Manifest.BYTES);
+            batch.forEach(series::put);
+            client.send(origin, "PUT", OriginRoutes.MANIFESTS, series.array());
+        }
+        return fresh.size();
+    }
+}

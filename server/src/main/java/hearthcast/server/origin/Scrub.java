@@ -1,0 +1,56 @@
+package hearthcast.server.origin;
+
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.transfer.Segment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Reads every stored segment over and over, slowly, so that rot is found while another origin still has a copy. */
+final class Scrub implements Chores.Round {
+    /** A tenth of one spinning disk, and 1.4 TB a day. */
+    private static final long BYTES_PER_S = 16_000_000;
+
+    /** What a seek costs, in bytes that could have been read meanwhile. */
+    private static final int BYTES_PER_FILE = 64 << 10;
+
+    private static final int BYTES_PER_LINK = 2 << 10;
+    private static final Duration REST = Duration.ofMinutes(1);
+
+    private final OriginStore store;
+    private final Supplier<Catalog> catalog;
+    private final Repair repair;
+
+    Scrub(OriginStore store, Supplier<Catalog> catalog, Repair repair) {
+        this.store = store;
+        this.catalog = catalog;
+        this.repair = repair;
+    }
+
+    /** In a new order each time, so that an origin which restarts often still comes to every title. */
+    @Override
+    public Duration run() throws IOException, InterruptedException {
+        List<Title> titles = new ArrayList<>(catalog.get().titles());
+        Collections.shuffle(titles);
+        for (Title title : titles) {
+            for (long key : store.files(title.id())) {
+                Segment segment = store.read(key);
+                if (segment == null) {
+                    repair.suspect(title.id());
+                }
+                pay(segment == null ? 0 : segment.content().length);
+            }
+            pay((long) store.allLinks(title.id()).size() * BYTES_PER_LINK);
+            repair.suspect(title.id());
+        }
+        return REST;
+    }
+
+    private static void pay(long readBytes) throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(BYTES_PER_FILE + readBytes).dividedBy(BYTES_PER_S));
+    }
+}

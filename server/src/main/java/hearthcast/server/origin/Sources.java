@@ -1,0 +1,190 @@
+package hearthcast.server.origin;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Patience;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.server.source.Urls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads in-place titles from the service's own store, and passes on only what matches the signed hashes. A title stays
+ * failing until the very segment that failed can be read again, or the title is published again. Thread-safe; reads block.
+ */
+final class Sources {
+    private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
+    private static final Patience PATIENCE = new Patience(Duration.ofSeconds(5), Integer.MAX_VALUE, 1);
+    private static final Duration RETRY_EVERY = Duration.ofSeconds(5);
+
+    /** Every read may be billed, so few are made without a viewer. */
+    private static final int MOST_RETRIES = 8;
+
+    private static final Duration SAMPLE_EVERY = Duration.ofMinutes(1);
+    private static final int MOST_CLIENTS = 256;
+
+    /** The source answered, and with other bytes than were signed. */
+    private static final class Changed extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Changed(SourceLink link) {
+            super(Urls.shown(link.location().url()) + " has changed since it was published");
+        }
+    }
+
+    private record Failure(long key, String why) {}
+
+    private final OriginStore store;
+    private final OtherOrigins peers;
+    private final Supplier<Listing> listing;
+    private final Map<SourceAccess, HttpSource> clients = new ConcurrentHashMap<>();
+    private final Map<Integer, Failure> failing = new ConcurrentHashMap<>();
+    private final LongAdder readBytes = new LongAdder();
+    private final LongAdder changed = new LongAdder();
+    private final LongAdder unavailable = new LongAdder();
+
+    Sources(OriginStore store, OtherOrigins peers, Supplier<Listing> listing) {
+        this.store = store;
+        this.peers = peers;
+        this.listing = listing;
+    }
+
+    boolean isInPlace(int title) {
+        return listing.get().isInPlace(title);
+    }
+
+    /** Null if the segment has no link, or the source fails. Another origin may have a link or a token that this one missed. */
+    @Nullable
+    Segment read(long key) throws IOException {
+        Links mine = store.links(SegmentKey.title(key), List.of(key));
+        Segment segment = follow(mine);
+        if (segment != null) {
+            return segment;
+        }
+        for (Server peer : peers.reachable()) {
+            try {
+                Links theirs = peers.links(peer, SegmentKey.title(key), List.of(key));
+                if (isNews(theirs, mine)) {
+                    store.put(theirs);
+                    return follow(store.links(SegmentKey.title(key), List.of(key)));
+                }
+            } catch (IOException | BadInput e) {
+                LOG.debug("no link for {}: {}", SegmentKey.format(key), e.getMessage());
+            }
+        }
+        return null;
+    }
+
+    /** Tries failing titles again. After a success the next are tried at once, so a source that returns clears quickly. */
+    Duration retry() throws IOException {
+        failing.keySet().removeIf(title -> !listing.get().pageOf(title).titles().containsKey(title));
+        List<Failure> failures = new ArrayList<>(failing.values());
+        Collections.shuffle(failures);
+        boolean cured = false;
+        for (Failure failure : failures.subList(0, Math.min(MOST_RETRIES, failures.size()))) {
+            cured |= read(failure.key) != null;
+        }
+        return cured ? Duration.ZERO : RETRY_EVERY;
+    }
+
+    /** Reads one segment at random, so that a dead source or an expired token shows before a viewer meets it. */
+    Duration sample() throws IOException {
+        List<Title> titles = listing.get().titles().stream()
+                .filter(title -> isInPlace(title.id()))
+                .toList();
+        List<Long> keys = titles.isEmpty()
+                ? List.of()
+                : List.copyOf(store.linked(any(titles).id()));
+        if (!keys.isEmpty()) {
+            read(any(keys));
+        }
+        return SAMPLE_EVERY;
+    }
+
+    void report(AdminServer admin) {
+        Metrics metrics = admin.metrics();
+        metrics.gauge("origin_source_titles_failing", "In-place titles that their source fails.", failing::size);
+        metrics.counter("origin_source_bytes", "Bytes read from the service's own store.", readBytes::sum);
+        String help = "Reads from the service's own store that failed.";
+        metrics.counter("origin_source_failures", help, changed::sum, "reason", "changed");
+        metrics.counter("origin_source_failures", help, unavailable::sum, "reason", "unavailable");
+        admin.health("source", this::problem);
+    }
+
+    private @Nullable String problem() {
+        return failing.values().stream()
+                .min(Comparator.comparingLong(Failure::key))
+                .map(failure -> failure.why + (failing.size() > 1 ? " (" + failing.size() + " titles fail)" : ""))
+                .orElse(null);
+    }
+
+    private static boolean isNews(Links theirs, Links mine) {
+        return !theirs.links().isEmpty()
+                && (mine.links().isEmpty()
+                        || theirs.permit().stamp() > mine.permit().stamp()
+                        || theirs.links().getFirst().stamp()
+                                > mine.links().getFirst().stamp());
+    }
+
+    private @Nullable Segment follow(Links found) {
+        if (found.links().isEmpty()) {
+            return null;
+        }
+        SourceLink link = found.links().getFirst();
+        try {
+            byte[] content = client(found.permit().access())
+                    .read(
+                            link.location().url(),
+                            link.location().offset(),
+                            link.claim().size(),
+                            HttpSource.ANY_SIZE);
+            readBytes.add(content.length);
+            if (!link.claim().matches(content)) {
+                throw new Changed(link);
+            }
+            failing.computeIfPresent(found.title(), (_, failure) -> failure.key == link.key() ? null : failure);
+            return new Segment(link.manifest(), content);
+        } catch (IOException e) {
+            (e instanceof Changed ? changed : unavailable).increment();
+            Title current = listing.get().pageOf(found.title()).titles().get(found.title());
+            if (current != null) {
+                String why = "'" + current.name() + "' cannot be read: " + e.getMessage();
+                if (failing.put(current.id(), new Failure(link.key(), why)) == null) {
+                    LOG.warn("{}", why);
+                }
+            }
+            return null;
+        }
+    }
+
+    /** A client with authorities of its own keeps its connections only while it is kept. */
+    private HttpSource client(SourceAccess access) {
+        if (clients.size() > MOST_CLIENTS) {
+            clients.clear();
+        }
+        return clients.computeIfAbsent(access, _ -> new HttpSource(access, PATIENCE));
+    }
+
+    private static <T> T any(List<T> some) {
+        return some.get(ThreadLocalRandom.current().nextInt(some.size()));
+    }
+}

@@ -1,0 +1,151 @@
+package hearthcast.server.origin;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Notices live titles that have stopped getting segments without having ended. Thread-safe. */
+public final class StalledChannels {
+    static final Duration CHECK_EVERY = Duration.ofSeconds(1);
+
+    private static final String ROUTE = "/origin/frozen";
+
+    /** Players keep about so many segments from the edge, so by then they have run dry. */
+    private static final int PATIENCE_SEGMENTS = 3;
+
+    private static final long LEAST_PATIENCE_MS = 8_000;
+
+    /**
+     * A channel that stands still.
+     *
+     * @param kbps of the one rung that does, or 0 if all of it does
+     */
+    public record Frozen(int id, String name, int kbps, long stillMs) {
+        public String sentence() {
+            return kbps == 0
+                    ? "%s is frozen: nothing has been published for %d s. Its publisher or encoder has stopped, or cannot reach the origins."
+                            .formatted(name, stillMs / 1000)
+                    : "%s is frozen at %,d kbps: that rung has had no segment for %d s. Its publisher's log says why."
+                            .formatted(name, kbps, stillMs / 1000);
+        }
+    }
+
+    private record Edge(long key, long sinceMs) {}
+
+    private record Outline(long key, boolean ended, List<TitleIndex.Rung> rungs) {}
+
+    private final LongFunction<byte @Nullable []> contents;
+
+    /** By rendition. */
+    private final Map<Integer, Edge> edges = new ConcurrentHashMap<>();
+
+    /** By title, of the last index that was read. */
+    private final Map<Integer, Outline> outlines = new ConcurrentHashMap<>();
+
+    private volatile List<Frozen> frozen = List.of();
+
+    StalledChannels(LongFunction<byte @Nullable []> contents) {
+        this.contents = contents;
+    }
+
+    /** Those that every origin that answers finds frozen. One alone may only be cut off. */
+    public static List<Frozen> ask(AdminClient client, List<Server> origins, Duration timeout) {
+        Collection<Frozen[]> answers = ServerSurvey.of(client, origins, timeout, ROUTE, Frozen[].class)
+                .answers()
+                .values();
+        return answers.stream()
+                .limit(1)
+                .flatMap(Arrays::stream)
+                .filter(one -> answers.stream()
+                        .allMatch(answer -> Arrays.stream(answer).anyMatch(other -> other.id == one.id)))
+                .toList();
+    }
+
+    void serve(AdminServer admin) {
+        admin.route("GET", ROUTE, Access.ADMIN, _ -> AdminReply.json(frozen));
+        admin.metrics().gauge("origin_frozen_channels", "Live titles that get no new segments.", () -> frozen.size());
+    }
+
+    /** A live title's segment has been stored. */
+    void onStored(long key, long nowMs) {
+        edges.merge(SegmentKey.rendition(key), new Edge(key, nowMs), (old, next) -> next.key > old.key ? next : old);
+    }
+
+    /** From one thread. {@code current} are the editions that names lead to. */
+    List<Frozen> check(List<Title> current, long nowMs) {
+        List<Title> live = current.stream().filter(Title::live).toList();
+        Set<Integer> ids = live.stream().map(Title::id).collect(Collectors.toSet());
+        edges.values()
+                .removeIf(
+                        edge -> !ids.contains(SegmentKey.title(edge.key)) && nowMs - edge.sinceMs > LEAST_PATIENCE_MS);
+        outlines.keySet().retainAll(ids);
+        frozen = live.stream()
+                .flatMap(title -> Stream.ofNullable(check(title, nowMs)))
+                .toList();
+        return frozen;
+    }
+
+    private @Nullable Frozen check(Title title, long nowMs) {
+        Edge index = edge(title, TrackLayout.INDEX_TRACK);
+        boolean anyStill = Stream.iterate(0, track -> track < title.tracks().size(), track -> track + 1)
+                .anyMatch(track -> track != TrackLayout.ASSET_TRACK && stillMs(title, track, nowMs) > 0);
+        Outline outline = index == null || !anyStill ? null : outline(index.key);
+        if (outline == null || outline.ended) {
+            return null;
+        }
+        if (stillMs(title, TrackLayout.INDEX_TRACK, nowMs) > 0) {
+            return new Frozen(title.id(), title.name(), 0, stillMs(title, TrackLayout.INDEX_TRACK, nowMs));
+        }
+        return outline.rungs.stream()
+                .map(rung -> new Frozen(title.id(), title.name(), rung.kbps(), stillMs(title, rung.track(), nowMs)))
+                .filter(rung -> rung.stillMs > 0)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** 0 unless it has been too long. */
+    private long stillMs(Title title, int track, long nowMs) {
+        Edge edge = edge(title, track);
+        if (edge == null || track >= title.tracks().size()) {
+            return 0;
+        }
+        long patienceMs = (long) PATIENCE_SEGMENTS * title.tracks().get(track).segmentMs();
+        return nowMs - edge.sinceMs > Math.max(LEAST_PATIENCE_MS, patienceMs) ? nowMs - edge.sinceMs : 0;
+    }
+
+    private @Nullable Edge edge(Title title, int track) {
+        return edges.get(SegmentKey.rendition(SegmentKey.of(title.id(), track, 0)));
+    }
+
+    /** Null for a title that is not made of manifests, as a drill's are not. */
+    private @Nullable Outline outline(long key) {
+        return outlines.compute(SegmentKey.title(key), (_, known) -> {
+            byte[] bytes = known != null && known.key == key ? null : contents.apply(key);
+            try {
+                TitleIndex index = bytes == null ? null : TitleIndex.fromBytes(bytes);
+                return index == null ? known : new Outline(key, index.hasEnded(), index.rungs());
+            } catch (IOException _) {
+                return null;
+            }
+        });
+    }
+}

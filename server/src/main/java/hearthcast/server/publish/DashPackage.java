@@ -1,0 +1,186 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.Uris;
+import hearthcast.server.publish.Locator.Found;
+import hearthcast.server.publish.PackageFiles.Content;
+import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.publish.Rendition.Segment;
+import hearthcast.server.publish.Representation.Address;
+import hearthcast.server.publish.Representation.Slot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.w3c.dom.Element;
+
+/**
+ * Reads an on-demand MPD. If one of its URLs would not lead a player to the gateway, every representation is given
+ * addressing of its own, with URLs that do.
+ */
+final class DashPackage {
+    private final PackageFiles files;
+    private final Mpd mpd;
+    private final List<String> notices = new ArrayList<>();
+    private final List<Reference> others = new ArrayList<>();
+    private boolean renamed;
+    private int segments;
+    private long endMs;
+
+    private DashPackage(PackageFiles files, Reference top, Content content) {
+        this.files = files;
+        this.mpd = new Mpd(
+                top.path(),
+                content.bytes(),
+                files.locator(top, content),
+                new MpdLinks(files, top.path(), notices::add));
+    }
+
+    static Presentation read(PackageFiles files, Reference top, Content content) {
+        return new DashPackage(files, top, content).read();
+    }
+
+    private Presentation read() {
+        Map<String, Rendition> renditions = new LinkedHashMap<>();
+        for (Representation one : mpd.representations()) {
+            renditions
+                    .computeIfAbsent(one.key(), _ -> new Rendition(new ArrayList<>(), one.grade()))
+                    .segments()
+                    .addAll(one.isOneFile() ? ofFile(one) : ofSlots(one));
+            Stream.concat(Stream.ofNullable(one.initialization()), one.sideFiles().stream())
+                    .forEach(address -> others.add(reference(one, address, Kind.ASSET)));
+            renamed |= one.levels().stream()
+                    .anyMatch(level -> Xml.children(level, "BaseURL").size() > 1);
+        }
+        mpd.notice().ifPresent(notices::add);
+        if (renamed) {
+            readdress();
+        }
+        if (!mpd.isEnded() && segments > 0) {
+            notices.add(mpd.path() + " is dynamic. It is published as it stands; --live would follow it.");
+            Mpd.makeStatic(mpd.root(), endMs); // It would age until players found nothing in it.
+        }
+        return new Presentation(
+                Map.of(mpd.path(), Xml.text(mpd.root())), List.copyOf(renditions.values()), others, notices);
+    }
+
+    private List<Segment> ofFile(Representation one) {
+        if (one.file().uri().isEmpty()) {
+            throw one.bad("it has no SegmentTemplate, SegmentList or BaseURL");
+        }
+        Address index = one.index();
+        List<Segment> indexed =
+                index == null ? List.of() : SegmentIndexBox.read(files, reference(one, index, Kind.SEGMENT));
+        int durationMs = Math.clamp(one.period().durationMs(), 0, Integer.MAX_VALUE);
+        return !indexed.isEmpty()
+                ? indexed
+                : List.of(new Segment(reference(one, one.file(), Kind.SEGMENT), 0, durationMs, false));
+    }
+
+    /** Where only arithmetic gives the count, packagers write a segment more or fewer, and players ask for either. */
+    private List<Segment> ofSlots(Representation one) {
+        long durationMs = one.period().durationMs();
+        if (one.isOpenEnded() && durationMs == Mpd.UNKNOWN) {
+            throw one.bad("the manifest does not say how long it is" + (mpd.isDynamic() ? "; use --live" : ""));
+        }
+        List<Slot> slots = one.slots(Integer.MIN_VALUE, Math.max(0, durationMs));
+        if (one.isOpenEnded() && slots.size() > 1) {
+            slots = one.slots(
+                    Integer.MIN_VALUE, one.millisInPeriod(slots.getLast().end()) + 1);
+        }
+        segments += slots.size();
+        if (segments > Representation.MAX_SEGMENTS) {
+            throw new BadInput(mpd.path() + " has more than " + Representation.MAX_SEGMENTS + " segments");
+        }
+        boolean fetched = slots.stream()
+                .limit(1)
+                .anyMatch(slot -> locate(one, one.address(slot), Kind.SEGMENT).url() != null);
+        String template = fetched && one.template() != null ? servedTemplate(one) : "";
+        List<Segment> listed = new ArrayList<>();
+        for (Slot slot : slots) {
+            Address address = one.address(slot);
+            Found found = locate(one, address, Kind.SEGMENT);
+            if (!template.isEmpty()) {
+                String uri = one.fill(template, slot.number(), slot.time());
+                String path = Locator.resolve(mpd.path(), Uris.decode(uri));
+                found = new Found(Objects.requireNonNull(path), found.url(), uri);
+            }
+            long startMs = one.millisInPeriod(slot.time());
+            long untilMs = one.millisInPeriod(slot.end());
+            endMs = Math.max(endMs, one.period().startMs() + untilMs);
+            listed.add(new Segment(
+                    one.reference(found, address, Kind.SEGMENT),
+                    one.period().startMs() + startMs,
+                    Math.clamp(untilMs - startMs, 0, Integer.MAX_VALUE),
+                    one.isOpenEnded() && untilMs > durationMs && !listed.isEmpty()));
+        }
+        return listed;
+    }
+
+    /** Players get no query of a source's, so a number that is only there has to move into the path. */
+    private String servedTemplate(Representation one) {
+        String served = one.renamedTemplate(
+                uri -> locate(one, new Address(uri, ""), Kind.SEGMENT).uri());
+        return Representation.varies(served) || !Representation.varies(one.template())
+                ? served
+                : Locator.uriOf(mpd.path(), WebFolder.OTHERS + WebFolder.digest(one.renamedTemplate(uri -> uri)))
+                        + "/$Number$.m4s";
+    }
+
+    private Reference reference(Representation one, Address address, Kind kind) {
+        return one.reference(locate(one, address, kind), address, kind);
+    }
+
+    private Found locate(Representation one, Address address, Kind kind) {
+        Found found = one.locate(address, kind);
+        renamed |= !found.uri().equals(address.uri());
+        return found;
+    }
+
+    private void readdress() {
+        Map<Representation, List<Element>> own = new HashMap<>();
+        mpd.representations().forEach(one -> own.put(one, ownAddressing(one)));
+        for (Representation one : mpd.representations()) {
+            for (Element level : one.levels()) {
+                Xml.remove(level, Representation.ADDRESSING);
+                Xml.remove(level, "BaseURL");
+            }
+        }
+        own.forEach((one, elements) -> elements.forEach(one.element()::appendChild));
+    }
+
+    private List<Element> ownAddressing(Representation one) {
+        List<Element> own = new ArrayList<>();
+        if (one.isOneFile()) {
+            own.add(Xml.add(one.element(), "BaseURL"));
+            own.getFirst().setTextContent(locate(one, one.file(), Kind.SEGMENT).uri());
+        }
+        if (!one.hasAddressing()) {
+            return own;
+        }
+        Element merged = one.mergedAddressing();
+        own.add(merged);
+        Address initialization = one.initialization();
+        if (one.template() != null) {
+            merged.setAttribute("media", servedTemplate(one));
+        }
+        if (merged.hasAttribute("initialization") && initialization != null) {
+            merged.setAttribute(
+                    "initialization",
+                    locate(one, initialization, Kind.ASSET).uri().replace("$", "$$"));
+        }
+        for (Element child :
+                Xml.children(merged, "SegmentURL", "Initialization", "RepresentationIndex", "BitstreamSwitching")) {
+            boolean media = Xml.name(child).equals("SegmentURL");
+            String url = media ? "media" : "sourceURL";
+            if (child.hasAttribute(url) || !one.isOneFile()) {
+                Address address = one.address(child, url, media ? "mediaRange" : "range");
+                child.setAttribute(url, locate(one, address, Kind.SEGMENT).uri());
+            }
+        }
+        return own;
+    }
+}

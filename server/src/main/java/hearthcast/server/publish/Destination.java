@@ -1,0 +1,107 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.origin.Claim;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.transport.media.Location;
+import java.io.IOException;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Where titles are published. Nobody can see a title until it is committed. Thread-safe. */
+public interface Destination {
+    /** An id for a new edition of this name, or that of an unfinished one with the same fingerprint, if not empty. */
+    int begin(String name, String fingerprint, boolean inPlace) throws IOException;
+
+    default int newTitleId(String name) throws IOException {
+        return begin(name, "", false);
+    }
+
+    /** The edition that this name leads to. */
+    @Nullable
+    Title current(String name) throws IOException;
+
+    /** An id for an edition in which a standby carries a channel on. */
+    int beginTakeover(String name) throws IOException;
+
+    /** Whether this published edition was begun so. */
+    boolean isTakeover(int title) throws IOException;
+
+    /** Shuts out a live edition's other publishers. Null if that is not certain, or not all the keys that they used are known. */
+    @Nullable
+    Claim claim(int title) throws IOException;
+
+    /**
+     * Signs and stores contents by segment key. Durable on return, and safe to repeat. It waits out no failure.
+     *
+     * @param term that of a {@link #claim}, or 0 for an edition's first publisher
+     * @throws hearthcast.server.origin.Superseded if there has been a later claim
+     */
+    void put(SequencedMap<Long, byte[]> segments, int term) throws IOException;
+
+    /** The same, but it waits out a broken line, and tells how many bytes have arrived and why it is waiting. */
+    default void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
+            throws IOException {
+        put(segments, 0);
+    }
+
+    /** Whether this published edition's media stay in the service's own store. */
+    default boolean isInPlace(int title) throws IOException {
+        return false;
+    }
+
+    /** Like {@link #upload}, but stores where each content lies, and not the content. */
+    default void link(
+            SequencedMap<Long, byte[]> segments,
+            Map<Long, Location> locations,
+            SourceAccess access,
+            Consumer<String> trouble)
+            throws IOException {
+        throw new BadInput("this destination cannot serve titles in place");
+    }
+
+    /** The SHA-256 of each segment that is stored of a title, by key. */
+    Map<Long, byte[]> hashes(int title) throws IOException;
+
+    /** The same, but it waits out a broken line. */
+    default Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
+        return hashes(title);
+    }
+
+    /** Just the keys of those segments. */
+    default Set<Long> stock(int title) throws IOException {
+        return hashes(title).keySet();
+    }
+
+    /** The key of the newest stored segment on each of a title's tracks, by track. */
+    default Map<Integer, Long> newest(int title) throws IOException {
+        return hashes(title).keySet().stream().collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
+    }
+
+    /** A stored segment's content. */
+    byte @Nullable [] read(long key) throws IOException;
+
+    /** Lists the title, in place of any other of its name. */
+    void list(Title title) throws IOException;
+
+    /** Returns once players can find what has been listed. */
+    default void awaitPlayers() throws IOException {}
+
+    default void commit(Title title) throws IOException {
+        list(title);
+        awaitPlayers();
+    }
+
+    /** Deletes a live track's segments below a sequence number. */
+    void trim(int title, int track, int beforeSequence) throws IOException;
+
+    /** Deletes what was stored for a title that will never be committed. */
+    void discard(int title) throws IOException;
+}

@@ -1,0 +1,364 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.common.io.Json;
+import hearthcast.common.io.Sha256;
+import hearthcast.core.catalog.Track;
+import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.publish.Rendition.Grade;
+import hearthcast.server.publish.Rendition.Segment;
+import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Stat;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.transport.media.Location;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An on-demand package, checked in full and cut into segments, before anything has been sent.
+ *
+ * <p>Every byte of every file belongs to exactly one segment, however many manifests name it. Renditions claim their
+ * segments first, in order. What they leave over (initialisation segments, the gaps between byte ranges) goes on the
+ * asset track, so that the gateway can answer for any range of any file.
+ */
+public final class Edition {
+    /** The pace that the catalogue states for tracks that have no timing of their own. */
+    static final int NOMINAL_SEGMENT_MS = 4000;
+
+    /** Small enough for one home to deliver within a lease. */
+    static final int FILLER_BYTES = 2 << 20;
+
+    private static final int REQUESTS_AT_ONCE = 16;
+    private static final long COARSEST_CLOCK_MS = 2000;
+
+    /**
+     * One segment to send. Its content is read only when asked for.
+     *
+     * @param location null unless it is media that was fetched over HTTP
+     */
+    record Part(
+            int track,
+            int sequence,
+            int length,
+            Supplier<byte[]> content,
+            @Nullable Location location) {
+        Part(int track, int sequence, byte[] content) {
+            this(track, sequence, content.length, () -> content, null);
+        }
+    }
+
+    private record File(Reference reference, Stat stat) {}
+
+    private final PackageFiles source;
+    private final SourceAccess access;
+    private final Map<String, String> texts = new HashMap<>();
+    private final List<String> entries = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private final Map<String, File> files = new LinkedHashMap<>();
+    private final Map<String, NavigableMap<Long, Piece>> pieces = new HashMap<>();
+    private final Set<String> keys = new HashSet<>();
+    private final List<Part> parts = new ArrayList<>();
+    private final int[] segments = new int[TrackLayout.KEY_TRACK + 1];
+    private final long[] bytes = new long[TrackLayout.KEY_TRACK + 1];
+    private final int[] largestBytes = new int[TrackLayout.KEY_TRACK + 1];
+
+    /** Each media track's segments, as its manifest lists them. */
+    private final List<List<Segment>> media = new ArrayList<>();
+
+    private final Map<Integer, Grade> grades = new HashMap<>();
+
+    /** The tracks whose nth segment is their manifest's nth. */
+    private final Set<Integer> numbered = new HashSet<>();
+
+    public Edition(Path manifest) {
+        this(Input.of(manifest));
+    }
+
+    /** Throws {@link BadInput} if any of it cannot be published. */
+    public Edition(Input input) {
+        source = new PackageFiles(input, false);
+        access = input.access();
+        List<Presentation> presentations =
+                source.tops().stream().map(this::readTop).toList();
+        List<Reference> others =
+                presentations.stream().flatMap(one -> one.others().stream()).toList();
+        others.stream().filter(other -> other.kind() == Kind.KEY).forEach(this::addKey);
+        presentations.forEach(one -> addRenditions(one, !media.isEmpty()));
+        others.stream()
+                .filter(other -> other.kind() != Kind.KEY)
+                .forEach(asset -> claim(asset, TrackLayout.ASSET_TRACK));
+        files.values().forEach(this::fillGaps);
+        files.values().stream()
+                .filter(file -> file.reference.url() != null && file.stat.size() == 0)
+                .forEach(file -> notices.add("The source says that " + file.reference.path() + " is empty."));
+        Companions.of(source, texts.keySet(), this::holds).forEach((path, companion) -> {
+            entries.add(path);
+            companion.texts().forEach(texts::putIfAbsent);
+        });
+
+        Map<String, List<Piece>> listed = new HashMap<>();
+        pieces.forEach((path, ofFile) -> listed.put(path, List.copyOf(ofFile.values())));
+        byte[] index = new TitleIndex(entry(), texts, listed, new Ladder(grades).rungs()).toBytes();
+        if (index.length > TrackLayout.MAX_PIECE_BYTES) {
+            throw new BadInput(entry() + " has too many segments for one title: " + parts.size());
+        }
+        addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
+    }
+
+    /** The path of the first top manifest, under the title's URL. */
+    public String entry() {
+        return entries.getFirst();
+    }
+
+    /** The paths of all of them. */
+    public List<String> entries() {
+        return entries;
+    }
+
+    /** What the operator should know of the package. */
+    public List<String> notices() {
+        return notices;
+    }
+
+    /** Null unless some of it is fetched over HTTP. */
+    public @Nullable SourceAccess access() {
+        return parts.stream().anyMatch(part -> part.location != null) ? source.access() : null;
+    }
+
+    /**
+     * Text that stays the same until a file is touched, without reading the media. Null if that cannot be told: a server
+     * gives no version, or a file is so new that it could change again within its clock's tick.
+     */
+    public @Nullable String stamp() {
+        long recentMs = System.currentTimeMillis() - COARSEST_CLOCK_MS;
+        if (files.values().stream()
+                .anyMatch(file -> file.stat.version().isEmpty() || file.stat.modifiedMs() > recentMs)) {
+            return null;
+        }
+        StringBuilder all = new StringBuilder(Json.MAPPER.writeValueAsString(access));
+        parts.stream()
+                .filter(part -> part.track == TrackLayout.INDEX_TRACK || part.track == TrackLayout.KEY_TRACK)
+                .forEach(part -> all.append(Sha256.hex(part.content.get())));
+        files.values().forEach(file -> all.append(source.stamp(file.reference, file.stat)));
+        return Sha256.ofToken(all.toString());
+    }
+
+    /** How many it is cut into. */
+    public int segments() {
+        return parts.size();
+    }
+
+    List<Part> parts() {
+        return parts;
+    }
+
+    List<Track> tracks() {
+        Ladder ladder = new Ladder(grades);
+        List<Track> tracks = new ArrayList<>();
+        tracks.add(track(TrackLayout.INDEX_TRACK, NOMINAL_SEGMENT_MS, Track.NONE));
+        tracks.add(track(TrackLayout.ASSET_TRACK, NOMINAL_SEGMENT_MS, Track.NONE));
+        for (List<Segment> listed : media) {
+            int track = tracks.size();
+            int lower = ladder.lower(
+                    track,
+                    other -> numbered.containsAll(List.of(track, other))
+                            && Ladder.isAligned(listed, media.get(other - TrackLayout.FIRST_MEDIA_TRACK)));
+            tracks.add(track(track, meanSegmentMs(listed), lower));
+        }
+        return tracks;
+    }
+
+    static int meanSegmentMs(List<Segment> listed) {
+        double mean = listed.stream().mapToInt(Segment::durationMs).average().orElse(NOMINAL_SEGMENT_MS);
+        return (int) Math.max(1, Math.round(mean));
+    }
+
+    static Track track(long meanBytes, int largestBytes, int segmentMs, int segments, int lower) {
+        int size = Math.clamp(meanBytes, 1, TrackLayout.MAX_PIECE_BYTES);
+        return new Track(Math.max(1, size * Byte.SIZE / segmentMs), size, segmentMs, segments, lower, largestBytes);
+    }
+
+    static void checkTracks(String where, int mediaTracks) {
+        if (mediaTracks > TrackLayout.MAX_MEDIA_TRACKS) {
+            throw PackageFiles.bad(
+                    where,
+                    "a title has at most " + TrackLayout.MAX_MEDIA_TRACKS + " media playlists or representations",
+                    null);
+        }
+    }
+
+    private Track track(int track, int segmentMs, int lower) {
+        return track(
+                bytes[track] / Math.max(1, segments[track]), largestBytes[track], segmentMs, segments[track], lower);
+    }
+
+    private Presentation readTop(Reference top) {
+        Presentation read = source.readTop(top);
+        if (read.renditions().stream().allMatch(one -> one.segments().isEmpty())) {
+            throw new BadInput(top.path() + " lists no segments");
+        }
+        entries.add(top.path());
+        read.texts().forEach(texts::putIfAbsent);
+        notices.addAll(read.notices());
+        findFiles(read);
+        return read;
+    }
+
+    /** Over HTTP each size costs a round trip, so several are asked for at once. */
+    private void findFiles(Presentation presentation) {
+        Map<String, Segment> wanted = new LinkedHashMap<>();
+        Stream.concat(
+                        presentation.renditions().stream().flatMap(one -> one.segments().stream()),
+                        presentation.others().stream()
+                                .filter(other -> other.kind() != Kind.KEY)
+                                .map(other -> new Segment(other, 0, 0, false)))
+                .forEach(one -> {
+                    if (one.reference() != null
+                            && !files.containsKey(one.reference().path())) {
+                        wanted.merge(one.reference().path(), one, (a, b) -> a.optional() ? b : a);
+                    }
+                });
+        Stream<Segment> all = wanted.values().stream();
+        (access.hosts().isEmpty()
+                        ? all.map(this::find)
+                        : all.gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, this::find)))
+                .flatMap(List::stream)
+                .forEach(file -> files.put(file.reference.path(), file));
+    }
+
+    /** Empty if an optional file is not there, which object stores say with a 403. */
+    private List<File> find(Segment segment) {
+        Reference file = Objects.requireNonNull(segment.reference());
+        try {
+            return List.of(new File(file, source.stat(file)));
+        } catch (BadInput e) {
+            if (segment.optional()) {
+                return List.of();
+            }
+            throw e;
+        }
+    }
+
+    private void addKey(Reference key) {
+        if (keys.add(key.path())) {
+            byte[] content = source.readKey(key);
+            int sequence = addPart(TrackLayout.KEY_TRACK, content.length, () -> content, null);
+            piecesOf(key.path()).put(0L, new Piece(0, content.length, TrackLayout.KEY_TRACK, sequence));
+        }
+    }
+
+    /** @param shares whether a rendition needs no track if another manifest's has its segments */
+    private void addRenditions(Presentation presentation, boolean shares) {
+        for (Rendition rendition : presentation.renditions()) {
+            List<Segment> listed = new ArrayList<>(rendition.segments());
+            while (!listed.isEmpty() && !isThere(listed.getLast())) {
+                listed.removeLast();
+            }
+            if (shares && listed.stream().allMatch(one -> !isThere(one) || isClaimed(one.reference()))) {
+                continue;
+            }
+            int track = TrackLayout.FIRST_MEDIA_TRACK + media.size();
+            media.add(listed);
+            checkTracks(entry(), media.size());
+            boolean inStep = true;
+            for (Segment segment : listed) {
+                int before = segments[track];
+                if (segment.reference() != null && isThere(segment)) {
+                    claim(segment.reference(), track);
+                }
+                inStep &= segments[track] == before + 1;
+            }
+            if (inStep) {
+                numbered.add(track);
+            }
+            if (rendition.grade() != null && segments[track] > 0) {
+                grades.put(track, rendition.grade());
+            }
+        }
+    }
+
+    private boolean isThere(Segment segment) {
+        return segment.reference() != null && holds(segment.reference());
+    }
+
+    private boolean holds(Reference reference) {
+        return (reference.kind() == Kind.KEY ? keys : files.keySet()).contains(reference.path());
+    }
+
+    /** Whether some of the bytes have a place. */
+    private boolean isClaimed(@Nullable Reference reference) {
+        Map.Entry<Long, Piece> before =
+                reference == null ? null : piecesOf(reference.path()).lowerEntry(end(reference));
+        return reference != null && before != null && before.getValue().end() > reference.offset();
+    }
+
+    private void claim(Reference reference, int track) {
+        if (keys.contains(reference.path())) {
+            throw PackageFiles.bad(
+                    reference.where(), reference.path() + " is also a key, and keys never go through peers", null);
+        }
+        if (!isClaimed(reference)) {
+            long end = end(reference);
+            cut(reference, reference.offset(), end, track, end - reference.offset() > TrackLayout.MAX_PIECE_BYTES);
+        }
+    }
+
+    private long end(Reference reference) {
+        return PackageFiles.end(
+                reference,
+                Objects.requireNonNull(files.get(reference.path())).stat.size());
+    }
+
+    private void fillGaps(File file) {
+        long at = 0;
+        for (Piece piece : List.copyOf(piecesOf(file.reference.path()).values())) {
+            cut(file.reference, at, piece.offset(), TrackLayout.ASSET_TRACK, true);
+            at = piece.end();
+        }
+        cut(file.reference, at, file.stat.size(), TrackLayout.ASSET_TRACK, true);
+    }
+
+    private void cut(Reference file, long from, long to, int track, boolean split) {
+        long step = split ? FILLER_BYTES : to - from;
+        URI url = source.url(file);
+        long size = file.isWhole() ? end(file) : HttpSource.ANY_SIZE;
+        for (long at = from; at < to; at += step) {
+            long offset = at;
+            int length = (int) Math.min(step, to - at);
+            int sequence = addPart(
+                    track,
+                    length,
+                    () -> source.read(file, offset, length, size),
+                    url == null ? null : new Location(url, offset));
+            piecesOf(file.path()).put(offset, new Piece(offset, length, track, sequence));
+        }
+    }
+
+    private int addPart(int track, int length, Supplier<byte[]> content, @Nullable Location location) {
+        parts.add(new Part(track, segments[track], length, content, location));
+        bytes[track] += length;
+        largestBytes[track] = Math.max(largestBytes[track], length);
+        return segments[track]++;
+    }
+
+    private NavigableMap<Long, Piece> piecesOf(String path) {
+        return pieces.computeIfAbsent(path, _ -> new TreeMap<>());
+    }
+}

@@ -1,0 +1,194 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.Track;
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.Playlist.Item;
+import hearthcast.server.publish.Reference.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A live HLS package. Its packager may rewrite the multivariant playlist as it learns its rungs, and may list a media
+ * playlist before writing it, so players are offered the variants that can be played.
+ */
+final class LiveHls implements LiveManifest {
+    /** How often a fetched top playlist is read while its rungs are well. Each read may open a session at an ad server. */
+    private static final long TOP_EVERY_MS = 10_000;
+
+    private final LiveTitle title;
+    private final Variants variants = new Variants();
+    private final Watched top;
+    private final boolean sharesTracks;
+
+    /** By path. One that is no longer listed is still followed, for the players that are on it. */
+    private final Map<String, LivePlaylist> media = new LinkedHashMap<>();
+
+    private @Nullable Playlist multivariant;
+    private List<LivePlaylist> listed = List.of();
+    private List<Placed> sessionFiles = List.of();
+    private Map<String, String> adopted = Map.of();
+    private String offered = "";
+    private long topDueMs = Long.MIN_VALUE;
+
+    /** @param sharesTracks whether the title has another manifest, which may have the same segments */
+    LiveHls(LiveTitle title, Watched top, boolean sharesTracks) {
+        this.title = title;
+        this.top = top;
+        this.sharesTracks = sharesTracks;
+    }
+
+    @Override
+    public boolean refresh(long nowMs) {
+        boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
+        Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
+        Stream<LivePlaylist> all = media.values().stream();
+        Stream<Boolean> changes = top.file().url() == null
+                ? all.map(one -> one.refresh(imports, nowMs))
+                : all.gather(Gatherers.mapConcurrent(Math.max(1, media.size()), one -> one.refresh(imports, nowMs)));
+        return changes.toList().contains(true) || relisted;
+    }
+
+    @Override
+    public boolean isReady(boolean partly) {
+        return listed.stream().anyMatch(one -> one.hasSegments() && isVariant(one))
+                && (partly || listed.stream().allMatch(one -> isVariant(one) ? one.hasSegments() : one.isRead()));
+    }
+
+    @Override
+    public @Nullable RuntimeException problem() {
+        return Stream.concat(
+                        Stream.ofNullable(top.problem()),
+                        listed.stream().flatMap(one -> Stream.ofNullable(one.problem())))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public boolean isEnded() {
+        List<LivePlaylist> running =
+                listed.stream().filter(LivePlaylist::hasSegments).toList();
+        return !running.isEmpty() && running.stream().allMatch(LivePlaylist::isEnded);
+    }
+
+    @Override
+    public int segmentMs() {
+        return listed.stream()
+                .filter(this::isVariant)
+                .mapToInt(LivePlaylist::segmentMs)
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    public List<LiveTrack> tracks() {
+        return listed.stream().map(LivePlaylist::track).toList();
+    }
+
+    @Override
+    public Map<String, String> render(boolean ended, int listedTracks) {
+        Map<String, String> texts = new HashMap<>();
+        media.forEach((path, playlist) -> texts.put(path, playlist.render(ended, segmentMs())));
+        if (multivariant != null) {
+            sessionFiles.forEach(placed -> title.files.list(placed, 0));
+            boolean known = tracks().stream().allMatch(one -> one.track() < listedTracks);
+            if (offered.isEmpty() || (known && isReady(true))) {
+                offered = multivariant.without(this::isUnplayable).text();
+            }
+            texts.put(multivariant.path(), offered);
+        }
+        return texts;
+    }
+
+    @Override
+    public void adopt(TitleIndex index) {
+        adopted = index.playlists();
+        offered = adopted.getOrDefault(top.file().path(), "");
+        if (!offered.isEmpty()) {
+            variants.adopt(PublishedNames.read(top.file().path(), offered));
+        }
+    }
+
+    private boolean refreshTop(long nowMs) {
+        if (top.isFetched() && nowMs < topDueMs && listed.stream().allMatch(one -> one.isWell(nowMs))) {
+            return false;
+        }
+        Playlist before = multivariant;
+        Playlist read =
+                top.poll(nowMs, content -> onTop(PlaylistReader.read(title.source, top.file(), content, Map.of())));
+        topDueMs = top.askedMs() + TOP_EVERY_MS;
+        if (read != null && multivariant == null) {
+            top.forget(); // It is the one media playlist, which goes on in the same session.
+        }
+        return read != null
+                && (!top.isFetched() || before == null || !before.text().equals(read.text()));
+    }
+
+    private Playlist onTop(Playlist read) {
+        if (!read.isMultivariant()) {
+            if (multivariant != null || !(read.has("EXTINF") || read.has("EXT-X-TARGETDURATION"))) {
+                throw PackageFiles.bad("", read.path() + " lists no variants", null);
+            }
+            listed = List.of(follow(top.file(), null));
+            return read;
+        }
+        // An I-frame playlist points into segments that are each published whole, a moment apart from it.
+        Playlist playable =
+                variants.named(read.without(item -> item.line().tag().equals("EXT-X-I-FRAME-STREAM-INF")));
+        List<Placed> placed = new ArrayList<>();
+        List<Item> lacking = new ArrayList<>();
+        for (Item item : playable.items()) {
+            Reference file = item.reference();
+            if (HlsPackage.isMissingExtra(title.source, item, title.notices)) {
+                lacking.add(item);
+            } else if (file != null && file.kind() != Kind.PLAYLIST) {
+                placed.add(title.place(file));
+            }
+        }
+        Playlist kept = playable.without(lacking::contains);
+        listed = kept.references()
+                .filter(file -> file.kind() == Kind.PLAYLIST)
+                .map(file -> follow(file, kept))
+                .distinct()
+                .toList();
+        media.values().removeIf(one -> !one.isRead() && !one.hasSegments() && !listed.contains(one));
+        variants.forget(path -> !media.containsKey(path));
+        sessionFiles = placed;
+        multivariant = kept;
+        return kept;
+    }
+
+    private LivePlaylist follow(Reference file, @Nullable Playlist listing) {
+        LivePlaylist playlist = media.computeIfAbsent(file.path(), path -> {
+            LivePlaylist fresh = new LivePlaylist(title, listing == null ? top : new Watched(title, file));
+            if (adopted.containsKey(path)) {
+                fresh.adopt(Objects.requireNonNull(adopted.get(path)));
+            }
+            if (!sharesTracks && fresh.track().track() == Track.NONE) {
+                fresh.track().claimTrack();
+            }
+            return fresh;
+        });
+        playlist.moveTo(file);
+        playlist.track().setGrade(listing == null ? null : listing.gradeOf(file.path()));
+        return playlist;
+    }
+
+    private boolean isVariant(LivePlaylist playlist) {
+        return multivariant == null
+                || multivariant.items().stream().anyMatch(item -> item.line().isUri() && item.lists(playlist.path()));
+    }
+
+    private boolean isUnplayable(Item item) {
+        LivePlaylist playlist =
+                item.reference() == null ? null : media.get(item.reference().path());
+        return item.line().isUri() && playlist != null && !playlist.hasSegments();
+    }
+}

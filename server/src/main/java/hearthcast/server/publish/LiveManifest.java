@@ -1,0 +1,38 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.TitleIndex;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One top manifest of a live title, with all that it leads to. For one thread at a time. */
+interface LiveManifest {
+    /** Takes what the packager has added, and tells whether it has written anything. */
+    boolean refresh(long nowMs);
+
+    /** Whether players could start. With {@code partly}, it is enough that some rendition has a segment. */
+    boolean isReady(boolean partly);
+
+    /** Why some of it cannot be read, if so. */
+    @Nullable
+    RuntimeException problem();
+
+    /** Whether the packager says that it has finished. */
+    boolean isEnded();
+
+    /** The longest that a segment lasts. */
+    int segmentMs();
+
+    /** Those that the packager lists now. */
+    List<LiveTrack> tracks();
+
+    /**
+     * Each manifest for players, by path. What they list stays available.
+     *
+     * @param listedTracks how many tracks the catalogue has; a rendition on a later one is not offered yet
+     */
+    Map<String, String> render(boolean ended, int listedTracks);
+
+    /** Carries on from what another publisher last gave players. Called before the first refresh. */
+    void adopt(TitleIndex index);
+}

@@ -1,0 +1,315 @@
+package hearthcast.server.publish;
+
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.LiveTrack.Ready;
+import hearthcast.server.publish.LiveTrack.Taken;
+import hearthcast.server.publish.LiveWindow.Listed;
+import hearthcast.server.publish.PackageFiles.Content;
+import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.publish.Rendition.Segment;
+import hearthcast.server.source.HttpSource.Stat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one live media playlist, and decides which of its segments are new and whether its encoder has restarted. */
+final class LivePlaylist {
+    /** How the encoder's playlist stands to what has been taken from it. */
+    private enum Course {
+        CONTINUES,
+        /** It is half written, or a cache's old copy, or the encoder has restarted on files that it did not rewrite. */
+        BEHIND,
+        RESTARTED
+    }
+
+    /** A new session lists the last segment that was taken among so many of its newest, if at all. */
+    private static final int NEAR_EDGE = 4;
+
+    private final LiveTitle title;
+    private final Watched file;
+    private final LiveTrack track;
+    private final LiveWindow window;
+    private final LiveTitle.Trouble trouble;
+
+    private @Nullable Playlist latest;
+    private List<Segment> listed = List.of();
+    private long first;
+    private int segmentMs;
+    private boolean ended;
+    private long listedMs;
+    private Course course = Course.CONTINUES;
+
+    /** The encoder's number of the segment to take next, or -1 for the first that it lists. */
+    private long next = -1;
+
+    private boolean adopted;
+    private boolean shown;
+    private boolean toldOfLinks;
+
+    /** The highest number that has been listed in this run. */
+    private long edge = -1;
+
+    /** Whether it comes from another session than the last segment did. */
+    private boolean moved;
+
+    /** Where a new session with numbers of its own carries on, or -1. */
+    private long resumeAt = -1;
+
+    LivePlaylist(LiveTitle title, Watched file) {
+        this.title = title;
+        this.file = file;
+        this.track = new LiveTrack(title, file.file().path());
+        this.window = new LiveWindow(title);
+        this.trouble = title.new Trouble();
+    }
+
+    String path() {
+        return file.file().path();
+    }
+
+    LiveTrack track() {
+        return track;
+    }
+
+    void moveTo(Reference reference) {
+        file.moveTo(reference);
+    }
+
+    @Nullable
+    RuntimeException problem() {
+        return file.problem();
+    }
+
+    boolean isRead() {
+        return latest != null;
+    }
+
+    boolean hasSegments() {
+        return window.newest() != null;
+    }
+
+    /** Otherwise the top playlist may have a better URL for it. */
+    boolean isWell(long nowMs) {
+        return hasSegments() && problem() == null && !track.isDenied() && !file.isStalled(nowMs);
+    }
+
+    boolean isEnded() {
+        return ended;
+    }
+
+    int segmentMs() {
+        return segmentMs;
+    }
+
+    String render(boolean over, int paceMs) {
+        return window.render(over, paceMs);
+    }
+
+    /** Starts from the text that another publisher gave players. */
+    void adopt(String published) {
+        window.adopt(path(), published);
+        Placed newest = window.newest();
+        if (newest != null) {
+            track.adopt(newest);
+            adopted = true;
+        }
+    }
+
+    /** Tells whether the encoder has written anything. */
+    boolean refresh(Map<String, String> imports, long nowMs) {
+        if (track.isDenied()) {
+            file.onDenied();
+        }
+        Playlist read = file.poll(nowMs, content -> HlsPackage.readMedia(title.source, file.file(), content, imports));
+        // Tokens change the text of a playlist that says nothing new.
+        boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
+        changed |= track.mendGrown(changed, nowMs);
+        if (read != null) {
+            onListing(withoutLinks(read), nowMs);
+        }
+        if (course == Course.BEHIND
+                && file.problem() == null
+                && file.file().url() == null
+                && !listed.isEmpty()
+                && nowMs - listedMs > segmentMs() / 2) {
+            course = Course.RESTARTED;
+        }
+        Playlist source = latest;
+        return (source != null
+                        && course != Course.BEHIND
+                        && Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs))))
+                || changed;
+    }
+
+    private void onListing(Playlist read, long nowMs) {
+        long firstBefore = first;
+        latest = read;
+        listed = read.segments();
+        listedMs = nowMs;
+        shown = false;
+        first = read.number("EXT-X-MEDIA-SEQUENCE");
+        segmentMs = listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
+        ended = read.isEnded();
+        moved |= file.hasMoved();
+        course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
+        resumeAt = course == Course.RESTARTED && moved && !adopted ? findNewest() : -1;
+        long last = first + listed.size() - 1;
+        if (!listed.isEmpty() && (last > edge || (course == Course.RESTARTED && last != edge))) {
+            edge = last;
+            file.onNews(Edition.meanSegmentMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
+        }
+    }
+
+    private static List<Object> outline(@Nullable Playlist playlist) {
+        return playlist == null
+                ? List.of()
+                : List.of(
+                        playlist.number("EXT-X-MEDIA-SEQUENCE"),
+                        playlist.items().size(),
+                        playlist.isEnded());
+    }
+
+    private Playlist withoutLinks(Playlist read) {
+        Playlist kept = read.without(
+                item -> item.reference() != null && item.reference().kind() == Kind.LINK);
+        if (!toldOfLinks && kept.items().size() < read.items().size()) {
+            toldOfLinks = true;
+            title.notices.accept(path() + " links to local ads, which are left out; give their whole URLs");
+        }
+        return kept;
+    }
+
+    private boolean take(Playlist source, long nowMs) {
+        boolean restarted = course == Course.RESTARTED;
+        // Another publisher's players have seen all but this encoder's newest, as pictures of their own.
+        long from = restarted && adopted ? first + listed.size() - 1 : restarted ? first : Math.max(first, next);
+        from = restarted ? Math.max(from, resumeAt) : from;
+        int stale = ended
+                ? 0
+                : LiveBacklog.stale(listed.subList((int) (from - first), listed.size()), restarted || next < 0);
+        from += stale;
+        restarted |= stale > 0 && next >= 0;
+        List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), 0, nowMs);
+        boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
+        if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
+            return false;
+        }
+        Map<Integer, Listed> tags = window.placeTags(source, restarted, from, from + ready.size());
+        List<Taken> taken = track.take(ready, restarted);
+        next = ready.isEmpty() ? next : ready.getLast().number() + 1;
+        window.update(source, tags, taken, restarted, next);
+        if (restarted) {
+            title.notices.accept(path() + " started over or skipped ahead; players will see a discontinuity");
+        }
+        course = Course.CONTINUES;
+        adopted &= ready.isEmpty();
+        moved &= ready.isEmpty();
+        shown = true;
+        return !ready.isEmpty();
+    }
+
+    /** @param steady whether its numbers may be believed without a request, since they have only gone forward */
+    private Course judge(boolean steady, long nowMs) {
+        long last = first + listed.size() - 1;
+        if (listed.isEmpty()) {
+            return hasSegments() ? Course.BEHIND : Course.CONTINUES;
+        }
+        if (adopted) {
+            return findAdopted();
+        }
+        if (next < 0 || first == next) {
+            return Course.CONTINUES;
+        }
+        long shared = Math.min(last, next - 1);
+        if (shared < first || !track.run().containsKey(shared)) {
+            return Course.RESTARTED;
+        }
+        if (shared == last && isCutShort(listed.getLast(), last)) {
+            return Course.BEHIND;
+        }
+        if (last < next - 1) {
+            return isSame(shared, !moved) ? Course.BEHIND : Course.RESTARTED;
+        }
+        // An encoder that restarts and reaches the same number has been silent for a while.
+        if (steady && (last < next || (!file.isStalled(nowMs) && looksSame(shared)))) {
+            return Course.CONTINUES;
+        }
+        // A packager may patch its newest file. An encoder that restarted has written the one before it again too.
+        boolean same = isSame(shared, false) || (last >= next && shared > first && isSame(shared - 1, true));
+        return same ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /** Whether the playlist ends in the middle of this segment's name. */
+    private boolean isCutShort(Segment segment, long number) {
+        Reference now = segment.reference();
+        Taken known = track.run().get(number);
+        Reference then = known == null ? null : known.segment.reference();
+        return now != null
+                && then != null
+                && !then.path().equals(now.path())
+                && then.path().startsWith(now.path());
+    }
+
+    /** A token may be anywhere in a segment's URL, but a new session's segments have to be known by more than their numbers. */
+    private boolean looksSame(long number) {
+        Segment then = Objects.requireNonNull(track.run().get(number)).segment;
+        Segment now = listed.get((int) (number - first));
+        return now.durationMs() == then.durationMs() && (!moved || nameOf(now).equals(nameOf(then)));
+    }
+
+    private static String nameOf(Segment segment) {
+        return segment.reference() == null ? "" : segment.reference().name();
+    }
+
+    /** @param untouched whether a file that was written again, with the same bytes, counts as another */
+    private boolean isSame(long number, boolean untouched) {
+        Taken known = track.run().get(number);
+        Reference then = known == null ? null : known.segment.reference();
+        Reference now = listed.get((int) (number - first)).reference();
+        if (known == null || then == null || now == null) {
+            return known != null;
+        }
+        if (now.url() != null && !now.path().equals(then.path())) {
+            Content content = known.placed == null ? null : track.tryRead(now);
+            return content == null || known.placed == null
+                    ? now.name().equals(then.name())
+                    : known.placed.begins(content.bytes());
+        }
+        if (!now.path().equals(then.path()) || now.offset() != then.offset()) {
+            return false;
+        }
+        if (known.placed == null || (now.url() != null && !now.isWhole())) {
+            return true;
+        }
+        Stat stat = track.tryStat(now);
+        boolean touched = stat != null && now.isWhole() && !stat.equals(known.stat);
+        if (stat == null || (now.url() != null && !touched && !stat.version().isEmpty())) {
+            return true;
+        }
+        Content content = track.tryRead(now);
+        return !(untouched && touched) && (content == null || known.placed.begins(content.bytes()));
+    }
+
+    /** If this encoder wrote the last segment that players got, they can carry on without noticing. */
+    private Course findAdopted() {
+        long after = findNewest();
+        next = after < 0 ? next : after;
+        return after >= 0 || next == first ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /** The number after that of the last segment that players got, if it is listed, or else -1. */
+    private long findNewest() {
+        Placed newest = window.newest();
+        for (int i = listed.size() - 1; newest != null && i >= 0; i--) {
+            Reference file = listed.get(i).reference();
+            Content content = file != null && (window.endsWith(file) || (moved && i >= listed.size() - NEAR_EDGE))
+                    ? track.tryRead(file)
+                    : null;
+            if (content != null && newest.begins(content.bytes())) {
+                return first + i + 1;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,111 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.Reference.Kind;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the manifests of one live title share: the source, the files, and the numbering of tracks and segments.
+ * Thread-safe.
+ *
+ * <p>Viewers step between rungs at the same sequence number. Rungs start, and restart, at slightly different moments, so
+ * each ladder keeps the difference between its sequence numbers and the encoder's, and a rung that starts takes it up.
+ */
+final class LiveTitle {
+    /** The most fillers that keeping a rung in step is worth, and room for one that starts behind the first. */
+    private static final int SLACK = 16;
+
+    final PackageFiles source;
+    final LiveFiles files = new LiveFiles();
+    final Consumer<String> notices;
+
+    private final Map<String, Long> offsets = new HashMap<>();
+    private final Map<Integer, String> ladders = new HashMap<>();
+    private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
+
+    LiveTitle(Input input, Consumer<String> notices) {
+        this.source = new PackageFiles(input, true);
+        this.notices = notices;
+    }
+
+    /** Reports why something has to wait, once for each reason. For one thread at a time. */
+    final class Trouble {
+        private @Nullable RuntimeException last;
+
+        /** Null if it fails in a way that a later try may not. */
+        <T> @Nullable T attempt(Supplier<@Nullable T> step) {
+            try {
+                T result = step.get();
+                last = null;
+                return result;
+            } catch (BadInput | UncheckedIOException e) {
+                if (last == null || !String.valueOf(e.getMessage()).equals(last.getMessage())) {
+                    notices.accept("Waiting: " + e.getMessage());
+                }
+                last = e;
+                return null;
+            }
+        }
+
+        /** Why the last attempt failed, if it did. */
+        @Nullable
+        RuntimeException last() {
+            return last;
+        }
+    }
+
+    /** Reads and places a key, an initialisation segment or a side file. */
+    Placed place(Reference file) {
+        return files.place(
+                file,
+                file.kind() == Kind.KEY
+                        ? source.readKey(file)
+                        : source.read(file, LiveFiles.MAX_FILE_BYTES).bytes());
+    }
+
+    /** How many tracks the catalogue has to list. */
+    synchronized int tracks() {
+        return tracks;
+    }
+
+    synchronized void reserveTracks(int count) {
+        tracks = Math.max(tracks, count);
+    }
+
+    synchronized int newTrack(String where) {
+        Edition.checkTracks(where, tracks + 1 - TrackLayout.FIRST_MEDIA_TRACK);
+        return tracks++;
+    }
+
+    /** The sequence number for the encoder's segment {@code number}, with which a run starts on this track. */
+    synchronized int startRun(int track, String ladder, long number) {
+        ladders.put(track, ladder);
+        int next = files.nextSequence(track);
+        int ladderNext = ladders.keySet().stream()
+                .filter(other -> ladder.equals(ladders.get(other)))
+                .mapToInt(files::nextSequence)
+                .max()
+                .orElse(0);
+        long inStep = offsets.containsKey(ladder) ? number + offsets.getOrDefault(ladder, 0L) : -1;
+        if (inStep >= next && inStep <= (next == 0 ? ladderNext : next) + SLACK) {
+            return (int) inStep;
+        }
+        int sequence = ladderNext == 0
+                ? (int) Math.min(number, SLACK)
+                : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
+        onSequence(track, ladder, number, sequence);
+        return sequence;
+    }
+
+    synchronized void onSequence(int track, String ladder, long number, int sequence) {
+        ladders.put(track, ladder);
+        offsets.put(ladder, sequence - number);
+    }
+}

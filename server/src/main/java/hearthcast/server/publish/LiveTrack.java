@@ -1,0 +1,386 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.Track;
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.PackageFiles.Content;
+import hearthcast.server.publish.Rendition.Grade;
+import hearthcast.server.publish.Rendition.Segment;
+import hearthcast.server.source.HttpSource.Stat;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one live rendition's segments onto its track, in order, for HLS and DASH alike. A segment is taken as soon as it
+ * is listed and can be read. One that cannot is waited for until a later one can, and then leaves a gap. For one thread
+ * at a time.
+ */
+final class LiveTrack {
+    /** A long backlog is taken over several polls, so that it is never all in memory. */
+    private static final int BYTES_AT_ONCE = 32 << 20;
+
+    private static final int REMEMBERED = 32;
+    private static final int LOOK_AHEAD = 3;
+
+    /** After a look that led to nothing being taken, unless it only found that a file is not there yet. */
+    private static final long RETRY_MS = 100;
+
+    /** A file system's clock is coarser than the manifest's, and HTTP's counts whole seconds. */
+    private static final long DATE_ERROR_MS = 1000;
+
+    /** A fetched file costs a request to look at again. A packager that lists them early does so from the start. */
+    private static final int RECHECK_EVERY = 8;
+
+    private static final int RECHECKED_AT_FIRST = 3;
+
+    /** A listed segment and its content, or null for a gap. */
+    record Ready(long number, Segment segment, @Nullable Content content) {}
+
+    /** A segment on the track. {@code number} is the encoder's. */
+    static final class Taken {
+        final long number;
+        final int sequence;
+        final Segment segment;
+
+        /** Null for a gap. */
+        final @Nullable Placed placed;
+
+        /** Of its file when that last had these bytes. */
+        @Nullable
+        Stat stat;
+
+        private @Nullable Stat checked;
+        private final long listedMs;
+
+        private Taken(Ready ready, int sequence, @Nullable Placed placed, long listedMs) {
+            this.number = ready.number;
+            this.sequence = sequence;
+            this.segment = ready.segment;
+            this.placed = placed;
+            this.stat = ready.content == null ? null : ready.content.stat();
+            this.listedMs = listedMs;
+        }
+    }
+
+    private final LiveTitle title;
+    private final String name;
+    private final LiveTitle.Trouble trouble;
+    private final NavigableMap<Long, Taken> run = new TreeMap<>();
+
+    private int track = Track.NONE;
+    private int sequence = -1;
+    private @Nullable Grade grade;
+    private long settleMs;
+    private long retryMs = Long.MIN_VALUE;
+    private Pace requests = new Pace();
+    private long takenCount;
+    private long recheckedCount;
+    private long newestListed = -1;
+    private long newestListedMs;
+
+    LiveTrack(LiveTitle title, String name) {
+        this.title = title;
+        this.name = name;
+        this.trouble = title.new Trouble();
+    }
+
+    /** {@link Track#NONE} until it has one. */
+    int track() {
+        return track;
+    }
+
+    /** Otherwise it waits for its first segments, and shares the track that has them already. */
+    void claimTrack() {
+        track = track == Track.NONE ? title.newTrack(name) : track;
+    }
+
+    /** Carries on after another publisher's last segment. */
+    void adopt(Placed newest) {
+        if (newest.first().track() >= TrackLayout.FIRST_MEDIA_TRACK) {
+            track = newest.first().track();
+            sequence = newest.first().sequence();
+        }
+    }
+
+    @Nullable
+    Grade grade() {
+        return grade;
+    }
+
+    void setGrade(@Nullable Grade now) {
+        grade = now;
+    }
+
+    /** The newest segments of this run, by the encoder's number. */
+    NavigableMap<Long, Taken> run() {
+        return run;
+    }
+
+    /**
+     * Reads as many as are ready of the listed segments that have not been taken.
+     *
+     * @param first the number of the first of them
+     * @param sinceMs a file from before this time is left over from an earlier run
+     */
+    List<Ready> look(long first, List<Segment> listed, long sinceMs, long nowMs) {
+        if (!listed.isEmpty() && first + listed.size() - 1 != newestListed) {
+            // How long those of the first listing have been there is unknown.
+            newestListedMs = nowMs - (newestListed < 0 ? listed.getLast().durationMs() : 0);
+            newestListed = first + listed.size() - 1;
+            requests = sinceMs == 0 ? new Pace() : requests;
+        }
+        boolean fetched = listed.stream()
+                .limit(1)
+                .anyMatch(one -> one.reference() != null && one.reference().url() != null);
+        if (nowMs < retryMs || (fetched && !requests.ask(nowMs))) {
+            return List.of();
+        }
+        List<Ready> ready = new ArrayList<>();
+        long bytes = 0;
+        int there = -1;
+        for (int i = 0; i < listed.size() && bytes < BYTES_AT_ONCE; i++) {
+            Segment segment = listed.get(i);
+            boolean newest = i == listed.size() - 1;
+            if (newest && nowMs - newestListedMs < settleMs) {
+                break;
+            }
+            Content content = segment.optional() && !isThere(segment, sinceMs)
+                    ? null
+                    : read(segment, sinceMs, newest && isYoung(segment, nowMs));
+            if (content != null && content.bytes().length == 0 && newest && isYoung(segment, nowMs)) {
+                break;
+            }
+            if (content == null && !segment.optional()) {
+                if (fetched && sinceMs != 0 && !ready.isEmpty() && listed.size() - i <= LOOK_AHEAD) {
+                    break;
+                }
+                there = there > i ? there : laterOne(listed, i, sinceMs);
+                if (there < 0
+                        || ((trouble.last() instanceof UncheckedIOException || isDenied())
+                                && isYoung(segment, nowMs + segment.durationMs() / 2))) {
+                    break;
+                }
+            }
+            ready.add(new Ready(first + i, segment, content));
+            bytes += content == null ? 0 : content.bytes().length;
+        }
+        if (!ready.isEmpty()) {
+            retryMs = nowMs + RETRY_MS;
+            // Where only the clock lists them, each is asked for when the last one's lateness says.
+            if (sinceMs != 0 && listed.size() - ready.size() <= LOOK_AHEAD) {
+                requests.onNews(ready.getLast().segment.durationMs());
+            } else {
+                requests.hurry();
+            }
+        }
+        return ready;
+    }
+
+    /** Whether the source refused the last segment that it was asked for, as it does when a token has expired. */
+    boolean isDenied() {
+        return PackageFiles.isDenial(trouble.last());
+    }
+
+    /** @param newRun whether the encoder's numbering starts afresh with these */
+    List<Taken> take(List<Ready> ready, boolean newRun) {
+        if (ready.isEmpty()) {
+            return List.of();
+        }
+        retryMs = Long.MIN_VALUE;
+        takenCount++;
+        List<Ready> own = track == Track.NONE ? findTrack(ready) : ready;
+        String ladder = grade == null ? name : grade.ladder();
+        Placed shared = known(own.getFirst());
+        if (newRun) {
+            run.clear();
+        }
+        if (shared != null && shared.first().track() == track && shared.first().sequence() > sequence) {
+            sequence = shared.first().sequence() - 1;
+        } else if (newRun || sequence < 0) {
+            sequence = title.startRun(track, ladder, own.getFirst().number) - 1;
+        } else if (run.isEmpty()) {
+            title.onSequence(track, ladder, own.getFirst().number, sequence + 1);
+        }
+        List<Taken> taken = own.stream().map(this::take).toList();
+        while (run.size() > REMEMBERED) {
+            run.pollFirstEntry();
+        }
+        return taken;
+    }
+
+    /**
+     * Looks whether the newest files have grown since they were taken. The rest of such a file is added to it, and from
+     * then on a segment is given time to settle.
+     *
+     * @param relisted whether the manifest has changed, which is the only time that this is worth a request
+     */
+    boolean mendGrown(boolean relisted, long nowMs) {
+        boolean grown = false;
+        for (Taken taken :
+                run.descendingMap().values().stream().limit(relisted ? 2 : 1).toList()) {
+            Reference file = taken.segment.reference();
+            if (file != null
+                    && taken.placed != null
+                    && file.isWhole()
+                    && (file.url() == null || (relisted && isWorthARequest()))) {
+                grown |= mend(taken, taken.placed, file, nowMs);
+            }
+        }
+        return grown;
+    }
+
+    /** Whether the segments that both have are the same stretches of the programme, at the same sequence numbers. */
+    boolean isInStepWith(LiveTrack other) {
+        List<Long> common = run.keySet().stream().filter(other.run::containsKey).toList();
+        List<Taken> these = common.stream().map(run::get).toList();
+        List<Taken> those = common.stream().map(other.run::get).toList();
+        return !common.isEmpty()
+                && these.getLast().sequence == those.getLast().sequence
+                && Ladder.isAligned(
+                        these.stream().map(one -> one.segment).toList(),
+                        those.stream().map(one -> one.segment).toList());
+    }
+
+    Track describe(int lower) {
+        double meanBytes = run.values().stream()
+                .map(one -> one.placed)
+                .filter(Objects::nonNull)
+                .mapToInt(Placed::size)
+                .average()
+                .orElse(1);
+        int meanMs = Edition.meanSegmentMs(
+                run.values().stream().map(one -> one.segment).toList());
+        return Edition.track((long) meanBytes, TrackLayout.MAX_PIECE_BYTES, meanMs, 0, lower);
+    }
+
+    /** Null if it cannot be read. */
+    @Nullable
+    Content tryRead(Reference file) {
+        try {
+            return title.source.read(file, LiveFiles.MAX_FILE_BYTES);
+        } catch (BadInput | UncheckedIOException _) {
+            return null;
+        }
+    }
+
+    @Nullable
+    Stat tryStat(Reference file) {
+        try {
+            return title.source.stat(file);
+        } catch (BadInput | UncheckedIOException _) {
+            return null;
+        }
+    }
+
+    private Taken take(Ready ready) {
+        Reference file = ready.segment.reference();
+        Placed placed = null;
+        sequence++;
+        if (ready.content != null && file != null) {
+            placed = title.files.placeSegment(file, ready.content.bytes(), track, sequence);
+            sequence = placed.first().track() == track ? placed.first().sequence() : sequence;
+        } else {
+            title.files.fill(track, sequence + 1);
+            if (file != null && !ready.segment.optional()) {
+                title.notices.accept(file.path() + " never came; players will see a gap");
+            }
+        }
+        Taken taken = new Taken(ready, sequence, placed, newestListedMs);
+        run.put(ready.number, taken);
+        return taken;
+    }
+
+    /** Drops those that are older than the first one that another manifest has placed. */
+    private List<Ready> findTrack(List<Ready> ready) {
+        for (int i = 0; i < ready.size(); i++) {
+            Placed shared = known(ready.get(i));
+            if (shared != null && shared.first().track() >= TrackLayout.FIRST_MEDIA_TRACK) {
+                track = shared.first().track();
+                return ready.subList(i, ready.size());
+            }
+        }
+        claimTrack();
+        return ready;
+    }
+
+    private @Nullable Placed known(Ready ready) {
+        Reference file = ready.segment.reference();
+        return file == null || ready.content == null ? null : title.files.known(file, ready.content.bytes());
+    }
+
+    private boolean isWorthARequest() {
+        boolean worth =
+                settleMs > 0 || takenCount - recheckedCount >= (takenCount <= RECHECKED_AT_FIRST ? 1 : RECHECK_EVERY);
+        recheckedCount = worth ? takenCount : recheckedCount;
+        return worth;
+    }
+
+    private boolean mend(Taken taken, Placed placed, Reference file, long nowMs) {
+        Stat stat = tryStat(file);
+        if (stat == null || stat.size() <= placed.size() || stat.equals(taken.checked)) {
+            return false;
+        }
+        taken.checked = stat;
+        Content content = tryRead(file);
+        if (content == null || !placed.begins(content.bytes())) {
+            return false;
+        }
+        title.files.extend(placed, content.bytes());
+        taken.stat = content.stat();
+        settleMs = Math.max(settleMs, Math.min(2 * (nowMs - taken.listedMs), taken.segment.durationMs()));
+        title.notices.accept(
+                "%s grew after it was listed. Later segments get %d ms to settle; have the packager list a file only once it is whole."
+                        .formatted(file.path(), settleMs));
+        return true;
+    }
+
+    /** @param due whether its file may well be on its way, which is then not worth a notice */
+    private @Nullable Content read(Segment segment, long sinceMs, boolean due) {
+        Reference file = Objects.requireNonNull(segment.reference());
+        Content content = trouble.attempt(() -> {
+            title.files.checkKind(file);
+            try {
+                return title.source.read(file, LiveFiles.MAX_FILE_BYTES);
+            } catch (BadInput e) {
+                if (due && PackageFiles.isMissing(e)) {
+                    return null;
+                }
+                throw e;
+            }
+        });
+        return content == null || isLeftOver(content.stat(), sinceMs) ? null : content;
+    }
+
+    /** The place of a later segment whose file is there, among the next few and the newest few, or -1. */
+    private int laterOne(List<Segment> listed, int after, long sinceMs) {
+        return IntStream.range(after + 1, listed.size())
+                .filter(i -> i <= after + LOOK_AHEAD || i >= listed.size() - LOOK_AHEAD)
+                .filter(i -> isThere(listed.get(i), sinceMs))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private boolean isThere(Segment segment, long sinceMs) {
+        Reference file = segment.reference();
+        Stat stat = file == null ? null : tryStat(file);
+        return file != null
+                && stat != null
+                && !isLeftOver(stat, sinceMs)
+                && file.offset() + file.length() <= stat.size();
+    }
+
+    private boolean isYoung(Segment segment, long nowMs) {
+        return nowMs - newestListedMs < segment.durationMs();
+    }
+
+    private static boolean isLeftOver(Stat stat, long sinceMs) {
+        return stat.modifiedMs() != 0 && stat.modifiedMs() + DATE_ERROR_MS < sinceMs;
+    }
+}

@@ -1,0 +1,399 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.hls.Uris;
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.LiveTrack.Taken;
+import hearthcast.server.publish.Playlist.Item;
+import hearthcast.server.publish.Rendition.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One live media playlist as players see it.
+ *
+ * <p>While the encoder runs, that is the encoder's own text. A restarted encoder begins a new <em>run</em> with its own
+ * numbering, which players would take for an error or a rewind. From then on the window is spliced: the old run slides
+ * out as the new one comes in, a discontinuity divides them, and the numbering carries on. A standby that takes over
+ * splices in the same way onto the window that players have.
+ */
+final class LiveWindow {
+    private static final String DISCONTINUITY = "EXT-X-DISCONTINUITY";
+    private static final String GAP = "#EXT-X-GAP";
+    private static final String MAP = "EXT-X-MAP";
+    private static final String KEY = "EXT-X-KEY";
+    private static final Set<String> RENUMBERED = Set.of(
+            "EXTM3U", "EXT-X-MEDIA-SEQUENCE", "EXT-X-DISCONTINUITY-SEQUENCE", "EXT-X-TARGETDURATION", "EXT-X-ENDLIST");
+    private static final Set<String> HEADER = Set.of(
+            "EXT-X-VERSION",
+            "EXT-X-PLAYLIST-TYPE",
+            "EXT-X-INDEPENDENT-SEGMENTS",
+            "EXT-X-START",
+            "EXT-X-DEFINE",
+            "EXT-X-ALLOW-CACHE",
+            "EXT-X-SERVER-CONTROL");
+
+    /** A line with its final URI, and the bytes behind that. */
+    record Listed(PlaylistLine line, @Nullable Placed placed) {
+        static Listed of(Item item, @Nullable Placed placed) {
+            String uri = item.line().uri();
+            if (uri == null
+                    || placed == null
+                    || placed.version() == 0
+                    || PublishedNames.VERSION.matcher(uri).find()) {
+                return new Listed(item.line(), placed);
+            }
+            String version = TrackLayout.VERSION_PARAMETER + "=" + placed.version();
+            return new Listed(item.line().withUri(Uris.withQuery(uri, version)), placed);
+        }
+    }
+
+    /**
+     * A segment.
+     *
+     * @param discontinuities how many there have been, up to and including its own
+     * @param state the keys and the map that apply to it, in their order
+     * @param lines its other tags, then its URI
+     */
+    private record Entry(
+            long sequence,
+            long sourceSequence,
+            long discontinuities,
+            boolean discontinuous,
+            List<Listed> state,
+            List<PlaylistLine> lines,
+            Listed uri,
+            Segment segment) {}
+
+    private final LiveTitle title;
+
+    private List<Entry> carried = List.of();
+    private List<Entry> run = List.of();
+    private List<Listed> asWritten = List.of();
+    private List<PlaylistLine> trailer = List.of();
+    private int length;
+    private long targetDurationS;
+    private boolean spliced;
+
+    private final LiveTags tags;
+
+    /** The encoder's number of the first segment that players get of this run. */
+    private long runStart = Long.MAX_VALUE;
+
+    LiveWindow(LiveTitle title) {
+        this.title = title;
+        this.tags = new LiveTags(title);
+    }
+
+    /** The newest segment that is no gap. */
+    @Nullable
+    Placed newest() {
+        Entry entry = newestEntry();
+        return entry == null ? null : entry.uri.placed;
+    }
+
+    /** Whether that segment has this name. A fetched one may have had another token before it. */
+    boolean endsWith(Reference file) {
+        Entry entry = newestEntry();
+        Reference own = entry == null ? null : entry.segment.reference();
+        String path = own == null ? "" : own.path().split("//", 2)[0];
+        return own != null
+                && own.offset() == file.offset()
+                && (file.url() == null ? path.equals(file.path()) : ("/" + path).endsWith("/" + file.name()));
+    }
+
+    /** Places the keys and maps, by line, of a playlist whose segments {@code from} to {@code until} are about to be taken. */
+    Map<Integer, Listed> placeTags(Playlist source, boolean restarted, long from, long until) {
+        long start = restarted || run.isEmpty() ? from : runStart;
+        return tags.place(source, restarted, start, until, number -> {
+            Entry entry = restarted ? null : inRun(number);
+            return entry == null ? List.of() : entry.state;
+        });
+    }
+
+    /**
+     * Takes in the encoder's latest playlist.
+     *
+     * @param taken its segments that are new
+     * @param until the number of the first segment that has not been taken
+     */
+    void update(Playlist source, Map<Integer, Listed> placedTags, List<Taken> taken, boolean restarted, long until) {
+        long first = source.number("EXT-X-MEDIA-SEQUENCE");
+        List<Entry> older = new ArrayList<>(carried);
+        if (restarted) {
+            older.addAll(run);
+            length = older.size();
+            run = List.of();
+            spliced = true;
+        }
+        if (run.isEmpty() && !taken.isEmpty()) {
+            runStart = taken.getFirst().number;
+            spliced |= runStart > first;
+        }
+        Map<Long, Placed> fresh = new HashMap<>();
+        taken.forEach(one -> fresh.put(one.number, one.placed));
+        Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
+        Reading reading = new Reading(source, placedTags, fresh, last, restarted);
+        upTo(source, until - first).forEach(reading::add);
+        if (reading.entries.isEmpty() && last != null) {
+            return;
+        }
+
+        PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
+        boolean keepsAll = type != null && type.value().equals("EVENT");
+        int room = keepsAll ? older.size() : Math.clamp((long) length - reading.entries.size(), 0, older.size());
+        carried = first > runStart ? List.of() : List.copyOf(older.subList(older.size() - room, older.size()));
+        run = reading.entries;
+        asWritten = reading.all;
+        trailer = reading.lines;
+        targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
+    }
+
+    /** Starts from the text that another publisher gave players, whose files have been adopted. */
+    void adopt(String path, String text) {
+        Playlist published = PublishedNames.read(path, text);
+        long number = published.number("EXT-X-MEDIA-SEQUENCE");
+        Map<Integer, Listed> placedTags = new HashMap<>();
+        Map<Long, Placed> segments = new HashMap<>();
+        for (Item item : published.items()) {
+            Reference file = item.reference();
+            Placed placed = file == null || item.gap() ? null : title.files.find(file.path(), file.offset());
+            if (item.line().isUri()) {
+                segments.put(number++, placed);
+            } else if (placed != null) {
+                placedTags.put(item.line().number(), Listed.of(item, placed));
+            }
+        }
+        Reading reading = new Reading(published, placedTags, segments, null, false);
+        published.items().forEach(reading::add);
+        carried = reading.entries;
+        asWritten = reading.all;
+        length = carried.size();
+        spliced = !carried.isEmpty();
+        targetDurationS = published.number("EXT-X-TARGETDURATION");
+    }
+
+    /**
+     * The playlist for players. Listing a file keeps it available.
+     *
+     * @param segmentMs for the target duration of a playlist that the encoder has not written yet
+     */
+    String render(boolean ended, int segmentMs) {
+        List<Listed> listed = spliced ? splice() : asWritten;
+        IntSummaryStatistics durations = Stream.concat(carried.stream(), run.stream())
+                .mapToInt(entry -> entry.segment.durationMs())
+                .summaryStatistics();
+        StringBuilder text = new StringBuilder();
+        for (Listed one : listed) {
+            if (one.placed != null) {
+                title.files.list(one.placed, durations.getSum() + Math.max(0, durations.getMax()));
+            }
+            if (!one.line.tag().equals("EXT-X-ENDLIST")) {
+                text.append(one.line.text()).append('\n');
+            }
+        }
+        if (listed.isEmpty()) {
+            text.append("#EXTM3U\n#EXT-X-TARGETDURATION:%d\n".formatted(Math.ceilDiv(segmentMs, 1000)));
+        }
+        return ended ? text + "#EXT-X-ENDLIST\n" : text.toString();
+    }
+
+    private @Nullable Entry newestEntry() {
+        return Stream.concat(run.reversed().stream(), carried.reversed().stream())
+                .filter(entry -> entry.uri.placed != null)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The lines of so many segments, and those after them unless they belong to a further one. */
+    private static List<Item> upTo(Playlist source, long segments) {
+        List<Item> items = source.items();
+        int end = 0;
+        long seen = 0;
+        for (int i = 0; i < items.size(); i++) {
+            if (seen >= segments && items.get(i).line().tag().equals("EXTINF")) {
+                return items.subList(0, seen == 0 ? i : end);
+            }
+            if (items.get(i).line().isUri()) {
+                seen++;
+                end = i + 1;
+            }
+        }
+        return items;
+    }
+
+    private @Nullable Entry inRun(long sourceSequence) {
+        long at = run.isEmpty() ? -1 : sourceSequence - run.getFirst().sourceSequence;
+        return at >= 0 && at < run.size() ? run.get((int) at) : null;
+    }
+
+    private List<Listed> splice() {
+        List<Entry> entries = new ArrayList<>(carried);
+        entries.addAll(run);
+        Entry first = entries.getFirst();
+        List<Listed> out = new ArrayList<>(List.of(made("#EXTM3U")));
+        asWritten.stream().filter(one -> HEADER.contains(one.line.tag())).forEach(out::add);
+        out.add(made("#EXT-X-TARGETDURATION:" + targetDurationS));
+        out.add(made("#EXT-X-MEDIA-SEQUENCE:" + first.sequence));
+        out.add(made("#EXT-X-DISCONTINUITY-SEQUENCE:" + (first.discontinuities - (first.discontinuous ? 1 : 0))));
+        List<Listed> state = List.of();
+        for (Entry entry : entries) {
+            if (entry.discontinuous) {
+                out.add(made("#" + DISCONTINUITY));
+            }
+            List<Listed> next =
+                    entry.state.stream().map(one -> withIv(one, entry)).toList();
+            changeState(state, next, out);
+            state = next;
+            entry.lines.forEach(line -> out.add(new Listed(line, null)));
+            out.add(entry.uri);
+        }
+        trailer.forEach(line -> out.add(new Listed(line, null)));
+        return out;
+    }
+
+    /** A key without an IV uses the sequence number, which has to stay the one that the encoder used. */
+    private static Listed withIv(Listed one, Entry entry) {
+        if (entry.sequence == entry.sourceSequence || !one.line.tag().equals(KEY) || one.line.attribute("IV") != null) {
+            return one;
+        }
+        String text = one.line.text().stripTrailing() + ",IV=0x%032x".formatted(entry.sourceSequence);
+        return new Listed(new PlaylistLine(0, text), one.placed);
+    }
+
+    /** Writes the tags that take a player from one set of keys and map to the next. A map is encrypted by the keys before it. */
+    private static void changeState(List<Listed> from, List<Listed> to, List<Listed> out) {
+        List<String> before = from.stream().map(one -> one.line.text()).toList();
+        List<Listed> changed =
+                to.stream().filter(one -> !before.contains(one.line.text())).toList();
+        boolean newMap = changed.stream().anyMatch(one -> one.line.tag().equals(MAP));
+        boolean startsClear = newMap ? to.getFirst().line.tag().equals(MAP) : !hasKey(to);
+        if (hasKey(from) && startsClear) {
+            out.add(made("#" + KEY + ":METHOD=NONE"));
+        }
+        out.addAll(newMap ? to : changed);
+    }
+
+    private static boolean hasKey(List<Listed> state) {
+        return state.stream().anyMatch(one -> one.line.tag().equals(KEY));
+    }
+
+    private static Listed made(String text) {
+        return new Listed(new PlaylistLine(0, text), null);
+    }
+
+    /** One pass over the encoder's playlist, which gives new files their places. */
+    private final class Reading {
+        private final List<Listed> all = new ArrayList<>();
+        private final List<Entry> entries = new ArrayList<>();
+        private final Map<String, Listed> state = new LinkedHashMap<>();
+        private final List<PlaylistLine> lines = new ArrayList<>();
+        private final Playlist source;
+        private final Map<Integer, Listed> placedTags;
+
+        /** By the encoder's number; null for a gap. */
+        private final Map<Long, Placed> fresh;
+
+        private @Nullable Entry before;
+        private long sourceSequence;
+        private boolean restarted;
+        private boolean discontinuous;
+        private Skipped skipped = new Skipped();
+
+        Reading(
+                Playlist source,
+                Map<Integer, Listed> placedTags,
+                Map<Long, Placed> fresh,
+                @Nullable Entry before,
+                boolean restarted) {
+            this.source = source;
+            this.placedTags = placedTags;
+            this.fresh = fresh;
+            this.before = before;
+            this.restarted = restarted;
+            this.sourceSequence = source.number("EXT-X-MEDIA-SEQUENCE");
+        }
+
+        void add(Item item) {
+            if (item.line().isUri()) {
+                addSegment(item);
+                return;
+            }
+            Listed listed = placedTags.getOrDefault(item.line().number(), new Listed(item.line(), null));
+            all.add(listed);
+            String tag = item.line().tag();
+            if (tag.equals(DISCONTINUITY)) {
+                discontinuous = true;
+            } else if (tag.equals(KEY) && "NONE".equals(item.line().attribute("METHOD"))) {
+                state.keySet().removeIf(name -> !name.equals(MAP));
+            } else if (tag.equals(KEY) || tag.equals(MAP)) {
+                String name = LiveTags.role(item.line());
+                state.remove(name);
+                state.put(name, listed);
+            } else if (!RENUMBERED.contains(tag) && !HEADER.contains(tag)) {
+                lines.add(item.line());
+            }
+        }
+
+        private void addSegment(Item item) {
+            Entry entry = inRun(sourceSequence);
+            if (entry == null && fresh.containsKey(sourceSequence)) {
+                entry = newEntry(item);
+            }
+            if (entry != null) {
+                if (entry.uri.placed == null && !item.gap()) {
+                    all.add(made(GAP));
+                }
+                entries.add(entry);
+                all.add(entry.uri);
+                skipped = new Skipped();
+            } else {
+                skipped.add(lines, discontinuous, item.segment().durationMs());
+            }
+            lines.clear();
+            discontinuous = false;
+            sourceSequence++;
+        }
+
+        private Entry newEntry(Item item) {
+            Listed uri = Listed.of(item, fresh.get(sourceSequence));
+            if (uri.placed == null && !item.gap()) {
+                lines.add(new PlaylistLine(0, GAP));
+            }
+            long earlier = before == null
+                    ? source.number("EXT-X-DISCONTINUITY-SEQUENCE") + skipped.discontinuities()
+                    : before.discontinuities;
+            skipped.date(lines);
+            before = new Entry(
+                    before == null ? sourceSequence : before.sequence + 1,
+                    sourceSequence,
+                    earlier + (discontinuous || restarted ? 1 : 0),
+                    discontinuous || restarted,
+                    List.copyOf(state.values()),
+                    lines.stream()
+                            .map(line -> withOffset(line, item.reference()))
+                            .toList(),
+                    uri,
+                    item.segment());
+            restarted = false;
+            return before;
+        }
+
+        /** A range that leans on the one before it would lose its place when that slides out. */
+        private static PlaylistLine withOffset(PlaylistLine line, @Nullable Reference reference) {
+            boolean leans =
+                    line.tag().equals("EXT-X-BYTERANGE") && !line.value().contains("@");
+            return leans && reference != null
+                    ? new PlaylistLine(0, line.text().strip() + "@" + reference.offset())
+                    : line;
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.server.publish.Locator.Found;
+import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Body;
+import hearthcast.server.source.HttpSource.Refused;
+import hearthcast.server.source.HttpSource.Stat;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.server.source.Urls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a package's files, from its folder or over HTTP. Thread-safe. What the operator has to put right is a
+ * {@link BadInput}, and a source that cannot be reached an {@link UncheckedIOException}.
+ */
+final class PackageFiles {
+    private static final int MAX_MANIFEST_BYTES = 32 << 20;
+    private static final int MAX_KEY_BYTES = 4096;
+
+    /**
+     * Bytes as they were at one moment.
+     *
+     * @param url after redirects; null for a local file
+     */
+    record Content(byte[] bytes, Stat stat, @Nullable URI url) {}
+
+    private interface Read<T> {
+        T get() throws IOException;
+    }
+
+    private final @Nullable PackageFolder folder;
+    private final WebFolder web;
+    private final boolean live;
+    private final Renewal renewal = new Renewal();
+    private final List<Reference> tops = new ArrayList<>();
+
+    PackageFiles(Input input, boolean live) {
+        URI first = Input.url(input.manifests().getFirst());
+        folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
+        web = new WebFolder(first, input.access(), live, renewal);
+        this.live = live;
+        input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));
+    }
+
+    List<Reference> tops() {
+        return tops;
+    }
+
+    /** Null unless the top manifest is local. */
+    @Nullable
+    Path folder() {
+        return folder == null ? null : folder.root();
+    }
+
+    /** Whether the failure says only that a file is not there. */
+    static boolean isMissing(RuntimeException e) {
+        return e.getCause() instanceof NoSuchFileException
+                || (e.getCause() instanceof Refused refused && refused.isMissing());
+    }
+
+    static boolean isDenial(@Nullable RuntimeException e) {
+        return e != null && e.getCause() instanceof Refused refused && refused.isDenial();
+    }
+
+    /** One line, whatever a name holds. */
+    static BadInput bad(String where, String cause, @Nullable Throwable from) {
+        String text = ((where.isEmpty() ? "" : where + ": ") + cause).replaceAll("\\R|\\p{Cntrl}", "?");
+        return from == null ? new BadInput(text) : new BadInput(text, from);
+    }
+
+    Locator locator(Reference manifest, Content content) {
+        return new PackageLocator(folder, web, manifest.path(), content.url);
+    }
+
+    boolean isLive() {
+        return live;
+    }
+
+    boolean allows(@Nullable URI url) {
+        return web.allows(url);
+    }
+
+    /** With what the source has told so far. */
+    SourceAccess access() {
+        return web.access();
+    }
+
+    /** Reads an on-demand top manifest, and again whenever the URLs in it may have expired. */
+    Presentation readTop(Reference top) {
+        Presentation read = Presentation.read(this, top);
+        renewal.add(read, () -> Presentation.read(this, top));
+        return read;
+    }
+
+    /** Of the whole file. */
+    Stat stat(Reference file) {
+        URI url = file.url();
+        return guarded(file, () -> url == null ? local().stat(file.path()) : web.request(url, HttpSource::stat));
+    }
+
+    byte[] read(Reference file, long offset, int length) {
+        return read(file, offset, length, HttpSource.ANY_SIZE);
+    }
+
+    /** Refused if the source now gives the file another size: one of its answers was not the file. */
+    byte[] read(Reference file, long offset, int length, long size) {
+        URI url = file.url();
+        return guarded(
+                file,
+                () -> url == null
+                        ? local().read(file.path(), offset, length)
+                        : web.request(url, (http, asked) -> http.read(asked, offset, length, size)));
+    }
+
+    /** Text that is other once the file has been touched or has moved. */
+    String stamp(Reference file, Stat stat) {
+        return stat + " " + (file.url() != null ? url(file) : guarded(file, () -> local().changedAt(file.path())));
+    }
+
+    /** The bytes that are referred to, in one request. */
+    Content read(Reference file, int maxBytes) {
+        URI remote = file.url();
+        if (remote != null && !file.isWhole() && file.length() <= maxBytes) {
+            return new Content(read(file, file.offset(), (int) file.length()), new Stat(file.length(), "", 0), remote);
+        }
+        if (remote != null && file.isWhole()) {
+            Body body = guarded(
+                    file,
+                    () -> web.request(remote, (http, url) -> http.whole(url, maxBytes, file.kind() == Kind.PLAYLIST)));
+            return new Content(body.bytes(), body.stat(), body.url());
+        }
+        Stat stat = stat(file);
+        long length = end(file, stat.size()) - file.offset();
+        if (length > maxBytes) {
+            throw bad(file.where(), file.path() + " is larger than " + (maxBytes >> 20) + " MiB", null);
+        }
+        return new Content(read(file, file.offset(), (int) length), stat, null);
+    }
+
+    Content readManifest(Reference manifest) {
+        Content content = read(manifest, MAX_MANIFEST_BYTES);
+        if (manifest.path().equals(tops.getFirst().path())) {
+            web.onTopReached(content.url);
+        }
+        return content;
+    }
+
+    /** A key's bytes, wherever they were written. */
+    byte[] readKey(Reference key) {
+        byte[] embedded = key.url() == null ? key.embedded() : fetchKey(key, key.url());
+        long size = embedded != null ? embedded.length : stat(key).size();
+        if (size == 0 || size > MAX_KEY_BYTES) {
+            throw bad(key.where(), key.path() + " is no key: it has " + size + " bytes", null);
+        }
+        return embedded != null ? embedded : read(key, 0, (int) size);
+    }
+
+    /** Where the bytes end in a file of this size. */
+    static long end(Reference file, long size) {
+        long end = file.isWhole() ? size : file.offset() + file.length();
+        if (end > size) {
+            throw bad(file.where(), "the range ends at byte " + end + ", but " + file.path() + " has " + size, null);
+        }
+        return end;
+    }
+
+    /** The URL as it is requested, or null for a local file. */
+    @Nullable
+    URI url(Reference file) {
+        return file.url() == null ? null : web.asRequested(file.url());
+    }
+
+    private byte[] fetchKey(Reference key, URI url) {
+        Content content = read(key, 1 << 20);
+        if (content.url != null && !PackageKeys.isSameFile(renewal.current(url), content.url)) {
+            throw bad(
+                    key.where(),
+                    key.path() + " redirects to " + Urls.shown(content.url)
+                            + ", which may be a key server; name that in the playlist, so that players ask it",
+                    null);
+        }
+        return content.bytes;
+    }
+
+    private Reference top(String manifest) {
+        if (Input.url(manifest) != null) {
+            Found found = web.locate("", null, manifest, false);
+            return Reference.whole(Kind.PLAYLIST, found.path(), found.url(), "");
+        }
+        if (folder == null) {
+            throw new BadInput(manifest + " is a local file, but the first playlist is not");
+        }
+        return Reference.whole(Kind.PLAYLIST, folder.pathOf(Path.of(manifest)), null, "");
+    }
+
+    private PackageFolder local() {
+        return Objects.requireNonNull(folder);
+    }
+
+    private static <T> T guarded(Reference file, Read<T> read) {
+        try {
+            return read.get();
+        } catch (NoSuchFileException e) {
+            String hint = file.path().contains("\uFFFD") ? " (the playlist is not UTF-8)" : "";
+            throw file.where().isEmpty()
+                    ? bad(file.path(), "no such file", e)
+                    : bad(file.where(), "no such file: " + file.path() + hint, e);
+        } catch (Refused e) {
+            String hint = e.isDenial() ? "; --header sends credentials" : "";
+            throw bad(file.where(), e.getMessage() + hint, e);
+        } catch (BadInput e) {
+            throw bad(file.where(), String.valueOf(e.getMessage()), e);
+        } catch (IOException e) {
+            if (file.url() != null) {
+                throw new UncheckedIOException(e.getMessage(), e);
+            }
+            String cause = switch (e) {
+                case AccessDeniedException _ -> "permission denied";
+                case FileSystemException other -> other.getReason();
+                default -> e.getMessage();
+            };
+            throw bad(file.where(), "cannot read " + file.path() + ": " + cause, e);
+        }
+    }
+}

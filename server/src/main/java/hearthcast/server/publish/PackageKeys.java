@@ -1,0 +1,32 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.Uris;
+import java.net.URI;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Tells a key file in a fetched package from a key server on the same host. A copied key goes to any enrolled home, past
+ * the operator's check, and one that is left costs a player only a request. So in doubt it is left.
+ */
+final class PackageKeys {
+    private static final Pattern FILE = Pattern.compile("(?is)[^/].*\\.(?!php|as[hpm]|jsp|cgi|do$|pl$|py$)\\w+");
+    private static final Pattern KEY_FILE = Pattern.compile("(?is).*\\.(key|bin)");
+
+    private PackageKeys() {}
+
+    /** @param tokens the query parameters that the playlist and its segments have, which so cannot choose a key */
+    static boolean isFile(String uri, Set<String> tokens) {
+        String path = Uris.path(uri);
+        Set<String> parameters = WebFolder.parameters(uri).keySet();
+        return FILE.matcher(path).matches()
+                && (parameters.isEmpty()
+                        || (tokens.containsAll(parameters)
+                                && KEY_FILE.matcher(path).matches()));
+    }
+
+    /** Whether a redirect led to the same file on another host or under a token, and not to a key server. */
+    static boolean isSameFile(URI asked, URI reached) {
+        return reached.getPath().endsWith(asked.getPath());
+    }
+}

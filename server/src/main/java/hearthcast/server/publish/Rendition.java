@@ -1,0 +1,29 @@
+package hearthcast.server.publish;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One series of segments: a media playlist, or a DASH representation.
+ *
+ * @param grade null unless it is a rung that players choose among
+ */
+record Rendition(List<Segment> segments, @Nullable Grade grade) {
+    /**
+     * A segment as its manifest lists it.
+     *
+     * @param reference null for a gap whose URI means nothing
+     * @param startMs on the manifest's timeline, or 0 if it has none
+     * @param optional whether the manifest allows that it has no file
+     */
+    record Segment(@Nullable Reference reference, long startMs, int durationMs, boolean optional) {}
+
+    /** A rung's declared bandwidth, and text that is equal for rungs that a player can switch between. */
+    record Grade(int kbps, String ladder) {
+        private static final int MAX_KBPS = 1 << 30;
+
+        static Grade of(long bitsPerS, String ladder) {
+            return new Grade(Math.clamp(bitsPerS / 1000, 1, MAX_KBPS), ladder);
+        }
+    }
+}

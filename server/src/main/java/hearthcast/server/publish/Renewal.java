@@ -1,0 +1,79 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.server.source.HttpSource.Refused;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fresh URLs for an on-demand package whose tokens expire before it has been read. The manifests are read again, and
+ * each file takes the URL that now stands in its place. Thread-safe.
+ */
+final class Renewal {
+    /** A package may well lack files, and each is not worth reading all its manifests again. */
+    private static final long FOR_MISSING_EVERY_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Map<Supplier<Presentation>, List<Reference>> firstRead = new LinkedHashMap<>();
+    private final Map<URI, URI> renewed = new ConcurrentHashMap<>();
+    private final ReentrantLock lock = new ReentrantLock();
+    private @Nullable Long renewedNs;
+
+    void add(Presentation read, Supplier<Presentation> again) {
+        lock.lock();
+        try {
+            firstRead.put(again, read.references().toList());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    URI current(URI url) {
+        return renewed.getOrDefault(url, url);
+    }
+
+    /** Whether the request that began at {@code askedNs} is worth making again. */
+    boolean renew(Refused refusal, long askedNs) {
+        if (lock.isHeldByCurrentThread() || !refusal.mayHaveExpired()) {
+            return false;
+        }
+        lock.lock();
+        try {
+            if (renewedNs != null && renewedNs - askedNs > 0) {
+                return true;
+            }
+            if (firstRead.isEmpty()
+                    || (renewedNs != null && refusal.isMissing() && askedNs - renewedNs < FOR_MISSING_EVERY_NS)) {
+                return false;
+            }
+            firstRead.forEach(
+                    (again, old) -> match(old, again.get().references().toList()));
+            renewedNs = System.nanoTime();
+            return true;
+        } catch (BadInput | UncheckedIOException _) {
+            return false; // The refusal says more.
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** A new session may have other ads, and then places mean nothing. */
+    private void match(List<Reference> old, List<Reference> now) {
+        for (int i = 0; i < old.size() && old.size() == now.size(); i++) {
+            URI before = old.get(i).url();
+            URI after = now.get(i).url();
+            if (before != null
+                    && after != null
+                    && old.get(i).name().equals(now.get(i).name())) {
+                renewed.put(before, after);
+            }
+        }
+    }
+}

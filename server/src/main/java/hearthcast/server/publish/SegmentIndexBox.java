@@ -1,0 +1,72 @@
+package hearthcast.server.publish;
+
+import hearthcast.server.publish.Rendition.Segment;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads where the segments of a single MP4 file lie, from its sidx box (ISO/IEC 14496-12, 8.16.3). */
+final class SegmentIndexBox {
+    private static final int SIDX = 0x73696478;
+    private static final int HEADER_BYTES = 8;
+
+    /** Room for the 65,535 references that one box can hold. */
+    private static final int MAX_BYTES = 1 << 20;
+
+    private final PackageFiles files;
+    private final long fileSize;
+    private final List<Segment> segments = new ArrayList<>();
+
+    private SegmentIndexBox(PackageFiles files, long fileSize) {
+        this.files = files;
+        this.fileSize = fileSize;
+    }
+
+    /** Empty if the range holds no such box, as in WebM. */
+    static List<Segment> read(PackageFiles files, Reference range) {
+        long size = files.stat(range).size();
+        PackageFiles.end(range, size);
+        SegmentIndexBox index = new SegmentIndexBox(files, size);
+        try {
+            index.add(range, true);
+        } catch (BufferUnderflowException e) {
+            throw PackageFiles.bad(range.where(), "the index of " + range.path() + " is cut short", e);
+        }
+        return index.segments;
+    }
+
+    /** A box may point to further boxes, which point only to segments. Deeper indexes are left as larger segments. */
+    private void add(Reference range, boolean top) {
+        ByteBuffer in = ByteBuffer.wrap(files.read(range, range.offset(), (int) Math.min(range.length(), MAX_BYTES)));
+        while (in.remaining() >= HEADER_BYTES) {
+            int start = in.position();
+            long boxEnd = start + Integer.toUnsignedLong(in.getInt());
+            if (in.getInt() == SIDX) {
+                addReferences(range, in, range.offset() + boxEnd, top);
+                return;
+            }
+            in.position(boxEnd < in.position() ? in.limit() : (int) Math.min(boxEnd, in.limit()));
+        }
+    }
+
+    private void addReferences(Reference range, ByteBuffer in, long boxEnd, boolean top) {
+        boolean wide = in.getInt() >>> 24 != 0;
+        in.getInt(); // The track's id.
+        long timescale = Math.max(1, Integer.toUnsignedLong(in.getInt()));
+        long _ = wide ? in.getLong() : in.getInt(); // The earliest presentation time.
+        long offset = boxEnd + Math.clamp(wide ? in.getLong() : Integer.toUnsignedLong(in.getInt()), 0, fileSize);
+        for (int left = in.getInt() & 0xffff; left > 0; left--) {
+            int typeAndSize = in.getInt();
+            long durationMs = Math.round(Integer.toUnsignedLong(in.getInt()) * 1000.0 / (double) timescale);
+            in.getInt(); // Where decoding can start.
+            Reference bytes = range.narrow(offset, typeAndSize & Integer.MAX_VALUE, range.where());
+            offset = PackageFiles.end(bytes, fileSize);
+            if (typeAndSize < 0 && top) {
+                add(bytes, false);
+            } else {
+                segments.add(new Segment(bytes, 0, Math.clamp(durationMs, 0, Integer.MAX_VALUE), false));
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.PlaylistLine;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What the segments at the start of a playlist, which players do not get, say of the first that they do. */
+final class Skipped {
+    private static final String DATE = "EXT-X-PROGRAM-DATE-TIME";
+
+    /** ffmpeg writes the offset without a colon. */
+    private static final DateTimeFormatter WRITTEN = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .appendPattern("[XXX][XX]")
+            .toFormatter(Locale.ROOT);
+
+    private long discontinuities;
+    private @Nullable String date;
+    private long sinceDateMs;
+
+    void add(List<PlaylistLine> tags, boolean discontinuous, int durationMs) {
+        discontinuities += discontinuous ? 1 : 0;
+        for (PlaylistLine tag : tags) {
+            if (tag.tag().equals(DATE)) {
+                date = tag.value();
+                sinceDateMs = 0;
+            }
+        }
+        sinceDateMs += durationMs;
+    }
+
+    long discontinuities() {
+        return discontinuities;
+    }
+
+    /** Gives the next segment's tags a date, if only an earlier one had it. */
+    void date(List<PlaylistLine> tags) {
+        if (date != null && tags.stream().noneMatch(tag -> tag.tag().equals(DATE))) {
+            try {
+                OffsetDateTime next = OffsetDateTime.parse(date, WRITTEN).plus(Duration.ofMillis(sinceDateMs));
+                tags.addFirst(new PlaylistLine(0, "#" + DATE + ":" + next.toInstant()));
+            } catch (DateTimeParseException _) {
+                // Then players could not have read it either.
+            }
+        }
+    }
+}

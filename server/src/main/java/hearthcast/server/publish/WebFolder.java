@@ -1,0 +1,208 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.Uris;
+import hearthcast.common.io.Sha256;
+import hearthcast.server.publish.Locator.Found;
+import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Patience;
+import hearthcast.server.source.HttpSource.Refused;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.server.source.Urls;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a package that are fetched over HTTP: it gives each URL a path under the title, and makes the requests.
+ * Players get no query that the source wrote, since that is where its tokens are. Thread-safe.
+ */
+final class WebFolder {
+    /** Holds what lies outside the top manifest's folder, or has the same path as another file. */
+    static final String OTHERS = "hearthcast-files/";
+
+    private static final Patience ON_DEMAND = new Patience(Duration.ofSeconds(20), 30, 6);
+
+    /** A live stream's next poll is its next try, and its other rungs are waiting. */
+    private static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
+
+    /** Some CDNs want the top manifest's token on every file, and others refuse a signature made for another file. */
+    private enum Token {
+        NONE,
+        AS_GIVEN,
+        AFTER_REDIRECTS
+    }
+
+    interface Request<T> {
+        T to(HttpSource http, URI url) throws IOException;
+    }
+
+    private final SourceAccess access;
+    private final HttpSource http;
+    private final @Nullable URI top;
+    private final boolean live;
+    private final Map<String, URI> named = new ConcurrentHashMap<>();
+    private final Renewal renewal;
+    private volatile Token shared = Token.NONE;
+    private volatile @Nullable URI topReached;
+
+    /** {@code top} is null if the top manifest is local. */
+    WebFolder(@Nullable URI top, SourceAccess access, boolean live, Renewal renewal) {
+        this.renewal = renewal;
+        this.access = access;
+        this.http = new HttpSource(access, live ? LIVE : ON_DEMAND);
+        this.top = top == null ? null : absolute(top, top.toString());
+        this.live = live;
+    }
+
+    /** The URL that {@code uri} means in the manifest at {@code base}, without a user or password. */
+    static URI absolute(@Nullable URI base, String uri) {
+        URI url = Urls.resolve(base, uri);
+        if (url == null) {
+            throw new BadInput(Uris.path(uri) + " is not an HTTP URL");
+        }
+        return url;
+    }
+
+    /** Those of a URI's query, decoded. */
+    static Map<String, String> parameters(String uri) {
+        String query = uri.substring(Uris.path(uri).length()).split("#", 2)[0];
+        return Stream.of(query.replaceFirst("^\\?", "").split("&", -1))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(
+                        pair -> pair[0], pair -> pair.length < 2 ? "" : Uris.decode(pair[1]), (a, _) -> a));
+    }
+
+    boolean allows(@Nullable URI url) {
+        return url != null && access.allows(url);
+    }
+
+    SourceAccess access() {
+        return http.access();
+    }
+
+    /** A base may name a folder, or the one file that holds a representation. */
+    void addMirrors(List<URI> bases) {
+        http.addMirrors(bases.stream().map(URI::toString).distinct().toList());
+        http.addMirrors(bases.stream()
+                .map(base -> Locator.folderOf(Urls.shown(base)))
+                .distinct()
+                .toList());
+    }
+
+    void onTopReached(@Nullable URI url) {
+        topReached = url;
+    }
+
+    /** {@code base} is the URL of the manifest at {@code from}, after redirects; null if that is local. */
+    Found locate(String from, @Nullable URI base, String uri, boolean ranged) {
+        URI url = absolute(base, uri);
+        if (!access.allows(url)) {
+            throw new BadInput(Urls.shown(url) + " is " + (top == null ? "not a local file" : "on another host")
+                    + "; --allow-host " + url.getRawAuthority() + " lets it be fetched");
+        }
+        String path = ownPath(from, base, url);
+        if (path == null) {
+            path = OTHERS + url.getRawAuthority().replace(':', '_') + "/" + Locator.resolve("", nameIn("/", url));
+        }
+        // A live name that comes back with other bytes gets a version instead, as it does in a folder.
+        if (!live || from.isEmpty()) {
+            URI first = named.computeIfAbsent(path, _ -> url);
+            if (ranged ? !Urls.shown(first).equals(Urls.shown(url)) : !first.equals(url)) {
+                path = apart(path, ranged ? Urls.shown(url) : url.toString());
+            }
+        }
+        return new Found(path, url, Locator.uriOf(from, path));
+    }
+
+    /** The URL's path under the title if it is in the package's folder, or null. */
+    @Nullable
+    String ownPath(String from, @Nullable URI base, URI url) {
+        String shown = Urls.shown(url);
+        if (base != null && shown.startsWith(Locator.folderOf(Urls.shown(base)))) {
+            return Locator.resolve(from, nameIn(base.getRawPath(), url));
+        }
+        return top != null && shown.startsWith(Locator.folderOf(Urls.shown(top)))
+                ? Locator.resolve("", nameIn(top.getRawPath(), url))
+                : null;
+    }
+
+    static String digest(String text) {
+        return Sha256.ofToken(text).substring(0, 16);
+    }
+
+    /** Another path for a file whose own is taken. */
+    static String apart(String path, String distinction) {
+        return OTHERS + digest(distinction) + "/" + path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    /** The URL as it is requested. */
+    URI asRequested(URI url) {
+        return with(shared, renewal.current(url));
+    }
+
+    <T> T request(URI url, Request<T> request) throws IOException {
+        for (int renewals = 0; ; renewals++) {
+            long askedNs = System.nanoTime();
+            try {
+                return withAnyToken(renewal.current(url), request);
+            } catch (Refused e) {
+                // The first may have been another request's, and spent by the time that this one has its turn.
+                if (renewals == 2 || !renewal.renew(e, askedNs)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private <T> T withAnyToken(URI url, Request<T> request) throws IOException {
+        Set<URI> tried = new HashSet<>();
+        Refused denial = null;
+        for (Token token :
+                List.of(url.equals(top) ? Token.NONE : shared, Token.NONE, Token.AFTER_REDIRECTS, Token.AS_GIVEN)) {
+            URI asked = with(token, url);
+            try {
+                if (tried.add(asked)) {
+                    T answer = request.to(http, asked);
+                    shared = denial == null ? shared : token;
+                    return answer;
+                }
+            } catch (Refused e) {
+                if (!e.isDenial()) {
+                    throw e;
+                }
+                denial = e;
+            }
+        }
+        throw Objects.requireNonNull(denial);
+    }
+
+    private URI with(Token token, URI url) {
+        URI carrier = token == Token.NONE ? null : token == Token.AS_GIVEN ? top : topReached;
+        return carrier == null
+                        || carrier.getRawQuery() == null
+                        || !Urls.site(url).equals(Urls.site(carrier))
+                        || String.valueOf(url.getRawQuery()).contains(carrier.getRawQuery())
+                ? url
+                : URI.create(Uris.withQuery(url.toString(), carrier.getRawQuery()));
+    }
+
+    /** What follows the folder of {@code rawPath}. An escaped slash or dot cannot make a step of its own, and {@code ;session=1} is a query too. */
+    private static String nameIn(String rawPath, URI url) {
+        String name = Uris.decode(url.getRawPath()
+                        .substring(Locator.folderOf(rawPath).length())
+                        .replaceAll(";\\w+=[^/]*$", ""))
+                .replaceAll("(?<=^|/)\\.\\.(?=/|$)", "__");
+        return name.isEmpty() || name.endsWith("/") ? name + "index" : name;
+    }
+}

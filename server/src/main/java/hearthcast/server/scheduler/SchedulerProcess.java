@@ -1,0 +1,103 @@
+package hearthcast.server.scheduler;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.BusyTitles;
+import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.server.control.FleetHealth;
+import hearthcast.server.directory.DirectorySync;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A scheduler: some of one region's shards, each on its own thread and port. Its disk holds only the directory. */
+public final class SchedulerProcess implements AutoCloseable {
+    static final String EXPLAIN_TITLE = "/explain/title";
+    static final String EXPLAIN_BOX = "/explain/box";
+
+    private static final Logger LOG = LoggerFactory.getLogger(SchedulerProcess.class);
+
+    private final Resources resources;
+    private final List<ShardHost> shards = new CopyOnWriteArrayList<>();
+    private volatile Supplier<List<Integer>> playedFromCaches = List::of;
+
+    private volatile boolean uploadsOn = true;
+    private volatile long resumedNs = System.nanoTime() - FleetHealth.RECENT.toNanos();
+
+    private SchedulerProcess(Resources resources, ClusterDir cluster, Server me, Path dataDir, Wiring wiring)
+            throws IOException {
+        this.resources = resources;
+        AdminServer admin = resources.add(AdminServer.start(cluster, me));
+        admin.health("start", () -> "waiting for the directory");
+        admin.route("GET", EXPLAIN_TITLE, Access.SERVER, request -> {
+            int title = Arguments.upTo(request, "id", SegmentKey.MAX_TITLES - 1);
+            return explain(shard -> shard.explainTitle(title));
+        });
+        admin.route("GET", EXPLAIN_BOX, Access.SERVER, request -> {
+            long box = request.number("id");
+            return explain(shard -> shard.explainBox(box));
+        });
+        admin.route("GET", BusyTitles.PATH, Access.SERVER, _ -> playedTitles());
+        DirectorySync directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
+        playedFromCaches = directory::playedFromCaches;
+        int region = cluster.spec().regionIndex(me.region());
+        for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
+            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring)));
+        }
+        directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
+        admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);
+        admin.metrics()
+                .gauge(
+                        "scheduler_uploads_off",
+                        "1 while the operator has switched peer uploads off.",
+                        () -> directory.topology().peerUpload() ? 0 : 1);
+        directory.onChange(() -> onUploads(directory.topology().peerUpload()));
+        admin.metrics()
+                .gauge(
+                        "scheduler_uploads_resuming",
+                        "1 while boxes rejoin after uploads were off, and the recent counts still cover that time.",
+                        () -> uploadsOn && System.nanoTime() - resumedNs < FleetHealth.RECENT.toNanos() ? 1 : 0);
+        admin.ready();
+        admin.health("start", () -> null);
+        LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
+    }
+
+    /** Blocks until it has a directory. */
+    public static SchedulerProcess start(ClusterDir cluster, Server me, Path dataDir, Wiring wiring)
+            throws IOException {
+        return Resources.opening(resources -> new SchedulerProcess(resources, cluster, me, dataDir, wiring));
+    }
+
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private void onUploads(boolean on) {
+        resumedNs = on && !uploadsOn ? System.nanoTime() : resumedNs;
+        uploadsOn = on;
+    }
+
+    private AdminReply playedTitles() {
+        BitSet played = new BitSet();
+        playedFromCaches.get().forEach(played::set);
+        shards.forEach(shard -> shard.ask(Shard::pollPlayedTitles).ifPresent(titles -> played.or((BitSet) titles)));
+        return AdminReply.json(played.stream().toArray());
+    }
+
+    private AdminReply explain(Function<Shard, Object> question) {
+        return AdminReply.json(
+                shards.stream().flatMap(shard -> shard.ask(question).stream()).toList());
+    }
+}

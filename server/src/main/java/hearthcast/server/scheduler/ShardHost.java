@@ -1,0 +1,97 @@
+package hearthcast.server.scheduler;
+
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.RoutedSocket;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.daemon.LoopWatch;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.Tuning;
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's thread and socket. The directory gives the shard its place in the ring, and may move it. */
+final class ShardHost implements AutoCloseable {
+    /** A busy shard reads in batches, since a wake-up costs more than a decision. An answer waits at most this long. */
+    private static final int READ_EVERY_US = 1_000;
+
+    private final Loop loop;
+    private final DatagramSocket socket;
+    private final int region;
+    private final int local;
+    private final DirectorySync directory;
+    private final AdminServer admin;
+    private final Wiring wiring;
+
+    private @Nullable Shard shard;
+    private volatile int index = -1;
+
+    ShardHost(Server me, int region, int local, DirectorySync directory, AdminServer admin, Wiring wiring) {
+        this.region = region;
+        this.local = local;
+        this.directory = directory;
+        this.admin = admin;
+        this.wiring = wiring;
+        loop = new Loop("shard-" + local);
+        try {
+            socket = me.answering(DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local))));
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+        LoopWatch.report(loop, "shard-" + local, admin);
+        admin.health(
+                "ring-" + local, () -> index < 0 ? "control does not list this shard; see `hearthcast apply`" : null);
+    }
+
+    /** From any thread. */
+    void followDirectory() {
+        loop.execute(() -> {
+            int place = directory.placeInRing(local);
+            if (place != index && place >= 0) {
+                moveTo(place);
+            }
+            index = place;
+            if (shard != null) {
+                shard.drain(directory.isDrained());
+            }
+        });
+    }
+
+    /** From any thread. Empty until the shard has been in the ring. */
+    Optional<Object> ask(Function<Shard, Object> question) {
+        return loop.call(() -> Optional.ofNullable(shard).map(question));
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+        loop.close();
+    }
+
+    private void step(RecentCounts recent) {
+        recent.step();
+        loop.after(RecentCounts.STEP_US, () -> step(recent));
+    }
+
+    private void moveTo(int place) {
+        if (shard != null) {
+            shard.moveTo(place);
+        } else {
+            shard = Hosted.start(
+                    loop,
+                    new RoutedSocket(socket, directory),
+                    wiring,
+                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
+            socket.dedicate(READ_EVERY_US);
+            admin.metrics().counters(shard.counters(), ShardSeries::of, "shard", Integer.toString(local));
+            RecentCounts recent = new RecentCounts(shard.counters());
+            recent.reportTo(admin.metrics(), Integer.toString(local));
+            step(recent);
+        }
+    }
+}

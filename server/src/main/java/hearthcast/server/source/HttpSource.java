@@ -1,0 +1,242 @@
+package hearthcast.server.source;
+
+import hearthcast.server.source.Answer.Extent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.UnresolvedAddressException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads files and ranges from allowed hosts, or from their mirrors. Thread-safe, and calls block. A failure that another
+ * try would not cure is {@link Refused}. No message shows a query or a password.
+ */
+public final class HttpSource {
+    public static final long ANY_SIZE = -1;
+    static final int UNSATISFIABLE = 416;
+
+    /** A server that ignores Range sends all that comes before, again for each range. */
+    private static final int MAX_SKIPPED_BYTES = 32 << 20;
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(250);
+    private static final long LONGEST_PAUSE_MS = 30_000;
+    private static final int ERROR_PAGE_TRIES = 3;
+
+    /** The source, or the rule on hosts, said no. */
+    public static final class Refused extends IOException {
+        private static final long serialVersionUID = 1;
+
+        /** 0 if that was not the reason. */
+        private final int status;
+
+        Refused(String message, int status) {
+            super(message);
+            this.status = status;
+        }
+
+        public boolean isDenial() {
+            return status == 401 || status == 403;
+        }
+
+        public boolean isMissing() {
+            return status == 404 || status == 410;
+        }
+
+        /** CDNs say that a token or session has expired with almost any 4xx. */
+        public boolean mayHaveExpired() {
+            return status >= 400 && status != UNSATISFIABLE;
+        }
+    }
+
+    /** The source is in trouble, and may have said for how long. */
+    static final class Busy extends IOException {
+        private static final long serialVersionUID = 1;
+        private final Duration retryAfter;
+
+        Busy(String message, Duration retryAfter) {
+            super(message);
+            this.retryAfter = retryAfter;
+        }
+    }
+
+    /**
+     * How long a source is waited for.
+     *
+     * @param stall the longest wait for an answer, and the time over which its pace is judged
+     * @param stallsForWhole an answer is given up if at that pace it would take longer than so many of those
+     */
+    public record Patience(Duration stall, int stallsForWhole, int tries) {}
+
+    /**
+     * What is known of a file without reading it.
+     *
+     * @param version changes when the file does; empty if the server does not tell
+     * @param modifiedMs since 1970, or 0 likewise
+     */
+    public record Stat(long size, String version, long modifiedMs) {}
+
+    /** A whole file, and its URL after redirects. */
+    public record Body(URI url, byte[] bytes, Stat stat) {}
+
+    private final SourceAccess access;
+    private final WebClient client;
+    private final Mirrors mirrors = new Mirrors();
+    private final int tries;
+
+    public HttpSource(SourceAccess access, Patience patience) {
+        this.access = access;
+        this.client = new WebClient(access, patience);
+        this.tries = patience.tries;
+        access.session().mirrors().forEach(mirrors::add);
+    }
+
+    /** The URLs of folders, or of files, that hold the same bytes. */
+    public void addMirrors(List<String> group) {
+        mirrors.add(group);
+    }
+
+    /** All that another reader needs to carry on from here. */
+    public SourceAccess access() {
+        return new SourceAccess(access.hosts(), access.headers(), access.authorities(), client.session(mirrors.all()));
+    }
+
+    /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
+    public Stat stat(URI file) throws IOException {
+        return request(file, true, url -> {
+            try (Answer answer = client.get(url, "bytes=0-" + (Answer.HEAD_BYTES - 1), false)) {
+                if (answer.status() == UNSATISFIABLE) {
+                    return answer.stat(0);
+                }
+                if (!answer.isCompressed() && answer.extent().size() >= 0) {
+                    var _ = answer.body(url);
+                    return answer.stat(answer.extent().size());
+                }
+            }
+            try (Answer answer = client.get(url, null, false)) {
+                return answer.stat(answer.body(url).transferTo(OutputStream.nullOutputStream()));
+            }
+        });
+    }
+
+    /** A {@code manifest} has no mirrors, and is asked for again when the cookies that it sets expire. */
+    public Body whole(URI file, int maxBytes, boolean manifest) throws IOException {
+        return request(file, !manifest, url -> {
+            try (Answer answer = client.get(url, null, manifest)) {
+                byte[] bytes = answer.body(url).readNBytes(maxBytes + 1);
+                if (bytes.length > maxBytes) {
+                    throw new Refused("it is larger than " + (maxBytes >> 20) + " MiB", 0);
+                }
+                if (bytes.length == 0 && Answer.namesMedia(url)) {
+                    throw new IOException("the answer is empty");
+                }
+                return new Body(answer.url(), bytes, answer.stat(bytes.length));
+            }
+        });
+    }
+
+    /** Exactly these bytes, of a file that has this size or {@link #ANY_SIZE}. */
+    public byte[] read(URI file, long offset, int length, long size) throws IOException {
+        return request(file, true, url -> {
+            ByteBuffer bytes = ByteBuffer.allocate(length);
+            boolean ranged = true;
+            while (bytes.hasRemaining()) {
+                long at = offset + bytes.position();
+                String range = ranged ? "bytes=" + at + "-" + (offset + length - 1) : null;
+                try (Answer answer = client.get(url, range, false)) {
+                    ranged = answer.status() == 200 || !answer.isCompressed();
+                    if (ranged) {
+                        copy(url, answer, at, size, bytes);
+                    }
+                }
+            }
+            return bytes.array();
+        });
+    }
+
+    /** A server may send the whole file, or less of the range than was asked for. */
+    private static void copy(URI url, Answer answer, long at, long size, ByteBuffer into) throws IOException {
+        if (answer.status() == UNSATISFIABLE) {
+            throw changed();
+        }
+        InputStream body = answer.body(url);
+        Extent sent = answer.extent();
+        if (sent.size() >= 0 && (sent.size() < at + into.remaining() || (size != ANY_SIZE && size != sent.size()))) {
+            throw changed();
+        }
+        if (sent.start() > at || (sent.end() >= 0 && sent.end() <= at)) {
+            throw new Refused("it sent another range than was asked for", 0);
+        }
+        if (at - sent.start() > MAX_SKIPPED_BYTES) {
+            throw new Refused("the server does not answer Range requests, which this file needs", 0);
+        }
+        body.skipNBytes(at - sent.start());
+        int length = sent.end() < 0 ? into.remaining() : (int) Math.min(into.remaining(), sent.end() - at);
+        byte[] part = body.readNBytes(length);
+        if (part.length < length) {
+            throw new IOException("the answer was cut short");
+        }
+        into.put(part);
+    }
+
+    private <T> T request(URI url, boolean mirrored, Mirrors.Request<T> request) throws IOException {
+        for (int tried = 1; ; tried++) {
+            try {
+                return mirrored ? mirrors.first(url, request) : request.to(url);
+            } catch (Refused e) {
+                throw new Refused(Urls.shown(url) + ": " + e.getMessage(), e.status);
+            } catch (IOException e) {
+                CertificateException untrusted = causeOf(e, CertificateException.class);
+                if (untrusted != null) {
+                    throw new Refused(
+                            Urls.shown(url) + ": its certificate is not trusted: " + untrusted.getMessage(), 0);
+                }
+                String message = Urls.shown(url) + ": " + reason(e);
+                if (e instanceof Answer.ErrorPage && tried >= ERROR_PAGE_TRIES) {
+                    throw new Refused(message, 0);
+                }
+                if (tried == tries) {
+                    throw new IOException(message, e);
+                }
+                long askedMs = e instanceof Busy busy ? busy.retryAfter.toMillis() : 0;
+                pause(Math.clamp(askedMs, FIRST_PAUSE.toMillis() << (tried - 1), LONGEST_PAUSE_MS));
+            }
+        }
+    }
+
+    private static void pause(long ms) throws InterruptedIOException {
+        try {
+            Thread.sleep(ms);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted");
+        }
+    }
+
+    private static Refused changed() {
+        return new Refused("its size is not what it was", UNSATISFIABLE);
+    }
+
+    private static String reason(IOException e) {
+        return causeOf(e, UnresolvedAddressException.class) != null
+                ? "unknown host"
+                : Objects.requireNonNullElse(
+                        e.getMessage(), e instanceof ConnectException ? "cannot connect" : "the answer was cut short");
+    }
+
+    private static <T> @Nullable T causeOf(Throwable failure, Class<T> type) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .filter(type::isInstance)
+                .map(type::cast)
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,201 @@
+package hearthcast.server.source;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.server.source.HttpSource.Busy;
+import hearthcast.server.source.HttpSource.Patience;
+import hearthcast.server.source.HttpSource.Refused;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a GET as a player would, with the operator's headers and the source's cookies, and follows its redirects among
+ * the allowed hosts. Thread-safe.
+ */
+final class WebClient {
+    private static final int MAX_REDIRECTS = 10;
+    private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+    private static final Set<Integer> TRY_LATER = Set.of(408, 425, 429);
+    private static final int MOST_ENTRANCES = 8;
+
+    /** So a source that denies everything is not asked for new cookies with every request. */
+    private static final long ENTER_EVERY_MS = 1000;
+
+    /** By the authorities that they trust. Each has a thread, and a library has thousands of titles. */
+    private static final Map<String, HttpClient> CLIENTS = new ConcurrentHashMap<>();
+
+    private final SourceAccess access;
+    private final Patience patience;
+    private final Cookies cookies;
+
+    /** The manifests whose answers set cookies. */
+    private final Set<URI> entrances;
+
+    private long enteredMs;
+
+    WebClient(SourceAccess access, Patience patience) {
+        this.access = access;
+        this.patience = patience;
+        this.cookies = new Cookies(access.session().cookies());
+        this.entrances = new CopyOnWriteArraySet<>(access.session().entrances());
+        if (!access.authorities().isEmpty()) {
+            client(); // Refuses bad ones at once.
+        }
+    }
+
+    SourceAccess.Session session(List<List<String>> mirrors) {
+        return new SourceAccess.Session(cookies.all(), List.copyOf(entrances), mirrors);
+    }
+
+    /** An answer with the file or, if a range was asked for, a 206 or 416. If it is denied, cookies are renewed first. */
+    Answer get(URI url, @Nullable String range, boolean manifest) throws IOException {
+        String before = cookies.header(url, "");
+        try {
+            return follow(url, range, manifest);
+        } catch (Refused e) {
+            if (!e.isDenial() || entrances.isEmpty()) {
+                throw e;
+            }
+            enterAgain(url, before);
+            if (cookies.header(url, "").equals(before)) {
+                throw e;
+            }
+            return follow(url, range, manifest);
+        }
+    }
+
+    private synchronized void enterAgain(URI denied, String sent) throws InterruptedIOException {
+        if (!cookies.header(denied, "").equals(sent)
+                || Math.abs(System.currentTimeMillis() - enteredMs) < ENTER_EVERY_MS) {
+            return;
+        }
+        for (URI entrance : entrances) {
+            try {
+                follow(entrance, null, false).close();
+            } catch (InterruptedIOException e) {
+                throw e;
+            } catch (IOException _) {
+                // Its own token may have expired, and the caller reports the denial.
+            }
+        }
+        enteredMs = cookies.header(denied, "").equals(sent) ? System.currentTimeMillis() : enteredMs;
+    }
+
+    private Answer follow(URI start, @Nullable String range, boolean manifest) throws IOException {
+        URI url = start;
+        for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+            if (!access.allows(url)) {
+                String how = redirects == 0 ? "" : "it redirects to " + Urls.shown(url) + ", and ";
+                throw new Refused(how + Urls.host(url) + " is not among the allowed hosts (see --allow-host)", 0);
+            }
+            if (SourceAccess.isTls(start) && !SourceAccess.isTls(url)) {
+                throw new Refused("it redirects from HTTPS to plain HTTP", 0);
+            }
+            HttpResponse<InputStream> response = send(url, range);
+            for (String cookie : response.headers().allValues("Set-Cookie")) {
+                cookies.set(url, cookie);
+                if (manifest && entrances.size() < MOST_ENTRANCES) {
+                    entrances.add(start);
+                }
+            }
+            Answer answer = new Answer(response, patience);
+            int status = answer.status();
+            if (status == 200 || (range != null && (status == 206 || status == HttpSource.UNSATISFIABLE))) {
+                return answer;
+            }
+            answer.close();
+            if (!REDIRECTS.contains(status) || answer.header("Location").isEmpty()) {
+                throw failure(answer);
+            }
+            url = Urls.resolve(url, new String(answer.header("Location").getBytes(ISO_8859_1), UTF_8));
+            if (url == null) {
+                throw new Refused("it redirects to something that is no URL", 0);
+            }
+        }
+        throw new Refused("it redirects more than " + MAX_REDIRECTS + " times", 0);
+    }
+
+    private static IOException failure(Answer answer) {
+        String message = "HTTP status " + answer.status();
+        String wait = answer.header("Retry-After");
+        return answer.status() >= 500 || TRY_LATER.contains(answer.status())
+                ? new Busy(message, Duration.ofSeconds(wait.matches("[0-9]{1,9}") ? Long.parseLong(wait) : 0))
+                : new Refused(message, answer.status());
+    }
+
+    private HttpResponse<InputStream> send(URI url, @Nullable String range) throws IOException {
+        try {
+            HttpRequest.Builder request = HttpRequest.newBuilder(url)
+                    .timeout(patience.stall())
+                    .header("User-Agent", "Hearthcast")
+                    .header("Accept", "*/*");
+            StringBuilder given = new StringBuilder();
+            for (SourceAccess.Header header : access.headersFor(url)) {
+                if (header.isCookie()) {
+                    given.append(header.value()).append(';');
+                } else {
+                    request.setHeader(header.name(), header.value());
+                }
+            }
+            String cookie = cookies.header(url, given.toString());
+            if (!cookie.isEmpty()) {
+                request.header("Cookie", cookie);
+            }
+            if (range != null) {
+                request.setHeader("Range", range);
+            }
+            return client().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        } catch (IllegalArgumentException _) {
+            throw new Refused("its port, a cookie or its answer's length is malformed", 0);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted");
+        }
+    }
+
+    private HttpClient client() {
+        return CLIENTS.computeIfAbsent(access.authorities(), pem -> {
+            HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+            return (pem.isEmpty() ? client : client.sslContext(trusting(pem))).build();
+        });
+    }
+
+    private static SSLContext trusting(String pem) {
+        try {
+            KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
+            roots.load(null, null);
+            for (Certificate root : CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))) {
+                roots.setCertificateEntry("root" + roots.size(), root);
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(roots);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException e) {
+            throw new BadInput("the authorities to trust are not certificates in PEM form", e);
+        }
+    }
+}

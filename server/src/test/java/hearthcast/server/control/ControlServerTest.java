@@ -1,0 +1,376 @@
+package hearthcast.server.control;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static hearthcast.server.control.TestCluster.title;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.process.Resources;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.control.TestCluster.Follower;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ControlServerTest {
+    @TempDir
+    Path temp;
+
+    private TestCluster cluster;
+    private ClusterDir dir;
+    private ControlClient control;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = new TestCluster(temp.resolve("cluster"));
+        dir = cluster.dir();
+        control = cluster.control();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void serversAndBoxesStartWhileControlIsWhollyDown() throws Exception {
+        control.load(IntStream.range(0, 20_000)
+                .mapToObj(id -> title(id, "title-" + id))
+                .toList());
+        Credentials box = Enrolment.credentials(dir.join(), null, temp.resolve("box"));
+        long banned =
+                Enrolment.credentials(dir.join(), null, temp.resolve("banned")).id();
+        long version = control.revoke(banned);
+        try (Follower ledger = cluster.follow(dir.spec().ledgers().getFirst())) {
+            eventually(
+                    "the ledger has the directory",
+                    () -> ledger.sync().listing().version() == version);
+            cluster.stopControl();
+
+            try (Follower emptyDisk = cluster.follow(scheduler());
+                    HomeDirectory home = HomeDirectory.start(dir.join(), 0, temp.resolve("box"))) {
+                assertThat(emptyDisk.sync().catalog().titles()).hasSize(20_000);
+                assertThat(emptyDisk.sync().get().isRevoked(banned)).isTrue();
+                assertThat(emptyDisk.sync().get().credentials(box.id())).isEqualTo(box);
+                assertThat(home.titleNamed("title-19999")).isEqualTo(title(19_999, "title-19999"));
+                assertThat(Enrolment.credentials(dir.join(), null, temp.resolve("box")))
+                        .isEqualTo(box);
+            }
+        }
+        try (Follower alone = cluster.follow(scheduler())) {
+            assertThat(alone.sync().listing().version()).isEqualTo(version);
+        }
+    }
+
+    @Test
+    void changesSurviveALostLeaderAWipedDiskAndAFullRestart() throws Exception {
+        try (Follower follower = cluster.follow(scheduler())) {
+            control.commit(title(control.allocateTitles(1), "first"));
+            eventually("a leader is known", () -> control.leader().isPresent());
+            int leader = control.leader().orElseThrow();
+            cluster.stopControl(leader);
+            delete(dir.dataDir(dir.spec().controls().get(leader)));
+
+            int second = control.allocateTitles(1);
+            control.commit(title(second, "second"));
+            assertThat(follower.sync().awaitTitle(second, Duration.ofSeconds(60)))
+                    .isEqualTo(title(1, "second"));
+
+            cluster.stopControl();
+            cluster.startControl();
+            assertThat(control.allocateTitles(1)).isEqualTo(2);
+            assertThat(control.listing().catalog().titles()).containsExactly(title(0, "first"), title(1, "second"));
+        }
+    }
+
+    @Test
+    void aBackupBringsBackTitlesKeysAndHomesAndReusesNoId() throws Exception {
+        Path backup = temp.resolve("control.backup");
+        control.commit(title(control.allocateTitles(1), "kept"));
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        Credentials early = Enrolment.credentials(dir.join(), null, temp.resolve("early"));
+        long banned =
+                Enrolment.credentials(dir.join(), null, temp.resolve("banned")).id();
+        control.revoke(banned);
+        ControlBackup.save(control, backup);
+        Credentials late = Enrolment.credentials(dir.join(), null, temp.resolve("late"));
+        int lostTitle = control.allocateTitles(1);
+        control.commit(title(lostTitle, "lost"));
+        Map<Server, Path> replicas = new HashMap<>();
+        dir.spec().controls().forEach(replica -> replicas.put(replica, dir.dataDir(replica)));
+        assertThatThrownBy(() -> ControlBackup.restore(backup, dir, replicas)).hasMessageContaining("is running");
+
+        try (Follower running = cluster.follow(scheduler())) {
+            assertThat(running.sync().awaitTitle(lostTitle, Duration.ofSeconds(60)))
+                    .isNotNull();
+            cluster.stopControl();
+            for (Map.Entry<Server, Path> host : replicas.entrySet()) {
+                delete(host.getValue());
+                ControlBackup.restore(backup, dir, Map.ofEntries(host));
+            }
+            cluster.startControl();
+
+            eventually(
+                    "a running server goes back to the backup",
+                    () -> running.sync().titleNamed("lost") == null);
+            assertThat(running.sync().catalog().titles()).containsExactly(title(0, "kept"));
+            assertThat(running.sync().get().credentials(early.id())).isEqualTo(early);
+            assertThat(running.sync().get().credentials(late.id())).isEqualTo(late);
+            assertThat(running.sync().get().isRevoked(banned)).isTrue();
+            assertThat(Enrolment.credentials(dir.join(), null, temp.resolve("new"))
+                            .id())
+                    .isGreaterThan(late.id());
+            int next = control.allocateTitles(1);
+            assertThat(next).isGreaterThan(lostTitle);
+            control.commit(title(next, "new"));
+            assertThat(running.sync().awaitTitle(next, Duration.ofSeconds(60))).isNotNull();
+
+            cluster.stopControl();
+            cluster.startControl();
+            assertThat(control.allocateTitles(1)).isEqualTo(next + 1);
+        }
+    }
+
+    @Test
+    void aDamagedOrForeignBackupRestoresNothing() throws Exception {
+        Path backup = temp.resolve("control.backup");
+        ControlBackup.save(control, backup);
+        assertThatThrownBy(() -> ControlBackup.save(control, backup)).hasMessageContaining("exists already");
+        ClusterDir other =
+                NewCluster.init(temp.resolve("other"), TestCluster.builder().build());
+        Map<Server, Path> replica = Map.of(other.spec().controls().getFirst(), temp.resolve("data"));
+        assertThatThrownBy(() -> ControlBackup.restore(backup, other, replica)).hasMessageContaining("another cluster");
+
+        byte[] bytes = Files.readAllBytes(backup);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(backup, bytes);
+        assertThatThrownBy(() -> ControlBackup.restore(backup, dir, replica)).hasMessageContaining("damaged");
+        assertThat(temp.resolve("data")).doesNotExist();
+    }
+
+    @Test
+    void aWrongRegionIsRefusedWithoutControlAndAJoinFileWithoutNamesStillWorks() throws Exception {
+        Path old = temp.resolve("join.json");
+        Files.writeString(
+                old,
+                Files.readString(dir.joinFile())
+                        .replace("regionNames", "unknown")
+                        .replace("checksum", "absent"));
+        assertThat(Enrolment.credentials(JoinFile.read(old), "north", temp.resolve("box"))
+                        .id())
+                .isPositive();
+        cluster.stopControl();
+        assertThatThrownBy(() -> Enrolment.credentials(dir.join(), "south", temp.resolve("lost")))
+                .hasMessage("there is no region 'south': the join file lists north");
+    }
+
+    @Test
+    void anOriginWithAnOldDiskDoesNotStartOnItsOldShare() throws Exception {
+        Server origin = dir.spec().origins().getFirst();
+        try (Follower before = cluster.follow(origin)) {
+            assertThat(before.sync().originCapBytesPerS()).isEqualTo(dir.spec().capBytesPerS());
+        }
+        long version = control.setCap(1_000);
+        try (Resources running = new Resources()) {
+            for (Follower peer : followMostWitnesses(running)) {
+                eventually(
+                        "a witness has the new cap", () -> peer.sync().listing().version() >= version);
+            }
+            cluster.stopControl();
+
+            try (Follower after = cluster.follow(origin)) {
+                assertThat(after.sync().originCapBytesPerS()).isEqualTo(1_000);
+            }
+        }
+    }
+
+    @Test
+    void anOriginDoesNotStartOnTheWordOfServersWithOldDisks() throws Exception {
+        Server origin = dir.spec().origins().getFirst();
+        try (Resources before = new Resources()) {
+            before.add(cluster.follow(origin));
+            followMostWitnesses(before);
+        }
+        control.setCap(1_000);
+        cluster.stopControl();
+
+        try (Resources running = new Resources()) {
+            followMostWitnesses(running);
+            FutureTask<Follower> starting = new FutureTask<>(() -> running.add(cluster.follow(origin)));
+            Thread.startVirtualThread(starting);
+            assertThatThrownBy(() -> starting.get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+            cluster.startControl();
+            assertThat(starting.get(60, TimeUnit.SECONDS).sync().originCapBytesPerS())
+                    .isEqualTo(1_000);
+        }
+    }
+
+    @Test
+    void anOriginDoesNotStartOnTheWordOfAMinority() throws Exception {
+        Server origin = dir.spec().origins().getFirst();
+        try (Resources running = new Resources()) {
+            running.add(cluster.follow(scheduler()));
+            running.add(cluster.follow(dir.spec().ledgers().get(1)));
+            cluster.stopControl();
+
+            FutureTask<Follower> starting = new FutureTask<>(() -> running.add(cluster.follow(origin)));
+            Thread.startVirtualThread(starting);
+            assertThatThrownBy(() -> starting.get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+            cluster.startControl();
+            assertThat(starting.get(60, TimeUnit.SECONDS).sync().originCapBytesPerS())
+                    .isEqualTo(dir.spec().capBytesPerS());
+        }
+    }
+
+    @Test
+    void aLoweredShareIsConfirmedOnlyOnceMostWitnessesHaveIt() throws Exception {
+        try (Resources running = new Resources()) {
+            running.add(cluster.follow(dir.spec().origins().getFirst()));
+            running.add(cluster.follow(scheduler()));
+            running.add(cluster.follow(dir.spec().ledgers().get(1)));
+            control.setCap(1_000);
+            Thread.sleep(Duration.ofSeconds(5));
+            assertThat(heldByFirstOrigin()).isEqualTo(dir.spec().capBytesPerS());
+
+            running.add(cluster.follow(dir.spec().ledgers().get(2)));
+            eventually("the lower share is confirmed", () -> heldByFirstOrigin() == 1_000);
+        }
+    }
+
+    private long heldByFirstOrigin() throws IOException {
+        return control.listing().settings().cap().shares().getFirst().held();
+    }
+
+    /** Three of the two schedulers and three ledger replicas. */
+    private List<Follower> followMostWitnesses(Resources running) throws IOException {
+        return List.of(
+                running.add(cluster.follow(scheduler())),
+                running.add(cluster.follow(dir.spec().ledgers().get(1))),
+                running.add(cluster.follow(dir.spec().ledgers().get(2))));
+    }
+
+    @Test
+    void aSecondOriginWaitsForTheFirstToLowerItsShare() throws Exception {
+        ClusterSpec was = dir.spec();
+        Server spare = was.ledgers().getFirst();
+        Server added =
+                new Server(Role.ORIGIN, "", 1, "127.0.0.2", spare.port(), spare.adminPort(), spare.metricsPort(), 0);
+        List<Server> origins = List.of(was.origins().getFirst(), added);
+        long version = control.apply(
+                new ClusterSpec(was.capBytesPerS(), was.regions(), origins, was.ledgers(), was.controls()));
+
+        try (Resources running = new Resources();
+                Follower second = cluster.follow(added)) {
+            followMostWitnesses(running);
+            assertThat(second.sync().listing().version()).isEqualTo(version);
+            assertThat(second.sync().originCapBytesPerS()).isZero();
+            try (Follower first = cluster.follow(origins.getFirst())) {
+                eventually(
+                        "the second origin gets its share", () -> second.sync().originCapBytesPerS() > 0);
+                assertThat(first.sync().originCapBytesPerS())
+                        .isEqualTo(second.sync().originCapBytesPerS())
+                        .isEqualTo(was.capBytesPerS() / 2);
+            }
+        }
+    }
+
+    @Test
+    void homesChangeEpochAndStrangersAreRefusedAndCounted() throws Exception {
+        JoinFile join = dir.join();
+        Credentials good = Enrolment.credentials(join, "north", temp.resolve("good"));
+        Credentials bad = Enrolment.credentials(join, "north", temp.resolve("bad"));
+        Enrolment.credentials(join, "north", temp.resolve("asleep"));
+        control.revoke(bad.id());
+        control.prepareEpoch();
+        awaitReplicas(control.useEpoch(1, 0));
+
+        Credentials renewed = Enrolment.rekey(join, temp.resolve("good"));
+        assertThat(renewed).isEqualTo(control.listing().keyring().credentials(good.id()));
+        assertThat(renewed.key()).isNotEqualTo(good.key());
+        assertThat(new Mac().useHomeKey(control.listing().keyring(), 0, good.id()))
+                .isTrue();
+        assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("bad"))).hasMessageContaining("revoked");
+
+        control.setEnrolmentToken("replaced");
+        awaitReplicas(control.retireEpochs(false));
+        assertThat(new Mac().useHomeKey(control.listing().keyring(), 0, good.id()))
+                .isFalse();
+        assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("asleep"))).hasMessageContaining("retired");
+        assertThatThrownBy(() -> Enrolment.credentials(join, null, temp.resolve("late")))
+                .hasMessageContaining("token");
+        assertThat(temp.resolve("late")).doesNotExist();
+
+        try (AdminClient box = AdminClient.of(join.tls(), join.enrolmentToken());
+                AdminClient operator = AdminClient.operator(dir)) {
+            Credentials guess = new Credentials(good.id(), 1, new Key(1, 2));
+            assertThatThrownBy(() -> box.post(join.controls().getFirst().resolve(Enrolment.REKEY), guess, String.class))
+                    .hasMessageContaining("key is wrong");
+            assertThatThrownBy(() -> box.post(
+                            dir.spec().controls().getFirst(),
+                            ControlServer.COMMAND,
+                            new Command.SetCap(0),
+                            String.class))
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageContaining("does not accept");
+            assertThat(
+                            ServerSurvey.of(operator, dir.spec().controls(), Duration.ofSeconds(30))
+                                    .answers()
+                                    .values()
+                                    .stream()
+                                    .mapToDouble(status -> status.sum("control_homes_refused"))
+                                    .sum())
+                    .isEqualTo(4);
+        }
+    }
+
+    private void awaitReplicas(long version) throws Exception {
+        eventually(
+                "every replica has the change",
+                () -> control.awaitServers(version, Duration.ofSeconds(1)).stream()
+                        .noneMatch(server -> server.role() == Role.CONTROL));
+    }
+
+    private Server scheduler() {
+        return dir.spec().server(Role.SCHEDULER, "north", 0);
+    }
+
+    private static void delete(Path folder) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+}

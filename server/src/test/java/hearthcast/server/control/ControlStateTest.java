@@ -1,0 +1,324 @@
+package hearthcast.server.control;
+
+import static hearthcast.server.control.TestCluster.title;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.io.Json;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.auth.Key;
+import hearthcast.server.bootstrap.ClusterBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+class ControlStateTest {
+    private final ControlState state = new ControlState(() -> {});
+    private long requests;
+
+    ControlStateTest() {
+        run(new Command.Found(builder().build(), new Key(1, 2), "hash"));
+    }
+
+    @Test
+    void aNewEditionReplacesTheOldInOneStepAndKeepsItsAudience() {
+        run(new Command.Allocate(2));
+        run(new Command.Commit(title(0, "film")));
+        run(new Command.SetPopularity(Map.of("film", 0.25, "gone", 0.5)));
+        run(new Command.Commit(title(1, "film")));
+
+        assertThat(page().titles()).containsOnlyKeys(1);
+        assertThat(page().titles().get(1).popularity()).isEqualTo(0.25);
+        assertThat(run(new Command.Commit(title(0, "film"))).refusal()).contains("unpublished or replaced");
+    }
+
+    @Test
+    void aSlowPublisherCannotOverwriteANewerEdition() {
+        run(new Command.Allocate(2));
+        run(new Command.Commit(title(1, "film")));
+
+        assertThat(run(new Command.Commit(title(0, "film"))).refusal()).contains("newer edition");
+        assertThat(run(new Command.Commit(title(1, "other"))).refusal()).contains("is taken");
+        assertThat(run(new Command.Commit(title(2, "other"))).refusal()).contains("not allocated");
+    }
+
+    @Test
+    void aBatchWithOneBadTitlePublishesNothing() {
+        Title looped = new Title(1, "loop", List.of(new Track(1, 1, 1, 1, 0)), false, 0, 0);
+        ControlState.View before = state.view();
+
+        assertThat(run(new Command.Load(List.of(title(0, "fine"), looped))).refusal())
+                .contains("broken ladder");
+        assertThat(state.view()).isSameAs(before);
+        assertThat(run(new Command.Allocate(1)).value()).isZero();
+    }
+
+    @Test
+    void purgeCoversEveryEditionAndIdsAreNeverReused() {
+        run(new Command.Load(List.of(title(0, "film"), title(1, "other"))));
+        run(new Command.Load(List.of(title(2, "film"))));
+        run(new Command.Unpublish("film"));
+        assertThat(page().purged()).isEmpty();
+
+        run(new Command.Purge("film"));
+        assertThat(page()).isEqualTo(new CatalogPage(Map.of(1, title(1, "other")), Map.of(), Set.of(0, 2)));
+        assertThat(run(new Command.Allocate(1)).value()).isEqualTo(3);
+        assertThat(run(new Command.Purge("film")).refusal()).isEqualTo("no title named 'film' is published");
+    }
+
+    @Test
+    void aReplacedEditionStaysPlayableUntilItIsDiscardedOrItsNameIsUnpublished() {
+        for (int edition = 0; edition < 3; edition++) {
+            run(new Command.Publish(title(begin("film", "v" + edition), "film")));
+        }
+        assertThat(page().titles()).containsOnlyKeys(2);
+        assertThat(page().replaced()).containsOnlyKeys(0, 1);
+        assertThat(page().publications().get(2).fingerprint()).isEqualTo("v2");
+
+        run(new Command.Discard(List.of(0, 2, 3)));
+        assertThat(page().purged()).containsExactly(0);
+        assertThat(page().replaced()).containsOnlyKeys(1);
+
+        run(new Command.Unpublish("film"));
+        assertThat(page().replaced()).isEmpty();
+    }
+
+    @Test
+    void purgeCoversAnUploadThatNeverFinishedEvenIfItsNameWasNeverPublished() {
+        int killed = begin("film", "v1");
+        int other = begin("other", "v1");
+
+        assertThat(run(new Command.Purge("film")).refusal()).isEmpty();
+
+        assertThat(page().purged()).containsExactly(killed);
+        assertThat(page().drafts()).containsOnlyKeys(other);
+        assertThat(run(new Command.Publish(title(killed, "film"))).refusal()).isNotEmpty();
+    }
+
+    @Test
+    void onlyTheSamePackageResumesADraftAndALaterEditionPurgesIt() {
+        int killed = begin("film", "v1");
+        assertThat(begin("film", "v1")).isEqualTo(killed);
+        assertThat(begin("live", "")).isNotEqualTo(begin("live", ""));
+
+        run(new Command.Publish(title(begin("film", "v2"), "film")));
+
+        assertThat(page().purged()).containsExactly(killed);
+    }
+
+    private int begin(String name, String fingerprint) {
+        return (int) run(new Command.Begin(name, fingerprint, false)).value();
+    }
+
+    @Test
+    void anAnnouncementEndsWithItsLiveEvent() {
+        Title ended = title(0, "final");
+        run(new Command.Load(List.of(new Title(0, "final", ended.tracks(), true, 0, 0))));
+        run(new Command.Announce("final", 2_000_000));
+        assertThat(page().titles().get(0).announcedViewers()).isEqualTo(2_000_000);
+
+        run(new Command.Commit(ended));
+        assertThat(page().titles().get(0).announcedViewers()).isZero();
+    }
+
+    @Test
+    void aRetriedCallTakesEffectOnce() {
+        Outcome first = run(new Command.Allocate(5));
+
+        assertThat(apply(state, requests, new Command.Allocate(5))).isEqualTo(first);
+        assertThat(run(new Command.Allocate(1)).value()).isEqualTo(5);
+    }
+
+    @Test
+    void enrolmentSpreadsHomesOverLedgerGroupsAndLeavesTheDirectoryAlone() {
+        long version = state.view().version();
+        long first = run(new Command.Enrol("south")).value();
+        long second = run(new Command.Enrol("")).value();
+
+        assertThat(first).isEqualTo(HomeId.of(0, 1, Enrolled.FIRST_SERIAL));
+        assertThat(second).isEqualTo(HomeId.of(1, 0, Enrolled.FIRST_SERIAL + 1));
+        assertThat(run(new Command.Enrol("east")).refusal()).contains("no region 'east'");
+        assertThat(state.view().version()).isEqualTo(version);
+    }
+
+    @Test
+    void applyingAFileKeepsACapThatWasSetWhileRunning() {
+        run(new Command.SetCap(10));
+        run(new Command.Apply(builder().region("east", 1, 1, 5).build()));
+        assertThat(settings().cap().bytesPerS()).isEqualTo(10);
+
+        run(new Command.Apply(settings().spec().withCap(20)));
+        assertThat(settings().cap().bytesPerS()).isEqualTo(20);
+    }
+
+    @Test
+    void whatHomesIdsReferToCannotBeRemoved() {
+        ClusterSpec withoutNorth = new ClusterBuilder(ClusterBuilder.portsFrom(9000))
+                .region("south", 1, 1, Region.UNLIMITED)
+                .ledgerGroups(2)
+                .build();
+
+        assertThat(run(new Command.Apply(withoutNorth)).refusal()).contains("'north' cannot be removed");
+        assertThat(run(new Command.Apply(builder().ledgerGroups(1).build())).refusal())
+                .contains("ledger group");
+    }
+
+    @Test
+    void aRegionKeepsOneSchedulerAtWork() {
+        assertThat(run(new Command.Drain("scheduler-north-0", true)).refusal()).isEmpty();
+        assertThat(run(new Command.Drain("scheduler-north-1", true)).refusal()).contains("last scheduler");
+        assertThat(settings().drained()).containsExactly("scheduler-north-0");
+    }
+
+    @Test
+    void serversCannotBeRevoked() {
+        assertThat(run(new Command.Revoke(HomeId.ORIGIN, true)).refusal()).contains("not the id of a box");
+        assertThat(run(new Command.Revoke(HomeId.SERVER, true)).refusal()).contains("not the id of a box");
+    }
+
+    @Test
+    void epochsWrapRoundAndAreLimitedUntilRetired() {
+        for (int rotation = 1; rotation <= 300; rotation++) {
+            if (settings().keys().masters().size() == SettingsRules.MAX_EPOCHS) {
+                assertThat(run(new Command.PrepareEpoch(new Key(0, 0))).refusal())
+                        .contains("--retire");
+                run(new Command.RetireEpochs());
+            }
+            run(new Command.PrepareEpoch(new Key(rotation, 0)));
+            run(new Command.PrepareEpoch(new Key(-1, 0)));
+            assertThat(run(new Command.UseEpoch(rotation % 256, 60)).refusal()).isEmpty();
+            assertThat(settings().keys().masters()).containsEntry(rotation % 256, new Key(rotation, 0));
+        }
+    }
+
+    @Property(seed = "4", tries = 30)
+    void aReplicaThatKeepsRestoringSnapshotsAgreesWithOneThatNeverDoes(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        ControlState twin = new ControlState(() -> {});
+        for (int step = 0; step < 100; step++) {
+            if (step % 10 == 0) {
+                ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+                state.capture().writeTo(snapshot);
+                twin.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+            }
+            String name = "t" + random.nextInt(5);
+            int number = random.nextInt(-2, 600);
+            Command command = List.of(
+                            new Command.Allocate(number),
+                            new Command.Commit(title(number, name)),
+                            new Command.Load(List.of(title(number, name))),
+                            new Command.Begin(name, "v" + number % 2, false),
+                            new Command.Publish(title(number, name)),
+                            new Command.Discard(List.of(number)),
+                            new Command.Unpublish(name),
+                            new Command.Purge(name),
+                            new Command.Announce(name, number),
+                            new Command.SetPopularity(Map.of(name, random.nextDouble(-0.1, 1))),
+                            new Command.Enrol(""),
+                            new Command.SetCap(number),
+                            new Command.ConfirmShare(number % 2, number),
+                            new Command.Revoke(number, random.nextBoolean()),
+                            new Command.PrepareEpoch(new Key(seed, number)),
+                            new Command.UseEpoch(number % 3, number))
+                    .get(random.nextInt(16));
+            long request = seed + random.nextInt(step + 1);
+            assertThat(apply(twin, request, command)).isEqualTo(apply(state, request, command));
+            assertThat(twin.view()).isEqualTo(state.view());
+        }
+    }
+
+    /** Swaps one JSON value for an awkward one. The route refuses what does not parse; the rest reaches the log. */
+    @Property(seed = "5", tries = 3_000)
+    void noCommandThatParsesCanStopAReplica(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Command> commands = List.of(
+                new Command.Load(List.of(title(0, "a"), title(1, "b"))),
+                new Command.SetPopularity(Map.of("a", 0.5)),
+                new Command.Apply(builder().build()),
+                new Command.Allocate(1),
+                new Command.Begin("a", "v1", true),
+                new Command.Discard(List.of(0)),
+                new Command.SetCap(1),
+                new Command.ConfirmShare(0, 1),
+                new Command.Revoke(1, true),
+                new Command.Drain("scheduler-north-0", true),
+                new Command.Enrol("north"));
+        List<String> awkward = List.of(
+                "null",
+                "-1",
+                "0",
+                "2147483647",
+                "9223372036854775807",
+                "1e999",
+                "[]",
+                "[null]",
+                "{}",
+                "\"\"",
+                "\"\\ud800x\"");
+        JsonNode tree = Json.MAPPER.valueToTree(commands.get(random.nextInt(commands.size())));
+        JsonNode value = Json.MAPPER.readTree(awkward.get(random.nextInt(awkward.size())));
+        for (JsonNode at = tree; at != null; ) {
+            int index = random.nextInt(at.size());
+            String name = at.isObject() ? List.copyOf(at.propertyNames()).get(index) : "";
+            JsonNode child = at.isObject() ? at.get(name) : at.get(index);
+            if (!child.isEmpty() && random.nextInt(4) > 0) {
+                at = child;
+            } else {
+                var _ = at instanceof ObjectNode object ? object.set(name, value) : ((ArrayNode) at).set(index, value);
+                at = null;
+            }
+        }
+        Command command;
+        try {
+            command = Json.MAPPER.treeToValue(tree, Command.class);
+        } catch (JacksonException refusedByTheRoute) {
+            return;
+        }
+        ControlState.View before = state.view();
+
+        boolean refused = !run(command).refusal().isEmpty();
+        assertThat(!refused || before.equals(state.view())).isTrue();
+        assertThat(settings().spec().topology(true).regions()).hasSize(2);
+    }
+
+    private static ClusterBuilder builder() {
+        return new ClusterBuilder(ClusterBuilder.portsFrom(9000))
+                .region("north", 2, 1, Region.UNLIMITED)
+                .region("south", 1, 1, Region.UNLIMITED)
+                .ledgerGroups(2);
+    }
+
+    private CatalogPage page() {
+        return state.view().pages().get(0);
+    }
+
+    private ServerSettings settings() {
+        return state.view().settings();
+    }
+
+    private Outcome run(Command command) {
+        return apply(state, ++requests, command);
+    }
+
+    private static Outcome apply(ControlState to, long request, Command command) {
+        byte[] entry = Json.MAPPER.writeValueAsBytes(new ControlEntry(ControlEntry.FORMAT, request, 0, command));
+        return Json.MAPPER.readValue(to.apply(ByteBuffer.wrap(entry)), Outcome.class);
+    }
+}

@@ -1,0 +1,252 @@
+package hearthcast.server.control;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.Json;
+import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.auth.Key;
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.TestCaches;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A control that has been set back, among servers that have not. */
+@Timeout(180)
+class RecallTest {
+    private final Resources running = new Resources();
+
+    @TempDir
+    Path temp;
+
+    private TestCluster cluster;
+    private ControlClient control;
+    private Path backup;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = running.add(new TestCluster(temp.resolve("cluster")));
+        control = cluster.control();
+        backup = temp.resolve("backup");
+    }
+
+    @AfterEach
+    void stop() {
+        running.close();
+    }
+
+    @Test
+    void aRestoreOutranksAWrongCalendarLosesNoKeyAndRevivesNothing() throws Exception {
+        JoinFile join = cluster.dir().join();
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        Enrolment.credentials(join, null, temp.resolve("home"));
+        Enrolment.credentials(join, null, temp.resolve("thief"));
+        long banned = Enrolment.credentials(join, null, temp.resolve("banned")).id();
+        control.load(List.of(TestCluster.title(0, "kept"), TestCluster.title(1, "illegal")));
+        ControlBackup.save(control, backup);
+
+        cluster.restoreControl(ahead(Duration.ofDays(1)));
+        rotate(1);
+        Enrolment.rekey(join, temp.resolve("home"));
+        control.retireEpochs(true);
+        control.revoke(banned);
+        control.purge("illegal");
+        control.load(List.of(TestCluster.title(100_000, "later")));
+        inForce(control.setCap(1_000));
+
+        cluster.restoreControl(backup);
+        rotate(2);
+        assertThat(Enrolment.rekey(join, temp.resolve("home")).epoch()).isEqualTo(2);
+        assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("thief"))).hasMessageContaining("retired");
+        assertThat(server.get().isRevoked(banned)).isTrue();
+        assertThat(server.originCapBytesPerS()).isEqualTo(1_000);
+        assertThat(server.isPurged(1)).isTrue();
+        assertThat(server.catalog().titles()).extracting(Title::name).containsExactly("kept");
+        assertThat(control.allocateTitles(1)).isGreaterThan(100_000);
+        inForce(control.purge("later"));
+        assertThat(server.isPurged(100_000)).isTrue();
+    }
+
+    @Test
+    void aServerOrHomeThatWasAwayDuringARestoreFollowsOnItsReturn() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server away = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        ServerSettings was = control.listing().settings();
+        ServerSettings rotated = was.with(new AdmissionKeys(Map.of(1, new Key(1, 2)), 1, 0, Set.of(), "", List.of()));
+        TestCaches.plant(farAhead(rotated), cluster.dir(), cluster.dir().dataDir(away), true);
+        cluster.restoreControl(backup);
+        try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> hasty.setPeerUpload(false)).hasMessageContaining("waiting for the other servers");
+        }
+        List<Server> others = cluster.dir().spec().servers().stream()
+                .filter(server -> server.role() == Role.LEDGER || server.role() == Role.SCHEDULER)
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<TestCluster.Follower> started : others.stream()
+                    .map(server -> threads.submit(() -> cluster.follow(server)))
+                    .toList()) {
+                running.add(started.get());
+            }
+        }
+        control.setPeerUpload(false);
+
+        DirectorySync back = running.add(cluster.follow(away)).sync();
+        eventually("it follows control", () -> !back.topology().peerUpload());
+        assertThat(control.listing().settings().keys().epoch()).isOne();
+
+        TestCaches.plant(farAhead(was), cluster.dir(), temp.resolve("home"), false);
+        HomeDirectory home = running.add(HomeDirectory.start(join, 0, temp.resolve("home")));
+        control.load(List.of(TestCluster.title(0, "after")));
+        eventually("a home that was ahead of every server follows", () -> home.titleNamed("after") != null);
+    }
+
+    @Test
+    void whatOnlyTheLastServerToReturnKnowsComesBackInForceBesideLaterChanges() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long banned = Enrolment.credentials(join, null, temp.resolve("banned")).id();
+        control.load(List.of(TestCluster.title(0, "film"), TestCluster.title(1, "illegal")));
+        ControlBackup.save(control, backup);
+        try (Resources stale = new Resources()) {
+            cluster.followAll(stale);
+        }
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            control.useEpoch(1, 0);
+            control.revoke(banned);
+            control.purge("illegal");
+            control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            control.discard(0);
+            control.leaveOut(5);
+            long version = control.setCap(1_000);
+            eventually("it has all", () -> only.sync().listing().version() >= version);
+        }
+        cluster.stopControl();
+        DirectorySync stale = null;
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() == Role.LEDGER || server.role() == Role.SCHEDULER) {
+                stale = running.add(cluster.follow(server)).sync();
+            }
+        }
+        cluster.restoreControl(backup);
+        control.leaveOut(7);
+        control.commit(TestCluster.title(control.allocateTitles(1), "since"));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+        assertThat(back.originCapBytesPerS()).isLessThanOrEqualTo(1_000);
+        inForce(control.listing().version());
+        for (DirectorySync server : List.of(back, stale)) {
+            ServerSettings settings = server.listing().settings();
+            assertThat(settings.cap().bytesPerS()).isEqualTo(1_000);
+            assertThat(settings.leftOutPpm()).isEqualTo(7);
+            assertThat(settings.keys().epoch()).isOne();
+            assertThat(server.get().isRevoked(banned)).isTrue();
+            assertThat(server.listing().titles()).extracting(Title::name).containsExactly("film", "since");
+            assertThat(server.titleNamed("film").id()).isEqualTo(2);
+        }
+        eventually("it has its share", () -> back.originCapBytesPerS() == 1_000);
+    }
+
+    @Test
+    void aNameKeepsItsLaterEditionIfTheBackupsIsGone() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        Title channel = TestCluster.title(2, "channel");
+        control.load(List.of(
+                TestCluster.title(0, "purged"),
+                TestCluster.title(1, "kept"),
+                new Title(2, "channel", channel.tracks(), true, 0, 0)));
+        ControlBackup.save(control, backup);
+        for (String name : List.of("purged", "kept", "channel")) {
+            control.commit(TestCluster.title(control.allocateTitles(1), name));
+        }
+        control.discard(0);
+        inForce(control.listing().version());
+
+        cluster.restoreControl(backup);
+        inForce(control.listing().version());
+        assertThat(Stream.of("purged", "kept", "channel")
+                        .map(name -> server.titleNamed(name).id()))
+                .containsExactly(3, 1, 5);
+    }
+
+    @Test
+    void aServerThatCannotCheckItsCopyIsUnhealthyUntilItCan() throws Exception {
+        List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
+        cluster.follow(schedulers.getFirst()).close();
+        cluster.stopControl();
+        running.add(cluster.follow(schedulers.getFirst()));
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
+            Callable<String> problems = () -> admin.get(schedulers.getFirst(), "/status", ServerStatus.class)
+                    .problems()
+                    .toString();
+            assertThat(problems.call()).contains("may be old");
+            running.add(cluster.follow(schedulers.getLast()));
+            assertThat(problems.call()).contains("may be old");
+            cluster.startControl();
+            eventually("it is level", () -> !problems.call().contains("directory"));
+        }
+    }
+
+    private Listing farAhead(ServerSettings settings) throws IOException {
+        return Listing.sign(
+                2 * control.listing().version(),
+                settings,
+                Map.of(),
+                cluster.dir().directorySigningKey(),
+                null);
+    }
+
+    private void rotate(int epoch) throws IOException {
+        control.prepareEpoch();
+        inForce(control.useEpoch(epoch, 0));
+    }
+
+    private void inForce(long version) throws IOException {
+        assertThat(control.awaitServers(version, Duration.ofSeconds(60))).isEmpty();
+    }
+
+    /** The backup, as if the leader's calendar had been so far ahead at the last change. */
+    private Path ahead(Duration skew) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(backup))) {
+            ControlState.Image image =
+                    Json.MAPPER.treeToValue(Json.MAPPER.readTree(in).get("state"), ControlState.Image.class);
+            ControlState.View view = new ControlState.View(
+                    image.view().version() + skew.toMillis(),
+                    image.view().settings(),
+                    image.view().pages());
+            return Files.write(
+                    temp.resolve("ahead"),
+                    ControlBackup.encode(cluster.dir().clusterId(), image.with(view, image.nextTitle())));
+        }
+    }
+}

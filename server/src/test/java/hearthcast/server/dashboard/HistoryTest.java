@@ -1,0 +1,96 @@
+package hearthcast.server.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.admin.ServerStatus.Sample;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
+import hearthcast.core.catalog.Region;
+import hearthcast.server.bootstrap.ClusterBuilder;
+import hearthcast.server.dashboard.History.Frame;
+import hearthcast.server.dashboard.History.ServerRow;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    private static final ClusterSpec SPEC = new ClusterBuilder(ClusterBuilder.portsFrom(9_000))
+            .region("north", 2, 2, Region.UNLIMITED)
+            .region("south", 1, 1, Region.UNLIMITED)
+            .build();
+    private static final URI NORTH = SPEC.server(Role.SCHEDULER, "north", 0).metricsUri();
+    private static final URI SOUTH = SPEC.server(Role.SCHEDULER, "south", 0).metricsUri();
+    private static final URI HOME = URI.create("http://127.0.0.1:1/");
+    private static final String ASKS = "scheduler_asks_first";
+
+    private final History history = new History(SPEC, List.of(HOME));
+
+    @Test
+    void ratesAddUpOverShardsAndRegions() {
+        Frame first = round(1, Map.of(NORTH, asks(0, 100, 200), SOUTH, asks(0, 50)));
+        Frame second = round(3, Map.of(NORTH, asks(0, 110, 230), SOUTH, asks(0, 52)));
+
+        assertThat(first.all()).doesNotContainKey(ASKS);
+        assertThat(second.all()).containsEntry(ASKS, 21.0);
+        assertThat(second.regions().get("north")).containsEntry(ASKS, 20.0);
+        assertThat(second.regions().get("south")).containsEntry(ASKS, 1.0);
+    }
+
+    @Test
+    void aServerThatDiesLeavesAGapAndItsRestartNoSpike() {
+        round(1, Map.of(SOUTH, asks(0, 5_000)));
+
+        assertThat(round(3, Map.of()).regions()).isEmpty();
+        assertThat(history.after(0).servers()).extracting(ServerRow::state).containsOnly("down");
+        assertThat(round(5, Map.of(SOUTH, asks(4, 9_000))).all()).doesNotContainKey(ASKS);
+        assertThat(round(7, Map.of(SOUTH, asks(4, 9_010))).all()).containsEntry(ASKS, 5.0);
+    }
+
+    @Test
+    void aBurstLeavesTheRateOnceItIsOlderThanTheWindow() {
+        round(1, Map.of(SOUTH, asks(0, 0)));
+        for (int second = 3; second < 11; second += 2) {
+            round(second, Map.of(SOUTH, asks(0, 100)));
+        }
+
+        assertThat(round(11, Map.of(SOUTH, asks(0, 100))).all()).containsEntry(ASKS, 10.0);
+        assertThat(round(13, Map.of(SOUTH, asks(0, 100))).all()).containsEntry(ASKS, 0.0);
+    }
+
+    @Test
+    void aHomeCountsInItsOwnRegionAndCannotSpeakForServers() {
+        Sample region = new Sample("home_info", Map.of("region", "south"), 1);
+        Sample boast = new Sample("scheduler_boxes", Map.of(), 1e9);
+        Sample newRung = new Sample("viewer_segments", Map.of("kbps", "450"), 4);
+        round(1, Map.of(HOME, new ServerStatus(List.of(), List.of(region))));
+        Frame frame = round(3, Map.of(HOME, new ServerStatus(List.of(), List.of(region, boast, newRung))));
+
+        assertThat(frame.regions()).isEqualTo(Map.of("south", Map.of("home_info", 1.0, "viewer_segments.450", 2.0)));
+    }
+
+    @Test
+    void onlyTheNewestFramesAreKeptAndOnlyNewOnesSent() {
+        for (int second = 1; second <= History.MAX_FRAMES + 5; second++) {
+            round(second, Map.of());
+        }
+
+        assertThat(history.after(0).frames()).hasSize(History.MAX_FRAMES);
+        assertThat(history.after(History.MAX_FRAMES * 1_000L).frames()).hasSize(5);
+    }
+
+    private Frame round(int second, Map<URI, ServerStatus> answers) {
+        history.add(second * 1_000L, second * 1_000_000_000L, answers);
+        return history.after(0).frames().getLast();
+    }
+
+    private static ServerStatus asks(double startedS, double... byShard) {
+        List<Sample> samples = new ArrayList<>(List.of(new Sample("start_time_seconds", Map.of(), startedS)));
+        for (int shard = 0; shard < byShard.length; shard++) {
+            samples.add(new Sample(ASKS, Map.of("shard", Integer.toString(shard)), byShard[shard]));
+        }
+        return new ServerStatus(List.of(), samples);
+    }
+}

@@ -1,0 +1,306 @@
+package hearthcast.server.directory;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static hearthcast.server.control.TestCluster.title;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.KeyFolder;
+import hearthcast.client.cluster.KeyKind;
+import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Trust;
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.DirectoryFetcher;
+import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.Part;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Json;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Topology;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.Listener;
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.control.TestCluster;
+import hearthcast.transport.media.Signer;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A home against a stand-in scheduler, which offers whatever the test gives it. */
+class HomeDirectoryTest {
+    private final ClusterSpec spec = TestCluster.builder().build();
+    private final Server scheduler = spec.regions().getFirst().schedulers().getFirst();
+    private final Metrics metrics = new Metrics();
+    private final List<String> partsFetched = new CopyOnWriteArrayList<>();
+    private volatile List<Rotation> rotations = List.of();
+    private final AtomicInteger polls = new AtomicInteger();
+
+    @TempDir
+    Path temp;
+
+    private ClusterDir cluster;
+    private Listener source;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = NewCluster.init(temp.resolve("cluster"), spec);
+        source = Listener.plain(scheduler.socket(scheduler.port()));
+    }
+
+    @AfterEach
+    void stop() {
+        source.close();
+    }
+
+    @Test
+    void anUnknownNameIsFetchedAtOnceAndOnlyItsPageTravels() throws IOException {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        try (HomeDirectory home = home()) {
+            Topology topology = home.topology();
+            offer(signed(cluster, 2, title(0, "old"), title(CatalogPage.IDS, "new")), part -> part);
+
+            assertThat(home.findTitle("new")).isEqualTo(title(CatalogPage.IDS, "new"));
+            assertThat(partsFetched).hasSize(2).doesNotHaveDuplicates();
+            assertThat(home.topology()).isSameAs(topology);
+        }
+    }
+
+    @Test
+    void aFloodOfUnknownNamesCausesFewPolls() throws Exception {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        try (HomeDirectory home = home()) {
+            long startNs = System.nanoTime();
+            for (int i = 0; i < 500; i++) {
+                home.refreshSoon();
+                Thread.sleep(2);
+            }
+
+            assertThat(polls.get()).isBetween(2, (int) ((System.nanoTime() - startNs) / 500_000_000) + 3);
+        }
+    }
+
+    @Test
+    void forgedAlteredAndOlderDirectoriesChangeNothing() throws Exception {
+        offer(signed(cluster, 5, title(0, "real")), part -> part);
+        try (HomeDirectory home = home()) {
+            offer(signed(NewCluster.init(temp.resolve("forger"), spec), 6, title(0, "forged")), part -> part);
+            assertThat(home.findTitle("forged")).isNull();
+            eventually("the forgery is counted", () -> rejected() > 0);
+
+            byte[] swapped = Part.of(new CatalogPage(Map.of(0, title(0, "altered")), Map.of(), Set.of()))
+                    .bytes();
+            offer(signed(cluster, 7, title(0, "signed")), _ -> swapped);
+            double before = rejected();
+            assertThat(home.findTitle("altered")).isNull();
+            eventually("the altered page is counted", () -> !partsFetched.isEmpty() && rejected() > before);
+
+            offer(signed(cluster, 4, title(0, "older")), part -> part);
+            assertThat(home.findTitle("older")).isNull();
+
+            assertThat(home.listing().version()).isEqualTo(5);
+            assertThat(home.catalog().titles()).containsExactly(title(0, "real"));
+        }
+    }
+
+    @Test
+    void aHomeLeavesAThiefsDirectoryOnceItsKeyIsRetiredAndNeverTakesItAgain() throws Exception {
+        Listing stolen = signed(cluster, Long.MAX_VALUE / 2, title(0, "forged"));
+        offer(stolen, part -> part);
+        try (HomeDirectory home = home()) {
+            byte[] next = cluster.keys().make(cluster.clusterId(), KeyKind.DIRECTORY, 1, _ -> KeyFolder.randomSecret());
+            for (Rotation.Step step : Rotation.Step.values()) {
+                cluster.trust()
+                        .learn(cluster.trust()
+                                .now()
+                                .then(
+                                        KeyKind.DIRECTORY,
+                                        step,
+                                        next,
+                                        cluster.directorySigningKey(),
+                                        cluster.manifestSigningKey())
+                                .rotations());
+            }
+            rotations = cluster.trust().now().rotations();
+            offer(signed(cluster, 2, title(0, "real")), part -> part);
+            assertThat(home.findTitle("real")).isNotNull();
+        }
+        rotations = List.of();
+        offer(stolen, part -> part);
+        try (HomeDirectory restarted = home()) {
+            eventually("the retired key is refused", () -> rejected() > 0);
+            assertThat(restarted.catalog().titles()).containsExactly(title(0, "real"));
+        }
+    }
+
+    @Test
+    void oneKeyAloneCannotNameASuccessor() {
+        Trust trust = cluster.trust().now();
+        PrivateKey directory = cluster.directorySigningKey();
+        PrivateKey manifest = cluster.manifestSigningKey();
+        byte[] own = new Signer(Signer.newSeed()).publicKey();
+
+        for (PrivateKey stolen : List.of(directory, manifest)) {
+            assertThatThrownBy(() -> trust.then(KeyKind.DIRECTORY, Rotation.Step.ADD, own, stolen, stolen))
+                    .hasMessageContaining("did not sign");
+        }
+        Rotation genuine = trust.then(KeyKind.DIRECTORY, Rotation.Step.ADD, own, directory, manifest)
+                .rotations()
+                .getFirst();
+        assertThatThrownBy(() -> trust.following(List.of(genuine, genuine))).hasMessageContaining("did not sign");
+    }
+
+    @Test
+    void aHomeStartsFromItsCacheWithNoServerUp() throws IOException {
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        home().close();
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aDamagedPageIsFetchedAloneAndReplacedPagesAreDeleted() throws IOException {
+        offer(signed(cluster, 1, title(0, "first"), title(CatalogPage.IDS, "other")), part -> part);
+        Listing second = signed(cluster, 2, title(0, "second"), title(CatalogPage.IDS, "other"));
+        try (HomeDirectory home = home()) {
+            offer(second, part -> part);
+            assertThat(home.findTitle("second")).isNotNull();
+        }
+        Path pages = temp.resolve("box/directory-pages");
+        assertThat(pages.toFile().list())
+                .containsExactlyInAnyOrderElementsOf(second.head().pages().values());
+
+        String damaged = second.head().pages().get(1);
+        Files.writeString(pages.resolve(damaged), "rot");
+        partsFetched.clear();
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("other")).isNotNull();
+        }
+        assertThat(partsFetched).containsExactly(damaged);
+    }
+
+    @Test
+    void pagesThatTheDiskRefusedAreUsedAndStoredLater() throws Exception {
+        Path obstacle = Files.createDirectories(temp.resolve("box")).resolve("directory-pages");
+        Files.writeString(obstacle, "a file where a folder belongs");
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+            assertThat(temp.resolve("box/directory.json")).doesNotExist();
+
+            Files.delete(obstacle);
+            home.refreshSoon();
+            eventually("the directory is stored", () -> home.settledVersion() == 1);
+        }
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aCacheWithThePagesInsideItIsStillRead() throws IOException {
+        Listing listing = signed(cluster, 1, title(0, "kept"));
+        DurableFiles.write(
+                temp.resolve("box/directory.json"),
+                Json.MAPPER.writeValueAsBytes(Map.of("head", listing.signed(), "parts", listing.parts(false))));
+        source.close();
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aTornCacheCountsAsNone() throws IOException {
+        offer(signed(cluster, 1, title(0, "kept")), part -> part);
+        home().close();
+        Path cache = temp.resolve("box/directory.json");
+        Files.writeString(cache, Files.readString(cache).substring(0, 200));
+
+        try (HomeDirectory home = home()) {
+            assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void homesCannotFetchTheSettingsAndAreSpreadOutAsTheyMultiply() throws IOException {
+        Listing listing = signed(cluster, 1, title(0, "public"));
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        supply.publish(listing);
+        supply.serveHomes(source);
+        URI uri = cluster.join().regions().getFirst().getFirst();
+
+        try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
+            DirectoryFetcher greedy = new DirectoryFetcher(client, cluster.trust(), true);
+            assertThatThrownBy(() -> greedy.newest(uri, null)).hasMessageContaining("no such part");
+
+            long startNs = System.nanoTime();
+            long waitMs = 0;
+            for (int home = 0; home < 400; home++) {
+                waitMs = greedy.poll(uri, listing, 0, 0).pollAfterMs();
+            }
+            assertThat(waitMs + (System.nanoTime() - startNs) / 1_000_000).isGreaterThan(400 * 5);
+        }
+    }
+
+    private HomeDirectory home() throws IOException {
+        HomeDirectory home = HomeDirectory.start(JoinFile.read(cluster.joinFile()), 0, temp.resolve("box"));
+        home.reportTo(metrics);
+        return home;
+    }
+
+    private double rejected() {
+        return new ServerStatus(List.of(), metrics.samples()).sum("directory_rejected");
+    }
+
+    private void offer(Listing listing, UnaryOperator<byte[]> tamper) {
+        source.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, request -> {
+            partsFetched.add(request.query("hash"));
+            return AdminReply.bytes(tamper.apply(listing.parts(false).get(request.query("hash"))));
+        });
+        source.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, _ -> {
+            polls.incrementAndGet();
+            return AdminReply.json(new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false));
+        });
+    }
+
+    private Listing signed(ClusterDir signer, long version, Title... titles) {
+        Map<Integer, CatalogPage> pages = new HashMap<>();
+        for (Title title : titles) {
+            pages.put(title.id() / CatalogPage.IDS, new CatalogPage(Map.of(title.id(), title), Map.of(), Set.of()));
+        }
+        AdmissionKeys keys = new AdmissionKeys(Map.of(0, signer.initialMasterKey()), 0, 0, Set.of(), "", List.of());
+        ServerSettings settings = new ServerSettings(spec, true, Set.of(), CapSplit.NONE.change(1, 1, 1), keys);
+        return Listing.sign(version, settings, pages, signer.directorySigningKey(), null);
+    }
+}

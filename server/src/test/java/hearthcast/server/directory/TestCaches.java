@@ -1,0 +1,17 @@
+package hearthcast.server.directory;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.directory.CacheFile;
+import hearthcast.client.directory.Listing;
+import java.io.IOException;
+import java.nio.file.Path;
+
+public final class TestCaches {
+    private TestCaches() {}
+
+    /** Leaves this directory in the data folder of a server, or of a home. */
+    public static void plant(Listing listing, ClusterDir cluster, Path dataDir, boolean isServer) throws IOException {
+        new CacheFile(dataDir.resolve("directory.json"), cluster.trust(), isServer)
+                .write(listing, listing.parts(false)::get);
+    }
+}

@@ -1,0 +1,97 @@
+package hearthcast.server.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.LedgerEntry;
+import hearthcast.core.ledger.Periods;
+import hearthcast.protocol.auth.Run;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SharedAccountsTest {
+    // Box 7, term 3: lease 5 of 100 bytes and lease 6 of 20.
+    private static final String VERSION_1_ENTRY =
+            "0101" + "0000000000000007" + "0000000000000003" + "02" + "0000000500000064" + "0000000600000014";
+
+    // Written by the release with that format. Box 7, term 3: lease 2 of grant 74 and lease 0 of grant 100.
+    private static final String VERSION_2_SNAPSHOT =
+            "48434c410000000200000000000000000002ffffffff0000000107000000000000000200000000000000c80000000000"
+                    + "000003000000000000000000000000000000000000000000000080c0000000000000c800000000000000000000000000"
+                    + "0000000000000000000064000000ffffffff000000000200000000000000000000000000000000000000000000000000"
+                    + "000000000000000000000000000000000000";
+
+    private static final int FRESH = 0;
+    private static final int REPEAT = 1;
+    private static final int TOO_OLD = 2;
+
+    private final SharedAccounts accounts = new SharedAccounts(new Accounts());
+
+    @Test
+    void aSnapshotHoldsItsMomentIncludingWhichLeasesWereCredited() throws IOException {
+        accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY)));
+        accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed("first", 9, 1))));
+        SharedAccounts.View view = accounts.capture();
+        accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY.replace("0302", "0402"))));
+        accounts.restore(new ByteArrayInputStream(bytes(view)));
+
+        accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY)));
+        assertThat(accounts.<Balance>with(current -> current.balance(7))).isEqualTo(new Balance(7, 2, 120));
+        assertThat(accounts.with(Accounts::periods).find("first")).isZero();
+    }
+
+    @Test
+    void aVersion2SnapshotKeepsItsMarksAndDeeperOnesSurviveTheNext() throws IOException {
+        accounts.restore(new ByteArrayInputStream(HexFormat.of().parseHex(VERSION_2_SNAPSHOT)));
+        assertThat(accounts.<Balance>with(current -> current.balance(7))).isEqualTo(new Balance(7, 2, 200));
+        assertThat(claim(300, 0)).isEqualTo(FRESH);
+        accounts.restore(new ByteArrayInputStream(bytes(accounts.capture())));
+        assertThat(List.of(claim(73, 0), claim(74, 2), claim(74, 3), claim(100, 0), claim(200, 0), claim(300, 0)))
+                .containsExactly(TOO_OLD, REPEAT, FRESH, REPEAT, FRESH, REPEAT);
+    }
+
+    @Test
+    void aSnapshotOfAnotherVersionOrCutShortIsRefused() throws IOException {
+        accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY)));
+        byte[] snapshot = bytes(accounts.capture());
+        byte[] cut = Arrays.copyOf(snapshot, snapshot.length - 1);
+        assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(cut)))
+                .isInstanceOf(IOException.class);
+        snapshot[7] = 4;
+        assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(snapshot)))
+                .hasMessageContaining("version 4");
+    }
+
+    @Test
+    void abandonedDownloadsAreCutOffAndNeverEndAsIfComplete() throws IOException {
+        SharedAccounts.View snapshot = accounts.capture();
+        SharedAccounts.View abandoned = accounts.download();
+        for (int more = 0; more < SharedAccounts.MAX_DOWNLOADS; more++) {
+            accounts.download();
+        }
+        assertThatThrownBy(abandoned::next).hasMessageContaining("cut off");
+        assertThat(snapshot.next().size()).isZero();
+    }
+
+    /** Box 7, term 3, at the greatest depth. */
+    private int claim(int grant, int index) {
+        String entry = "0301" + "8000000000000007" + "0000000000000003" + "1f01"
+                + HexFormat.of().toHexDigits(Integer.MIN_VALUE | Run.number(grant, index)) + "00000064";
+        return accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(entry)))[0];
+    }
+
+    private static byte[] bytes(SharedAccounts.View view) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        view.writeTo(out);
+        view.release();
+        return out.toByteArray();
+    }
+}

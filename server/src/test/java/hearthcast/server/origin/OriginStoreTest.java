@@ -1,0 +1,99 @@
+package hearthcast.server.origin;
+
+import static hearthcast.transport.media.TestSegments.VERIFIER;
+import static hearthcast.transport.media.TestSegments.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.server.control.TestCluster;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.transport.media.Location;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OriginStoreTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aPurgeFreesTheSegmentsEvenIfItsTombstoneCannotBeWrittenAndIsFinishedLater() throws Exception {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            store.put(List.of(segment(SegmentKey.of(1, 0, 0), 100)));
+            Path obstacle = Files.createFile(folder.resolve("purged"));
+            assertThatThrownBy(() -> store.purge(_ -> true)).isInstanceOf(IOException.class);
+            assertThat(store.newest(1)).isEmpty();
+            Files.delete(obstacle);
+            store.purge(_ -> true);
+            assertThat(folder.resolve("purged/1")).exists();
+        }
+    }
+
+    @Test
+    void aPurgedTitlesIdIsNeverStoredAgainEvenAfterARestart() throws Exception {
+        long key = SegmentKey.of(1, 0, 0);
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            store.put(List.of(segment(key, 100)));
+            store.purge(title -> title == 1);
+        }
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            assertThatThrownBy(() -> store.put(List.of(segment(key, 200)))).hasMessageContaining("has been purged");
+            assertThat(store.newest(1)).isEmpty();
+            store.put(List.of(segment(SegmentKey.of(2, 0, 0), 200)));
+            assertThat(store.newest(2)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aFlippedBitAnywhereInAFileOfLinksNeverGivesAnotherLinkAndCanBeMended() throws Exception {
+        long key = SegmentKey.of(1, 2, 65);
+        SourceLink link =
+                new SourceLink(segment(key, 100).manifest(), new Location(URI.create("http://store.example/a.ts"), 7));
+        Links sent = new Links(1, new Links.Permit(SourceAccess.NONE, 1), List.of(link));
+        Path file = folder.resolve("1/links/2-1");
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            store.put(sent);
+            byte[] sound = Files.readAllBytes(file);
+            for (int at = 0; at < sound.length; at += 7) {
+                byte[] rotten = sound.clone();
+                rotten[at] ^= 4;
+                Files.write(file, rotten);
+                List<SourceLink> read = store.allLinks(1);
+                assertThat(read)
+                        .allSatisfy(one ->
+                                assertThat(one).usingRecursiveComparison().isEqualTo(link));
+                assertThat(store.stock(1)).hasSameSizeAs(read);
+            }
+            store.put(sent);
+            assertThat(store.stock(1)).containsExactly(key);
+        }
+    }
+
+    @Test
+    void aStartDeletesAbandonedDraftsAndNoneThatMayBeInUse() throws Exception {
+        long first = SegmentKey.of(1, 0, 0);
+        long last = SegmentKey.of(2, 0, 0);
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            store.put(List.of(segment(first, 100), segment(last, 100)));
+        }
+        Path inUse = Files.writeString(folder.resolve("1/0/.draft-1"), "half");
+        Path abandoned = Files.writeString(folder.resolve("2/0/.draft-2"), "half");
+        FileTime longAgo = FileTime.from(Instant.now().minus(Duration.ofHours(1)));
+        Files.setLastModifiedTime(abandoned, longAgo);
+        Files.setLastModifiedTime(folder.resolve(SegmentKey.format(first)), longAgo);
+
+        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+            TestCluster.eventually("the abandoned draft is deleted", () -> !Files.exists(abandoned));
+            assertThat(inUse).exists();
+            assertThat(store.newest(1)).containsExactly(first);
+        }
+    }
+}

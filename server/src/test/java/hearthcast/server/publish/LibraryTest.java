@@ -1,0 +1,58 @@
+package hearthcast.server.publish;
+
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LibraryTest {
+    private static final String MEDIA = "#EXTM3U\n#EXTINF:2,\na.ts\n";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void eachFolderWithAManifestIsATitleOfThoseThatNoOtherLists() throws IOException {
+        String master = write("film/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n");
+        String mpd = write("film/film.mpd", "<MPD/>");
+        write("film/low.m3u8", MEDIA);
+        write("film/._master.m3u8", "\0");
+        write("film/high/index.m3u8", MEDIA);
+        String episode = write("series/1/Index.M3U8", MEDIA);
+        String trailer = write("trailer.m3u8", MEDIA);
+        write("posters/film.jpg", "");
+
+        assertThat(Library.read(folder))
+                .containsExactly(
+                        entry("film", List.of(master, mpd)),
+                        entry("series-1", List.of(episode)),
+                        entry("trailer", List.of(trailer)));
+
+        write("series-1/index.m3u8", MEDIA);
+        assertThatThrownBy(() -> Library.read(folder)).hasMessageEndingWith("would both be the title 'series-1'");
+    }
+
+    @Test
+    void aListNamesUrlsAndPathsBesideIt() throws IOException {
+        Path list = Path.of(
+                write(
+                        "titles.csv",
+                        "\uFEFFPlaylist,Year,Title\r\nhttps://cdn.invalid/a.m3u8?t=1,1999,\"A, again\"\r\n\r\nb/b.mpd,2001,b\r\n"));
+
+        assertThat(Library.read(list))
+                .containsExactly(
+                        entry("A, again", List.of("https://cdn.invalid/a.m3u8?t=1")),
+                        entry("b", List.of(folder.resolve("b/b.mpd").toString())));
+    }
+
+    private String write(String path, String text) throws IOException {
+        Files.createDirectories(folder.resolve(path).getParent());
+        return Files.writeString(folder.resolve(path), text).toString();
+    }
+}

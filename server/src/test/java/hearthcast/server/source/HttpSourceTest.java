@@ -1,0 +1,167 @@
+package hearthcast.server.source;
+
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.common.io.Json;
+import hearthcast.server.source.Cdn.Reply;
+import hearthcast.server.source.HttpSource.Patience;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpSourceTest {
+    private static final Patience ONCE = new Patience(Duration.ofSeconds(20), 30, 1);
+
+    @AutoClose
+    final Cdn cdn = new Cdn();
+
+    HttpSourceTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ',', textBlock = """
+            ?token=1      , http://h/a/b.m3u8?token=1
+            c.ts?acl=a|b  , http://h/a/c.ts?acl=a%7Cb
+            ../../c.ts    , http://h/c.ts
+            x//y/./c.ts#t , http://h/a/x//y/c.ts
+            //u:p@g:81    , http://g:81/
+            c.ts?u=/../d  , http://h/a/c.ts?u=/../d
+            ..            , http://h/
+            """)
+    void urlsResolveAsInAPlayer(String text, String url) {
+        assertThat(Urls.resolve(URI.create("http://h/a/b.m3u8?old=/x"), text)).hasToString(url);
+    }
+
+    @Test
+    void aRedirectToAQueryKeepsTheFileAndEveryHeader() throws Exception {
+        cdn.script = ask -> ask.query().isEmpty()
+                ? status(302, "Location: ?acl=a|b")
+                : ok(String.join(" ", ask.path(), ask.query(), ask.header("Origin"), ask.header("Sec-Token")));
+        HttpSource source = new HttpSource(cdn.access("Origin: https://tv.example", "Sec-Token: 1"), ONCE);
+
+        assertThat(text(source, "/show/a.m3u8")).isEqualTo("/show/a.m3u8 acl=a|b https://tv.example 1");
+    }
+
+    @Test
+    void cookiesGoWhereTheyBelongAsTheyWereSet() throws Exception {
+        cdn.script = ask -> ask.name().equals("top")
+                ? status(
+                        302,
+                        "Location: /show/v",
+                        "Set-Cookie: pass=exp=1~acl=/*; Max-Age=60; Path=/; SameSite=None",
+                        "Set-Cookie: near=1",
+                        "Set-Cookie: gone=1; Path=/; Expires=Thu, 01 Jan 1970 00:00:00 GMT",
+                        "Set-Cookie: tls=1; Path=/; Secure",
+                        "Set-Cookie: alien=1; Path=/; Domain=other.example")
+                : ok(ask.header("Cookie"));
+        HttpSource source = new HttpSource(cdn.access("Cookie: pass=old; own=1"), ONCE);
+
+        assertThat(text(source, "/show/top")).isEqualTo("near=1; pass=exp=1~acl=/*; own=1");
+        assertThat(text(source, "/shows/v")).isEqualTo("pass=exp=1~acl=/*; own=1");
+    }
+
+    @Test
+    void anOriginCarriesOnWithThePublishersCookiesAndMirrorsAndRenewsThem() throws Exception {
+        AtomicInteger pass = new AtomicInteger();
+        cdn.script = ask -> ask.name().equals("top")
+                ? ok("", "Set-Cookie: pass=" + pass + "; Path=/")
+                : ask.path().startsWith("/a/")
+                        ? status(503)
+                        : ask.header("Cookie").equals("pass=" + pass) ? ok("video") : status(403);
+        HttpSource publisher = new HttpSource(cdn.access(), ONCE);
+        text(publisher, "/top");
+        publisher.addMirrors(List.of(cdn.url("/a/").toString(), cdn.url("/b/").toString()));
+        SourceAccess stored =
+                Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(publisher.access()), SourceAccess.class);
+        HttpSource origin = new HttpSource(stored, ONCE);
+
+        assertThat(origin.read(cdn.url("/a/1.ts"), 0, 5, 5)).asString().isEqualTo("video");
+        assertThat(cdn.count("top")).isOne();
+        pass.incrementAndGet();
+        assertThat(origin.read(cdn.url("/a/2.ts"), 0, 5, 5)).asString().isEqualTo("video");
+        assertThat(cdn.asked).filteredOn(ask -> ask.path().startsWith("/a/")).hasSize(1);
+    }
+
+    @Test
+    void accessThatWasStoredWithoutASessionOpens() {
+        String stored = "{\"hosts\":[{\"name\":\"h\",\"port\":80}],\"headers\":[],\"authorities\":\"\"}";
+
+        assertThat(Json.MAPPER.readValue(stored, SourceAccess.class))
+                .isEqualTo(SourceAccess.of(URI.create("http://h/"), List.of(), List.of(), ""));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', commentCharacter = '!', textBlock = """
+            a.ts   | video/mp2t       | <!DOCTYPE html><title>Oops</title>            | false
+            a      | application/xml  | <?xml version="1.0"?><Error><Code/></Error>   | false
+            a.m4s  | text/plain       | {"error": "expired"}                          | false
+            a      | text/html        | Try again later                               | false
+            a.vtt  | text/vtt         | <html lang="en">                              | false
+            a.m3u8 | text/html        | #EXTM3U                                       | true
+            a.xml  | application/xml  | <?xml version="1.0"?><tt><body/></tt>         | true
+            a.xml  | text/html        | <Period/>                                     | true
+            a.json | application/json | {"title": "Film"}                             | true
+            a.key  | text/html        | 0123456789abcdef                              | true
+            a.ts   | text/html        | G\u0001\u0002<html>                           | true
+            """)
+    void anErrorPageIsNeverTakenForTheFile(String name, String type, String body, boolean isFile) throws Exception {
+        cdn.script = _ -> ok(body, "Content-Type: " + type);
+        HttpSource source = new HttpSource(cdn.access(), ONCE);
+        URI url = cdn.url("/" + name);
+
+        if (isFile) {
+            assertThat(text(source, "/" + name)).isEqualTo(body);
+        } else {
+            assertThatThrownBy(() -> source.stat(url)).hasMessageContainingAll(name, "web page");
+            assertThatThrownBy(() -> source.whole(url, 99, false)).hasMessageContaining("web page");
+            assertThatThrownBy(() -> source.read(url, 2, 3, HttpSource.ANY_SIZE))
+                    .hasMessageContaining("web page");
+        }
+    }
+
+    @Test
+    void aFileOfAnotherSizeThanWasToldIsRefused() {
+        cdn.script = _ -> ok("the whole segment");
+
+        assertThatThrownBy(() -> new HttpSource(cdn.access(), ONCE).read(cdn.url("/a.ts"), 0, 9, 9))
+                .hasMessageContaining("size is not what it was");
+    }
+
+    @Test
+    void rangesThatTheServerShortensAreAskedForAgain() throws Exception {
+        cdn.script = ask -> {
+            int at = Integer.parseInt(ask.header("Range").replaceAll("bytes=|-.*", ""));
+            return new Reply(
+                    206,
+                    "abcdefghij".substring(at, at + 2),
+                    List.of("Content-Range: bytes %d-%d/10".formatted(at, at + 1)),
+                    0);
+        };
+
+        assertThat(new HttpSource(cdn.access(), ONCE).read(cdn.url("/a.ts"), 1, 5, 10))
+                .asString()
+                .isEqualTo("bcdef");
+    }
+
+    @Test
+    void anAnswerThatTricklesIsGivenUpAndAskedForAgain() throws Exception {
+        String video = "v".repeat(100_000);
+        cdn.script = _ -> new Reply(200, video, List.of(), cdn.asked.size() == 1 ? 50 : 0);
+
+        assertThat(text(new HttpSource(cdn.access(), new Patience(Duration.ofSeconds(1), 30, 3)), "/a.ts"))
+                .isEqualTo(video);
+    }
+
+    private String text(HttpSource source, String path) throws IOException {
+        return new String(source.whole(cdn.url(path), 1 << 20, true).bytes(), UTF_8);
+    }
+}

@@ -1,6 +1,0 @@
-package hearthcast.media;
-
-import java.net.URI;
-
-/** Where a segment's content lies in the service's own store. Its manifest gives the length. */
-public record Location(URI url, long offset) {}

@@ -1,0 +1,30 @@
+package hearthcast.transport.media;
+
+import hearthcast.protocol.auth.Ticket;
+import java.nio.ByteBuffer;
+
+/** Carries unverified bytes from a source. The only thing that a viewer knows about the peer protocol. */
+@FunctionalInterface
+public interface Dialer {
+    /** One connection to one source. */
+    @FunctionalInterface
+    interface Call {
+        /** Ends the call, first handing over the count and proof if the count is positive. Nothing is heard after. */
+        void close(int provenBytes, long proof);
+    }
+
+    /** Hears from a source, on the home's thread and never from within {@link #dial} or {@link Call#close}. */
+    interface Receiver {
+        /** The next bytes of the signed manifest, then of the chunks. The buffer is valid only during the call. */
+        void onBytes(ByteBuffer body);
+
+        /** The source will send nothing. It is {@code missing} the segment, or else just busy. */
+        void onTurnedAway(boolean missing);
+
+        /** The connection failed or closed, perhaps after everything had arrived. */
+        void onBroken();
+    }
+
+    /** Asks for chunks {@code first} up to, not including, {@code end} of the ticket's segment. */
+    Call dial(long address, Ticket ticket, int first, int end, Receiver receiver);
+}

@@ -1,0 +1,201 @@
+package hearthcast.transport.media;
+
+import static java.util.Objects.requireNonNull;
+
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Assembly;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.transfer.Transfer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One segment being put together. The home's thread owns it.
+ *
+ * <p>Invariant: {@code content} holds only chunks that matched the manifest. Each transfer collects its current chunk
+ * apart, so a bad source racing a good one over the same range can spoil nothing. No memory is set aside for content
+ * until a signature has vouched for its size.
+ */
+final class VerifyingAssembly implements Assembly {
+    private static final byte[] EMPTY = {};
+
+    private final long segment;
+    private final Dialer dialer;
+    private final Verifier verifier;
+
+    private @Nullable Manifest manifest;
+    private byte[] signed = EMPTY;
+    private byte[] content = EMPTY;
+    private int keptChunks;
+
+    VerifyingAssembly(long segment, Dialer dialer, Verifier verifier) {
+        this.segment = segment;
+        this.dialer = dialer;
+        this.verifier = verifier;
+    }
+
+    @Override
+    public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
+        if (first < 0 || first >= end || end > Chunks.COUNT) {
+            throw new IllegalArgumentException("no such range of chunks: " + first + " to " + end);
+        }
+        Range range = new Range(first, end, listener);
+        range.call = dialer.dial(address, ticket, first, end, range);
+        return range;
+    }
+
+    @Override
+    public Segment segment() {
+        if (keptChunks != Chunks.mask(0, Chunks.COUNT)) {
+            throw new IllegalStateException("the segment is not whole");
+        }
+        return new Segment(signed, content);
+    }
+
+    @Override
+    public Segment part(int first, int end) {
+        if (manifest == null || (Chunks.mask(first, end) & ~keptChunks) != 0) {
+            throw new IllegalStateException("chunks " + first + " to " + end + " are not all verified");
+        }
+        return new Segment(signed, Arrays.copyOfRange(content, manifest.offset(first), manifest.offset(end)));
+    }
+
+    /** Every honest source sends the very bytes that the first one did, unless the segment has been signed again. */
+    private boolean acceptManifest(byte[] candidate) {
+        if (manifest != null) {
+            return Arrays.equals(candidate, signed)
+                    || (Manifest.stateTheSame(candidate, signed) && verifier.verify(candidate, segment) != null);
+        }
+        manifest = verifier.verify(candidate, segment);
+        if (manifest == null) {
+            return false;
+        }
+        signed = candidate;
+        content = new byte[manifest.size()];
+        return true;
+    }
+
+    private boolean acceptChunk(int chunk, byte[] bytes) {
+        Manifest known = requireNonNull(manifest);
+        if (!known.matchesChunk(chunk, bytes, 0)) {
+            return false;
+        }
+        System.arraycopy(bytes, 0, content, known.offset(chunk), known.chunkBytes(chunk));
+        keptChunks |= 1 << chunk;
+        return true;
+    }
+
+    private final class Range implements Transfer, Dialer.Receiver {
+        private final int first;
+        private final Listener listener;
+        private Dialer.@Nullable Call call;
+        private int end;
+        private int next;
+        private boolean started;
+        private boolean hasManifest;
+        private boolean over;
+        private int verifiedBytes;
+        private int receivedBytes;
+
+        /** The manifest at first, then each chunk in turn. */
+        private byte[] piece = new byte[Manifest.BYTES];
+
+        private int pieceBytes = Manifest.BYTES;
+        private int filled;
+
+        Range(int first, int end, Listener listener) {
+            this.first = first;
+            this.next = first;
+            this.end = end;
+            this.listener = listener;
+        }
+
+        @Override
+        public void onBytes(ByteBuffer body) {
+            if (!over && !started) {
+                started = true;
+                listener.onStart();
+            }
+
+            while (!over) {
+                int taken = Math.min(body.remaining(), pieceBytes - filled);
+                body.get(piece, filled, taken);
+                filled += taken;
+                receivedBytes += hasManifest ? taken : 0;
+                if (filled < pieceBytes) {
+                    return;
+                }
+                onPiece();
+            }
+        }
+
+        private void onPiece() {
+            if (!(hasManifest ? acceptChunk(next, piece) : acceptManifest(piece))) {
+                finish(End.CORRUPT);
+                return;
+            }
+            if (hasManifest) {
+                verifiedBytes += pieceBytes;
+                next++;
+            } else {
+                hasManifest = true;
+                piece = new byte[Math.ceilDiv(content.length, Chunks.COUNT)];
+            }
+            if (next >= end) {
+                finish(End.COMPLETE);
+            } else {
+                filled = 0;
+                pieceBytes = requireNonNull(manifest).chunkBytes(next);
+            }
+        }
+
+        @Override
+        public void onTurnedAway(boolean missing) {
+            finish(missing ? End.MISSING : End.TURNED_AWAY);
+        }
+
+        @Override
+        public void onBroken() {
+            finish(End.BROKEN);
+        }
+
+        private void finish(End how) {
+            if (!over) {
+                over = true;
+                listener.onEnd(how);
+            }
+        }
+
+        @Override
+        public int verifiedChunks() {
+            return next - first;
+        }
+
+        @Override
+        public int verifiedBytes() {
+            return verifiedBytes;
+        }
+
+        @Override
+        public int receivedBytes() {
+            return receivedBytes;
+        }
+
+        @Override
+        public void shorten(int newEnd) {
+            end = Math.min(end, newEnd);
+        }
+
+        @Override
+        public void close(int provenBytes, long proof) {
+            over = true;
+            Dialer.Call open = call;
+            call = null;
+            if (open != null) {
+                open.close(provenBytes, proof);
+            }
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Signed manifests, and the assembly of a segment from sources that are not trusted. */
+@NullMarked
+package hearthcast.transport.media;
+
+import org.jspecify.annotations.NullMarked;

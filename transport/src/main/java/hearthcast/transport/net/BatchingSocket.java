@@ -1,0 +1,242 @@
+package hearthcast.transport.net;
+
+import hearthcast.protocol.Batch;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** UDP on Linux: one system call for a batch each way, and no allocation. Netty's epoll only says when to read. */
+final class BatchingSocket implements DatagramSocket {
+    /** Bounds a turn, so that timers and TCP are served under a flood. */
+    private static final int DATAGRAMS_PER_TURN = 512;
+
+    /** Through the home's router, to die at the next. */
+    private static final int NEAR_HOPS = 2;
+
+    private final Loop loop;
+    private final Socket socket;
+    private final NativeUdp udp;
+    private final SideSocket side;
+
+    private final MessageVector in = new MessageVector();
+    private final MessageVector out = new MessageVector();
+    private final Received received = new Received();
+    private final Runnable onReadable = this::onReadable;
+    private final Runnable poll = this::poll;
+    private final Runnable flushAtEndOfTurn = this::flushAtEndOfTurn;
+
+    private Receiver receiver = (_, _, _) -> {};
+    private Consumer<Batch> expectant = _ -> {};
+    private int readEveryUs;
+    private long readUs;
+    private @Nullable IoRegistration registration;
+    private int queued;
+    private boolean reading;
+    private boolean flushAsked;
+
+    /** Call on the loop. */
+    BatchingSocket(Loop loop, long wanted, boolean shared) throws IOException {
+        this.loop = loop;
+        udp = NativeUdp.bind(wanted, shared);
+        socket = udp.socket();
+        side = new SideSocket(loop, udp.address());
+        watch();
+    }
+
+    @Override
+    public long address() {
+        return udp.address();
+    }
+
+    @Override
+    public void receive(Receiver next) {
+        receiver = next;
+    }
+
+    @Override
+    public void announce(Consumer<Batch> next) {
+        expectant = next;
+    }
+
+    @Override
+    public void dedicate(int everyUs) {
+        readEveryUs = everyUs;
+        try {
+            udp.forbidFragments();
+        } catch (IOException e) {
+            loop.fail(e);
+        }
+    }
+
+    @Override
+    public void send(long to, DirectBuffer datagram, int length) {
+        if (Addresses.isNone(to)) {
+            return;
+        }
+        out.put(queued++, to, datagram, length);
+        if (queued == MessageVector.CAPACITY) {
+            flush();
+        } else if (!reading && !flushAsked) {
+            flushAsked = true;
+            loop.enqueue(flushAtEndOfTurn);
+        }
+    }
+
+    @Override
+    public void sendFrom(InetAddress source) {
+        if (udp.ipv6() && Addresses.isAny(address()) && OwnAddresses.local().anyMatch(source::equals)) {
+            loop.run(() -> {
+                out.sendFrom(Addresses.of(new InetSocketAddress(source, 0)));
+                side.sendFrom(source);
+            });
+        }
+    }
+
+    @Override
+    public void sendNear(long to, DirectBuffer datagram, int length) {
+        if (!socket.isOpen()) {
+            return;
+        }
+        try {
+            flush();
+            udp.limitHops(NEAR_HOPS);
+            send(to, datagram, length);
+            flush();
+            udp.limitHops(NativeUdp.DEFAULT_HOPS);
+        } catch (IOException e) {
+            loop.fail(e);
+        }
+    }
+
+    @Override
+    public void sendAside(long to, DirectBuffer datagram, int length) {
+        side.send(to, datagram, length);
+    }
+
+    @Override
+    public void close() {
+        if (socket.isOpen()) {
+            loop.run(this::release);
+        }
+    }
+
+    private void release() {
+        flush();
+        unwatch();
+        side.close();
+        try {
+            socket.close();
+        } catch (IOException e) {
+            loop.fail(e);
+        }
+    }
+
+    private void watch() {
+        registration =
+                loop.netty().register(new Readiness()).syncUninterruptibly().getNow();
+        registration.submit(EpollIoOps.EPOLLIN);
+    }
+
+    private void unwatch() {
+        if (registration != null) {
+            registration.cancel();
+            registration = null;
+        }
+    }
+
+    private void onReadable() {
+        long sinceUs = Loop.nowUs() - readUs;
+        if (readEveryUs > 0 && sinceUs < readEveryUs) {
+            unwatch();
+            poll();
+        } else {
+            readUs += sinceUs;
+            read();
+        }
+    }
+
+    /** Reads on a timer for as long as each read finds something. */
+    private void poll() {
+        readUs = Loop.nowUs();
+        int datagrams = read();
+        if (datagrams > 0) {
+            loop.at(datagrams >= DATAGRAMS_PER_TURN ? 0 : readUs + readEveryUs, poll);
+        } else if (socket.isOpen()) {
+            watch();
+        }
+    }
+
+    private int read() {
+        int datagrams = 0;
+        for (int batch = 0;
+                datagrams < DATAGRAMS_PER_TURN && datagrams == batch * MessageVector.CAPACITY && socket.isOpen();
+                batch++) {
+            received.size = in.receive(socket.intValue());
+            datagrams += received.size;
+            expectant.accept(received);
+            reading = true;
+            in.deliver(received.size, receiver);
+            reading = false;
+            flush();
+        }
+        return datagrams;
+    }
+
+    private void flushAtEndOfTurn() {
+        flushAsked = false;
+        flush();
+    }
+
+    private void flush() {
+        if (socket.isOpen()) {
+            out.send(socket.intValue(), queued);
+        }
+        queued = 0;
+    }
+
+    private final class Received implements Batch {
+        private int size;
+
+        @Override
+        public int size() {
+            return size;
+        }
+
+        /** A batch that is not full has emptied the socket. */
+        @Override
+        public long waitedMs() {
+            return size < CAPACITY ? 0 : Libc.lastWaitedMs(socket.intValue());
+        }
+
+        @Override
+        public DirectBuffer datagram(int index) {
+            return in.payload(index, in.receivedBytes(index));
+        }
+    }
+
+    private final class Readiness implements EpollIoHandle {
+        @Override
+        public FileDescriptor fd() {
+            return socket;
+        }
+
+        @Override
+        public void handle(IoRegistration unused, IoEvent event) {
+            loop.guard(onReadable);
+        }
+
+        @Override
+        public void close() {
+            BatchingSocket.this.close();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package hearthcast.transport.net;
+
+import hearthcast.transport.media.Backlog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sends one loop's flows, in short turns between which the loop reads its sockets. So a backlog forms here, where it
+ * is seen, and not unread in the kernel. The loop's thread owns it.
+ *
+ * <p>A flow that is offered waits for the thread, then for the {@link Pacer}, then for its piece to leave the socket,
+ * and so on until it has nothing ready.
+ */
+final class FlowTurns {
+    private static final long TURN_US = 2_000;
+    private static final long STUCK_US = 1_000_000;
+
+    final Loop loop;
+    final Map<Flow, Long> drainingSinceUs = new LinkedHashMap<>();
+    private final Pacer pacer;
+    private final Triage ready = new Triage();
+    private boolean turning;
+    private boolean polling;
+
+    private double eachUs;
+    private volatile long lateSinceUs = Long.MAX_VALUE;
+
+    FlowTurns(Loop loop, Pacer pacer) {
+        this.loop = loop;
+        this.pacer = pacer;
+    }
+
+    long lateUs() {
+        return ready.lateUs(Loop.nowUs(), eachUs);
+    }
+
+    /** The same from any thread, as of the last turn. It goes on rising while the loop stands still. */
+    long seenLateUs() {
+        return Math.max(0, Loop.nowUs() - lateSinceUs);
+    }
+
+    /** The flow has bytes ready. Offer it again only after {@link Flow#onCaughtUp}. */
+    void offer(Flow flow) {
+        if (flow.level() == Flow.REFUSAL) {
+            send(flow, pacer.take(flow, flow.readyBytes()));
+            return;
+        }
+        ready.add(flow, Loop.nowUs());
+        if (!turning) {
+            turning = true;
+            loop.execute(this::turn);
+        }
+    }
+
+    /** From any thread. */
+    void onPaid(Flow flow, int bytes) {
+        loop.execute(() -> send(flow, bytes));
+    }
+
+    /** Looks now, ahead of the next poll, whether the flow's piece has left. */
+    void poll(Flow flow) {
+        if (drainingSinceUs.containsKey(flow)) {
+            follow(flow);
+        }
+    }
+
+    /** The flow is over, and nothing of it is left in a socket. */
+    void remove(Flow flow) {
+        ready.remove(flow);
+        drainingSinceUs.remove(flow);
+        pacer.remove(flow);
+    }
+
+    private void turn() {
+        long nowUs = Loop.nowUs();
+        for (long endUs = nowUs + TURN_US; !ready.isEmpty() && nowUs < endUs; ) {
+            long startUs = nowUs;
+            Flow flow = ready.first();
+            ready.remove(flow);
+            send(flow, pacer.take(flow, flow.readyBytes()));
+            nowUs = Loop.nowUs();
+            eachUs = Backlog.usualUs(eachUs, (double) (nowUs - startUs));
+        }
+        long lateUs = lateUs();
+        lateSinceUs = lateUs == 0 ? Long.MAX_VALUE : nowUs - lateUs;
+        turning = !ready.isEmpty();
+        if (turning) {
+            // A task would run before the sockets are read, and a timer runs after.
+            loop.at(nowUs, this::turn);
+        }
+    }
+
+    private void send(Flow flow, int bytes) {
+        if (bytes > 0 && !flow.isOver()) {
+            flow.send(bytes);
+            follow(flow);
+        }
+    }
+
+    private void follow(Flow flow) {
+        long unsent = flow.unsentBytes();
+        pacer.hold(flow, unsent);
+        if (unsent > 0) {
+            drainingSinceUs.putIfAbsent(flow, Loop.nowUs());
+            planPoll();
+            return;
+        }
+        drainingSinceUs.remove(flow);
+        if (flow.readyBytes() > 0) {
+            offer(flow);
+        } else {
+            flow.onCaughtUp();
+        }
+    }
+
+    private void planPoll() {
+        if (!polling) {
+            polling = true;
+            loop.after(Pacer.TICK_US, this::pollAll);
+        }
+    }
+
+    private void pollAll() {
+        polling = false;
+        long stuckBeforeUs = pacer.isClogged() ? Loop.nowUs() - STUCK_US : Long.MIN_VALUE;
+        for (Flow flow : List.copyOf(drainingSinceUs.keySet())) {
+            poll(flow);
+            if (drainingSinceUs.getOrDefault(flow, Long.MAX_VALUE) < stuckBeforeUs) {
+                flow.abort();
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package hearthcast.transport.net;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.agrona.BufferUtil;
+
+/** The system calls of 64-bit Linux that Netty lacks or allocates around. Pointers are passed as longs. */
+final class Libc {
+    private static final long SIOCOUTQNSD = 0x894B;
+    private static final long SIOCGSTAMP = 0x8906;
+    private static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
+    static final short AF_INET = 2;
+    static final short AF_INET6 = 10;
+    private static final int SOCK_DGRAM_NONBLOCK_CLOEXEC = 2 | 0x800 | 0x80000;
+
+    private static final MethodHandle SOCKET =
+            link("socket", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final MethodHandle RECVMMSG =
+            link("recvmmsg", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle SENDMMSG =
+            link("sendmmsg", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT));
+    /** It never blocks, so it may hold the collector off and read from the heap. */
+    private static final MethodHandle SEND = link(
+            "send",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT),
+            Linker.Option.critical(true));
+
+    private static final MethodHandle IOCTL = link(
+            "ioctl",
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(2));
+
+    private static final ThreadLocal<ByteBuffer> RESULT = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder()));
+
+    private Libc() {}
+
+    /** A non-blocking datagram socket, or -1. */
+    static int udpSocket(boolean ipv6) {
+        try {
+            return (int) SOCKET.invokeExact((int) (ipv6 ? AF_INET6 : AF_INET), SOCK_DGRAM_NONBLOCK_CLOEXEC, 0);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static int recvmmsg(int fd, long headers, int count) {
+        try {
+            return (int) RECVMMSG.invokeExact(fd, headers, count, 0, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static int sendmmsg(int fd, long headers, int count) {
+        try {
+            return (int) SENDMMSG.invokeExact(fd, headers, count, 0);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** How many of the array's first bytes a TCP socket took; none on any error. */
+    static int send(int fd, byte[] bytes, int length) {
+        try {
+            return (int) Math.max(
+                    0, (long) SEND.invokeExact(fd, MemorySegment.ofArray(bytes), (long) length, MSG_DONTWAIT_NOSIGNAL));
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The bytes that a TCP socket has accepted and not yet sent; none if the connection is gone. */
+    static int unsentBytes(int fd) {
+        ByteBuffer result = RESULT.get();
+        return ioctl(fd, SIOCOUTQNSD, result) ? result.getInt(0) : 0;
+    }
+
+    /** How long ago the datagram that was read last arrived, by the calendar. The first call starts the stamping. */
+    static long lastWaitedMs(int fd) {
+        ByteBuffer time = RESULT.get();
+        return ioctl(fd, SIOCGSTAMP, time)
+                ? System.currentTimeMillis() - (time.getLong(0) * 1_000 + time.getLong(Long.BYTES) / 1_000)
+                : 0;
+    }
+
+    private static boolean ioctl(int fd, long request, ByteBuffer result) {
+        try {
+            return (int) IOCTL.invokeExact(fd, request, BufferUtil.address(result)) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+    }
+}

@@ -1,0 +1,152 @@
+package hearthcast.transport.net;
+
+import hearthcast.protocol.Address;
+import hearthcast.protocol.Batch;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, socket address and payload. */
+final class MessageVector {
+    static final int CAPACITY = Batch.CAPACITY;
+
+    /** More than any valid datagram, so that one which was cut short is seen to be too long. */
+    private static final int PAYLOAD_BYTES = 1_472;
+
+    private static final int HEADER_BYTES = 64;
+    private static final int MSG_NAME = 0;
+    private static final int MSG_NAMELEN = 8;
+    private static final int MSG_IOV = 16;
+    private static final int MSG_IOVLEN = 24;
+    private static final int MSG_CONTROL = 32;
+    private static final int MSG_CONTROLLEN = 40;
+    private static final int MSG_LEN = 56;
+
+    // A struct cmsghdr with a struct in6_pktinfo, in which an IPv4 address is mapped.
+    private static final int CMSG_LEVEL = 8;
+    private static final int CMSG_TYPE = 12;
+    private static final int CMSG_ADDRESS = 16;
+    private static final int CMSG_LENGTH = 36;
+    private static final int CMSG_BYTES = 40;
+    private static final int IPV6_PKTINFO = 50;
+
+    private static final int IOV_BASE = 0;
+    private static final int IOV_LEN = 8;
+    private static final int SIN_FAMILY = 16;
+    private static final int SIN_PORT = 18;
+    private static final int SIN_ADDR = 20;
+    private static final int SIN6_FLOWINFO = 20;
+    private static final int SIN6_HIGH = 24;
+    private static final int SIN6_LOW = 32;
+    private static final int PAYLOAD = 48;
+    private static final int SLOT_BYTES = PAYLOAD + PAYLOAD_BYTES;
+
+    private static final int SOCKADDR_IN6_BYTES = 28;
+
+    private final UnsafeBuffer memory =
+            new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
+    private final UnsafeBuffer sources = new UnsafeBuffer(ByteBuffer.allocateDirect(2 * CMSG_BYTES));
+    private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
+
+    MessageVector() {
+        long base = memory.addressOffset();
+        for (int i = 0; i < CAPACITY; i++) {
+            int header = i * HEADER_BYTES;
+            memory.putLong(header + MSG_NAME, base + slot(i) + SIN_FAMILY);
+            memory.putInt(header + MSG_NAMELEN, SOCKADDR_IN6_BYTES);
+            memory.putLong(header + MSG_IOV, base + slot(i));
+            memory.putLong(header + MSG_IOVLEN, 1);
+            memory.putLong(slot(i) + IOV_BASE, base + slot(i) + PAYLOAD);
+            memory.putLong(slot(i) + IOV_LEN, PAYLOAD_BYTES);
+        }
+    }
+
+    /** Sets where datagrams of this address's family leave from. Only for an IPv6 socket. */
+    void sendFrom(long address) {
+        int at = source(address);
+        sources.putLong(at, CMSG_LENGTH);
+        sources.putInt(at + CMSG_LEVEL, NativeUdp.IPPROTO_IPV6);
+        sources.putInt(at + CMSG_TYPE, IPV6_PKTINFO);
+        sources.putLong(at + CMSG_ADDRESS, Address.high(address), ByteOrder.BIG_ENDIAN);
+        sources.putLong(at + CMSG_ADDRESS + Long.BYTES, Address.low(address), ByteOrder.BIG_ENDIAN);
+    }
+
+    /** Reads one batch from the socket, and returns its size. An instance reads sockets of one family. */
+    int receive(int fd) {
+        return Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
+    }
+
+    /** Hands over the first {@code count} datagrams, but for any that is longer than the wire format allows. */
+    void deliver(int count, DatagramSocket.Receiver receiver) {
+        for (int i = 0; i < count; i++) {
+            int length = receivedBytes(i);
+            if (length <= DatagramSocket.MAX_BYTES) {
+                receiver.onDatagram(payload(i, length), length, peer(i));
+            }
+        }
+    }
+
+    /** The call fails only on the first datagram that it tries, which is then lost; the others still go. */
+    void send(int fd, int count) {
+        for (int sent = 0; sent < count; ) {
+            sent += Math.max(1, Libc.sendmmsg(fd, headers(sent), count - sent));
+        }
+    }
+
+    /** The native address of the headers from {@code index} on. */
+    private long headers(int index) {
+        return memory.addressOffset() + (long) index * HEADER_BYTES;
+    }
+
+    int receivedBytes(int index) {
+        return memory.getInt(index * HEADER_BYTES + MSG_LEN);
+    }
+
+    /** Valid until the next call. */
+    DirectBuffer payload(int index, int length) {
+        view.wrap(memory.addressOffset() + slot(index) + PAYLOAD, length);
+        return view;
+    }
+
+    private long peer(int index) {
+        int slot = slot(index);
+        int port = Short.toUnsignedInt(memory.getShort(slot + SIN_PORT, ByteOrder.BIG_ENDIAN));
+        return memory.getShort(slot + SIN_FAMILY) == Libc.AF_INET
+                ? Address.of(memory.getInt(slot + SIN_ADDR, ByteOrder.BIG_ENDIAN), port)
+                : Address.ofSender(
+                        memory.getLong(slot + SIN6_HIGH, ByteOrder.BIG_ENDIAN),
+                        memory.getLong(slot + SIN6_LOW, ByteOrder.BIG_ENDIAN),
+                        port);
+    }
+
+    /** Linux lets a socket of both families take an IPv4 address as it is. */
+    void put(int index, long to, DirectBuffer datagram, int length) {
+        if (length > PAYLOAD_BYTES) {
+            throw new IllegalArgumentException("a datagram of " + length + " bytes");
+        }
+        int slot = slot(index);
+        memory.putLong(slot + IOV_LEN, length);
+        memory.putLong(index * HEADER_BYTES + MSG_CONTROL, sources.addressOffset() + source(to));
+        memory.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, sources.getLong(source(to)));
+        memory.putShort(slot + SIN_PORT, (short) Address.port(to), ByteOrder.BIG_ENDIAN);
+        if (Address.isIpv6(to)) {
+            memory.putShort(slot + SIN_FAMILY, Libc.AF_INET6);
+            memory.putInt(slot + SIN6_FLOWINFO, 0);
+            memory.putLong(slot + SIN6_HIGH, Address.high(to), ByteOrder.BIG_ENDIAN);
+            memory.putLong(slot + SIN6_LOW, Address.low(to), ByteOrder.BIG_ENDIAN);
+        } else {
+            memory.putShort(slot + SIN_FAMILY, Libc.AF_INET);
+            memory.putInt(slot + SIN_ADDR, Address.ipv4(to), ByteOrder.BIG_ENDIAN);
+        }
+        memory.putBytes(slot + PAYLOAD, datagram, 0, length);
+    }
+
+    private static int source(long address) {
+        return Address.isIpv6(address) ? CMSG_BYTES : 0;
+    }
+
+    private static int slot(int index) {
+        return CAPACITY * HEADER_BYTES + index * SLOT_BYTES;
+    }
+}

@@ -1,0 +1,57 @@
+package hearthcast.transport.net;
+
+import hearthcast.protocol.Address;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+
+/** A bound Linux UDP socket. On all addresses it takes both families, unless the kernel has no IPv6. */
+record NativeUdp(Socket socket, boolean ipv6, long address) {
+    // From linux/in.h and in6.h.
+    private static final int IPPROTO_IP = 0;
+    private static final int IP_TTL = 2;
+    private static final int IP_MTU_DISCOVER = 10;
+    private static final int IP_PMTUDISC_DO = 2;
+    static final int IPPROTO_IPV6 = 41;
+    private static final int IPV6_UNICAST_HOPS = 16;
+    private static final int IPV6_V6ONLY = 26;
+
+    static final int DEFAULT_HOPS = -1;
+
+    static NativeUdp bind(long wanted, boolean shared) throws IOException {
+        boolean ipv6 = Address.isIpv6(wanted) || (Addresses.isAny(wanted) && Socket.isIPv6Preferred());
+        int fd = Libc.udpSocket(ipv6);
+        if (fd < 0) {
+            throw new IOException("no socket could be opened");
+        }
+        Socket socket = new Socket(fd);
+        try {
+            socket.setReceiveBufferSize(DatagramSocket.BUFFER_BYTES);
+            socket.setSendBufferSize(DatagramSocket.BUFFER_BYTES);
+            socket.setReusePort(shared);
+            if (ipv6 && Addresses.isAny(wanted)) {
+                socket.setIntOpt(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+                socket.bind(new InetSocketAddress(Inet6Address.ofLiteral("::"), Address.port(wanted)));
+            } else {
+                socket.bind(Addresses.toSocket(wanted));
+            }
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+        return new NativeUdp(socket, ipv6, Addresses.of(socket.localAddress()));
+    }
+
+    /** A datagram that may never be split needs no fragment id, which all threads draw from one table. */
+    void forbidFragments() throws IOException {
+        socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+    }
+
+    void limitHops(int hops) throws IOException {
+        socket.setIntOpt(IPPROTO_IP, IP_TTL, hops);
+        if (ipv6) {
+            socket.setIntOpt(IPPROTO_IPV6, IPV6_UNICAST_HOPS, hops);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package hearthcast.transport.net;
+
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.transport.media.Dialer;
+import hearthcast.transport.seal.HolderEnd;
+import hearthcast.transport.seal.Packet;
+import hearthcast.transport.seal.PacketKind;
+import io.netty.channel.ChannelException;
+import io.netty.channel.socket.SocketChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One home's side of the path to origins. A TCP connection carries one transfer at a time, and is kept for the next if
+ * the origin's answer was heard to its end. The loop's thread owns it.
+ */
+public final class OriginDialer implements Dialer {
+    /** Spans the pause between a player's longest segments. */
+    static final long KEEP_US = 20_000_000;
+
+    private static final int MOST_KEPT = 8;
+
+    private final Loop loop;
+    private final Semaphore room;
+    private final List<Connection> kept = new ArrayList<>(0);
+
+    public OriginDialer(Loop loop) {
+        this(loop, new Semaphore(MOST_KEPT));
+    }
+
+    /** @param room a permit for each idle connection, which homes in one process may share */
+    public OriginDialer(Loop loop, Semaphore room) {
+        this.loop = loop;
+        this.room = room;
+    }
+
+    /** Whether a transfer from there would need no handshake. */
+    public boolean keeps(long address) {
+        return keptTo(address) != null;
+    }
+
+    @Override
+    public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
+        Download download = new Download(address, new HolderEnd(ticket, first, end), receiver);
+        Connection used = keptTo(address);
+        if (used == null) {
+            download.connect();
+        } else {
+            used.stopKeeping();
+            download.mayRetry = true;
+            download.connection = used;
+            used.download = download;
+            used.ask();
+        }
+        return download;
+    }
+
+    private @Nullable Connection keptTo(long address) {
+        for (Connection connection : kept.reversed()) {
+            if (connection.address == address) {
+                return connection;
+            }
+        }
+        return null;
+    }
+
+    private final class Download implements Call {
+        final long address;
+        final HolderEnd keys;
+
+        @Nullable
+        Receiver receiver;
+
+        @Nullable
+        Connection connection;
+
+        int position;
+
+        /** The origin or a router may have dropped a kept connection without this end hearing of it. */
+        boolean mayRetry;
+
+        Download(long address, HolderEnd keys, Receiver receiver) {
+            this.address = address;
+            this.keys = keys;
+            this.receiver = receiver;
+        }
+
+        void connect() {
+            mayRetry = false;
+            try {
+                connection = new Connection(loop.newConnection(), this);
+                connection.open();
+            } catch (ChannelException outOfDescriptors) {
+                loop.execute(this::onBroken);
+            }
+        }
+
+        void onBroken() {
+            Receiver listening = receiver;
+            connection = null;
+            if (listening != null && mayRetry && position == 0) {
+                connect();
+            } else if (listening != null) {
+                receiver = null;
+                listening.onBroken();
+            }
+        }
+
+        /** An origin takes no proof. */
+        @Override
+        public void close(int provenBytes, long proof) {
+            receiver = null;
+            if (connection != null) {
+                connection.drop();
+            }
+        }
+    }
+
+    private final class Connection extends PacketConnection {
+        final long address;
+
+        @Nullable
+        Download download;
+
+        private Loop.Timer expiry = Loop.Timer.NONE;
+
+        Connection(SocketChannel channel, Download first) {
+            super(OriginDialer.this.loop, channel);
+            channel.config().setSoLinger(0).setConnectTimeoutMillis(0);
+            address = first.address;
+            download = first;
+        }
+
+        void open() {
+            watch(Packet.MAX_BYTES);
+            loop.netty().register(channel).addListener(registered -> {
+                if (registered.isSuccess()) {
+                    channel.connect(Addresses.toSocket(address)).addListener(connected -> {
+                        if (connected.isSuccess()) {
+                            ask();
+                        } else {
+                            drop();
+                        }
+                    });
+                }
+            });
+        }
+
+        void ask() {
+            if (download != null && download.receiver != null) {
+                byte[] frame = frame(download.keys.open());
+                write(frame, frame.length);
+            } else {
+                drop();
+            }
+        }
+
+        @Override
+        void onFrame(DirectBuffer frame) {
+            Download current = download;
+            Receiver listening = current == null ? null : current.receiver;
+            if (current == null || listening == null) {
+                drop();
+                return;
+            }
+            current.mayRetry = false;
+            if (frame.capacity() <= 1 && current.position == 0) {
+                keep(current);
+                listening.onTurnedAway(frame.capacity() == 1);
+                return;
+            }
+            Packet packet = Packet.read(frame, frame.capacity());
+            ByteBuffer body = packet == null ? null : current.keys.read(packet);
+            if (packet == null || body == null || !packet.kind().isData() || body.getInt() != current.position) {
+                drop();
+                return;
+            }
+            current.position += body.remaining();
+            if (packet.kind() == PacketKind.LAST_DATA) {
+                keep(current);
+            }
+            listening.onBytes(body);
+        }
+
+        private void keep(Download finished) {
+            finished.connection = null;
+            download = null;
+            if (room.tryAcquire()) {
+                kept.add(this);
+                expiry = loop.after(KEEP_US, this::drop);
+            } else {
+                drop();
+            }
+        }
+
+        void stopKeeping() {
+            if (kept.remove(this)) {
+                room.release();
+                expiry.cancel();
+            }
+        }
+
+        @Override
+        void onClosing() {
+            stopKeeping();
+        }
+
+        @Override
+        void onGone() {
+            if (download != null) {
+                download.onBroken();
+            }
+        }
+    }
+}

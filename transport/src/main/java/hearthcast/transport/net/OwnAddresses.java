@@ -1,0 +1,89 @@
+package hearthcast.transport.net;
+
+import hearthcast.protocol.Address;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.nio.channels.DatagramChannel;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The addresses that a socket's datagrams leave from: one IPv4 and one global IPv6, where the host has them. A host may
+ * have several of each, and a firewall opens only for the one that was used, so the kernel's routes choose. One thread
+ * owns an instance.
+ */
+public final class OwnAddresses implements Supplier<List<Long>> {
+    private static final long FRESH_US = 10_000_000;
+
+    private final long bound;
+    private final LongSupplier server;
+    private List<Long> known = List.of();
+    private long staleAtUs;
+
+    /** @param server where the socket's IPv4 datagrams go, or {@link Addresses#ANY} if there is no such server */
+    public OwnAddresses(long bound, LongSupplier server) {
+        this.bound = bound;
+        this.server = server;
+    }
+
+    @Override
+    public List<Long> get() {
+        if (!Addresses.isAny(bound)) {
+            return List.of(bound);
+        }
+        if (Loop.nowUs() >= staleAtUs) {
+            staleAtUs = Loop.nowUs() + FRESH_US;
+            known = Stream.concat(ipv4().stream(), ipv6().stream())
+                    .map(host -> Addresses.of(new InetSocketAddress(host, Address.port(bound))))
+                    .toList();
+        }
+        return known;
+    }
+
+    private Optional<InetAddress> ipv4() {
+        long target = server.getAsLong();
+        return Addresses.isAny(target)
+                ? local().filter(host -> host instanceof Inet4Address && !host.isLoopbackAddress())
+                        .findFirst()
+                : sourceFor(target);
+    }
+
+    /** The route to the host's own subnet gives the address that it prefers, which is often a temporary one. */
+    private static Optional<InetAddress> ipv6() {
+        return local().filter(OwnAddresses::isGlobalIpv6)
+                .map(host -> Address.high(Addresses.of(new InetSocketAddress(host, 0))))
+                .flatMap(subnet -> sourceFor(Address.of(subnet, 0, 1)).stream())
+                .filter(OwnAddresses::isGlobalIpv6)
+                .findFirst();
+    }
+
+    /** Within 2000::/3. */
+    private static boolean isGlobalIpv6(InetAddress host) {
+        return !(host instanceof Inet4Address) && (host.getAddress()[0] & 0xe0) == 0x20;
+    }
+
+    /** Looks the route up, and sends nothing. */
+    private static Optional<InetAddress> sourceFor(long target) {
+        try (DatagramChannel probe = DatagramChannel.open()) {
+            probe.connect(Addresses.toSocket(target));
+            return Optional.of(((InetSocketAddress) probe.getLocalAddress()).getAddress());
+        } catch (IOException noRoute) {
+            return Optional.empty();
+        }
+    }
+
+    static Stream<InetAddress> local() {
+        try {
+            return NetworkInterface.networkInterfaces().flatMap(NetworkInterface::inetAddresses);
+        } catch (SocketException noInterfaces) {
+            return Stream.empty();
+        }
+    }
+}

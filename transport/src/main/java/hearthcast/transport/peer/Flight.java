@@ -1,0 +1,150 @@
+package hearthcast.transport.peer;
+
+import hearthcast.transport.media.Slice;
+import hearthcast.transport.seal.Pull;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One upload's packets between sending and acknowledgement. A packet is lost once a later one has arrived and a little
+ * time has passed; when nothing is heard, one packet is repeated as a probe (RFC 9002, 6).
+ */
+final class Flight {
+    private static final int MOST_BACKOFF = 3;
+
+    /** What one pull acknowledged. {@code newest} is null unless the pull's own times are about a packet in it. */
+    record Arrival(int bytes, @Nullable Sent newest) {}
+
+    record Sent(int number, Slice slice, long atUs) {}
+
+    private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+
+    /** Earliest first, since the holder can use nothing beyond a gap. */
+    private final SortedSet<Slice> waiting = new TreeSet<>(Comparator.comparingInt(Slice::position));
+
+    private int bytes;
+    private int largestArrived = -1;
+    private long latestRoundTripUs;
+    private int lastLost = -1;
+    private long lastSentUs;
+
+    private int timeouts;
+    private boolean probeDue;
+
+    /** Slices to be sent, for the first time or again. */
+    SortedSet<Slice> waiting() {
+        return waiting;
+    }
+
+    /** What counts against the window. The packets of a silent holder must not hold other uploads up. */
+    int bytes() {
+        return isStalled() ? 0 : bytes;
+    }
+
+    int packets() {
+        return isStalled() ? 0 : sent.size();
+    }
+
+    /** The earliest position that may yet be sent again. */
+    int firstNeeded() {
+        int first = waiting.isEmpty() ? Integer.MAX_VALUE : waiting.getFirst().position();
+        for (Sent packet : sent) {
+            first = Math.min(first, packet.slice.position());
+        }
+        return first;
+    }
+
+    List<Slice> unacknowledged() {
+        return sent.stream().map(Sent::slice).toList();
+    }
+
+    boolean isUnused() {
+        return largestArrived < 0 && sent.isEmpty();
+    }
+
+    boolean isStalled() {
+        return timeouts > 0;
+    }
+
+    boolean isProbeDue() {
+        return probeDue;
+    }
+
+    void onSent(int number, Slice slice, long nowUs) {
+        sent.add(new Sent(number, slice, nowUs));
+        bytes += slice.length();
+        lastSentUs = nowUs;
+        probeDue = false;
+    }
+
+    Arrival onPull(Pull pull, Route route, long nowUs) {
+        if (lastLost >= 0 && pull.covers(lastLost)) {
+            lastLost = -1;
+            route.onReordered();
+        }
+        int arrived = 0;
+        Sent newest = null;
+        for (Iterator<Sent> each = sent.iterator(); each.hasNext(); ) {
+            Sent packet = each.next();
+            if (packet.number > pull.largest()) {
+                break;
+            } else if (pull.covers(packet.number)) {
+                each.remove();
+                route.onFate(false);
+                arrived += packet.slice.length();
+                newest = packet;
+            }
+        }
+        if (newest == null) {
+            return new Arrival(0, null);
+        }
+        bytes -= arrived;
+        timeouts = 0;
+        probeDue = false;
+        if (newest.number > largestArrived) {
+            largestArrived = newest.number;
+            latestRoundTripUs = nowUs - newest.atUs;
+        }
+        return new Arrival(arrived, newest.number == pull.largest() ? newest : null);
+    }
+
+    /** Finds losses and timeouts, and returns when to look again. */
+    long check(Route route, long nowUs) {
+        while (!sent.isEmpty() && sent.getFirst().number < largestArrived) {
+            long lostAtUs = sent.getFirst().atUs + latestRoundTripUs + route.reorderUs();
+            if (nowUs < lostAtUs) {
+                return lostAtUs;
+            }
+            lastLost = sent.getFirst().number;
+            route.onFate(true);
+            repeat(sent.removeFirst());
+        }
+        if (sent.isEmpty() || probeDue) {
+            return Long.MAX_VALUE;
+        }
+        long timeoutAtUs = lastSentUs + (route.timeoutUs() << Math.min(timeouts, MOST_BACKOFF));
+        if (nowUs < timeoutAtUs) {
+            return timeoutAtUs;
+        }
+        timeouts++;
+        probeDue = true;
+        repeat(sent.removeLast());
+        return Long.MAX_VALUE;
+    }
+
+    void clear() {
+        sent.clear();
+        waiting.clear();
+        bytes = 0;
+    }
+
+    private void repeat(Sent packet) {
+        bytes -= packet.slice.length();
+        waiting.add(packet.slice);
+    }
+}

@@ -1,0 +1,54 @@
+package hearthcast.transport.peer;
+
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.transport.media.Dialer;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.LoopEnv;
+import hearthcast.transport.net.OriginDialer;
+import hearthcast.transport.net.Sender;
+import java.util.function.LongUnaryOperator;
+
+/** Runs a home's transfers on a loop: with other homes through its one socket, and from origins over TCP. */
+public final class HomeTransport implements Dialer {
+    private final Loop loop;
+    private final PeerPath peers;
+    private final OriginDialer origins;
+    private final LongUnaryOperator route;
+
+    /** Call on the loop, as all else. */
+    public HomeTransport(Loop loop, Sender socket) {
+        this(loop, socket, LongUnaryOperator.identity());
+    }
+
+    /** @param route gives the address at which this host reaches an origin */
+    public HomeTransport(Loop loop, Sender socket, LongUnaryOperator route) {
+        this.route = route;
+        LoopEnv env = new LoopEnv(loop, socket);
+        this.loop = loop;
+        peers = new PeerPath(env);
+        origins = new OriginDialer(loop);
+        env.start(peers);
+    }
+
+    /** What the socket should deliver to. It passes on all datagrams but the transport's own. */
+    public DatagramSocket.Receiver before(DatagramSocket.Receiver core) {
+        return (datagram, length, from) -> {
+            if (PeerPath.isPacket(datagram, length)) {
+                peers.onDatagram(datagram, length, from);
+            } else {
+                core.onDatagram(datagram, length, from);
+            }
+        };
+    }
+
+    /** Lets the home upload. */
+    public void serve(Supply supply) {
+        peers.serve(supply, loop);
+    }
+
+    @Override
+    public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
+        return (ticket.isCentral() ? origins : peers).dial(route.applyAsLong(address), ticket, first, end, receiver);
+    }
+}

@@ -1,0 +1,153 @@
+package hearthcast.transport.peer;
+
+import hearthcast.protocol.Env;
+import hearthcast.transport.media.Dialer;
+import hearthcast.transport.seal.HolderEnd;
+import hearthcast.transport.seal.Packet;
+import hearthcast.transport.seal.PacketKind;
+import hearthcast.transport.seal.Proof;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A holder's side of one transfer. It opens, pulls and closes; whenever the source is silent it repeats the step that
+ * it is at, which also shows the source that it is still there, and where.
+ */
+final class PeerDownload implements Dialer.Call {
+    private static final int FIRST_REPEAT_US = 120_000;
+    private static final int LONGEST_REPEAT_US = 300_000;
+
+    /** A proof is worth repeating for longer than a source waits for it. */
+    private static final int PROOF_PATIENCE_US = 3_000_000;
+
+    private static final int BARE_CLOSE_PATIENCE_US = 500_000;
+
+    private final Env env;
+    private final HolderEnd keys;
+    private final Reassembly reassembly = new Reassembly(this::pass);
+    private long address;
+    private long largestAtUs;
+    private int repeatUs = FIRST_REPEAT_US;
+    private long repeatAtUs;
+    private long overAtUs = Long.MAX_VALUE;
+
+    /** Null once the transfer has ended, for either side's reason. */
+    private Dialer.@Nullable Receiver receiver;
+
+    private Proof proof = Proof.NONE;
+
+    /** Whether the source has ended the transfer, and the holder may yet prove what it got. */
+    private boolean cutOff;
+
+    PeerDownload(Env env, long address, HolderEnd keys, Dialer.Receiver receiver) {
+        this.env = env;
+        this.address = address;
+        this.keys = keys;
+        this.receiver = receiver;
+    }
+
+    long transfer() {
+        return keys.transfer();
+    }
+
+    boolean isOver() {
+        return env.nowUs() >= overAtUs;
+    }
+
+    void ask() {
+        long now = env.nowUs();
+        DirectBuffer packet;
+        if (receiver == null) {
+            packet = keys.close(proof);
+        } else if (keys.largest() < 0) {
+            packet = keys.open();
+        } else {
+            packet = keys.pull(largestAtUs, Math.clamp(now - largestAtUs, 0, Integer.MAX_VALUE), reassembly.limit());
+        }
+        env.send(address, packet, packet.capacity());
+        repeatAtUs = now + repeatUs;
+        env.wakeAt(repeatAtUs);
+    }
+
+    void onWake() {
+        if (isOver() || cutOff) {
+            return;
+        }
+        if (env.nowUs() >= repeatAtUs) {
+            repeatUs = Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2);
+            ask();
+        }
+        env.wakeAt(repeatAtUs);
+    }
+
+    void onPacket(Packet packet, long from) {
+        int largest = keys.largest();
+        ByteBuffer body = isOver() ? null : keys.read(packet);
+        if (body == null) {
+            return;
+        }
+        if (keys.largest() > largest) {
+            largestAtUs = env.nowUs();
+            address = from;
+        }
+        PacketKind kind = packet.kind();
+        if (kind.isData()) {
+            onData(body, kind == PacketKind.LAST_DATA || packet.number() != largest + 1);
+        } else if (kind == PacketKind.PARITY) {
+            Optional.ofNullable(Parity.read(body)).ifPresent(reassembly::add);
+        } else if (kind != PacketKind.CHALLENGE) {
+            onEnded(kind);
+        } else if (keys.echo(body.getLong()) && receiver != null) {
+            ask();
+        }
+    }
+
+    @Override
+    public void close(int provenBytes, long proven) {
+        if (receiver != null || (cutOff && provenBytes > 0 && !isOver())) {
+            cutOff = false;
+            receiver = null;
+            proof = new Proof(provenBytes, proven);
+            overAtUs = env.nowUs() + (provenBytes > 0 ? PROOF_PATIENCE_US : BARE_CLOSE_PATIENCE_US);
+            repeatUs = FIRST_REPEAT_US;
+            ask();
+        }
+    }
+
+    private void onData(ByteBuffer body, boolean answerNow) {
+        Dialer.Receiver listening = receiver;
+        if (listening == null) {
+            return;
+        }
+        if (!reassembly.add(body.getInt(), body)) {
+            close(0, 0);
+            listening.onBroken();
+        } else if (answerNow && receiver != null) {
+            ask();
+        }
+    }
+
+    private void pass(ByteBuffer data) {
+        if (receiver != null) {
+            receiver.onBytes(data);
+        }
+    }
+
+    private void onEnded(PacketKind kind) {
+        Dialer.Receiver listening = receiver;
+        receiver = null;
+        if (listening != null) {
+            cutOff = kind == PacketKind.END;
+            overAtUs = cutOff ? env.nowUs() + PROOF_PATIENCE_US : 0;
+        } else if (kind == PacketKind.CLOSED) {
+            overAtUs = 0;
+        }
+        if (listening != null && kind != PacketKind.END) {
+            listening.onTurnedAway(kind == PacketKind.MISSING);
+        } else if (listening != null) {
+            listening.onBroken();
+        }
+    }
+}

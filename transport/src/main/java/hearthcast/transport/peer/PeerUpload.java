@@ -1,0 +1,199 @@
+package hearthcast.transport.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import hearthcast.protocol.Env;
+import hearthcast.protocol.transfer.Source;
+import hearthcast.transport.media.SegmentStore;
+import hearthcast.transport.media.Slice;
+import hearthcast.transport.media.UploadBytes;
+import hearthcast.transport.seal.PacketKind;
+import hearthcast.transport.seal.Proof;
+import hearthcast.transport.seal.Pull;
+import hearthcast.transport.seal.SourceEnd;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A box's side of one transfer to a proven address. The {@link Uplink} decides when it sends. */
+final class PeerUpload implements UploadBytes.Listener {
+    /** A holder that is there says so several times a second. */
+    static final int IDLE_US = 2_000_000;
+
+    final SourceEnd keys;
+    final Flight flight = new Flight();
+
+    private final Env env;
+    private final Supply supply;
+    private final Uplink uplink;
+    private final Executor thread;
+    private @Nullable UploadBytes bytes;
+
+    private boolean wasSpent;
+    private List<Parity> parities = List.of();
+    private Source.@Nullable Upload slot;
+    private long address;
+    private Route route;
+    private long heardUs;
+    private int limit = Reassembly.WINDOW_BYTES;
+
+    /** Null while the transfer is open. */
+    private @Nullable PacketKind lastWord;
+
+    PeerUpload(Env env, Supply supply, Uplink uplink, Executor thread, SourceEnd keys, long address) {
+        this.env = env;
+        this.supply = supply;
+        this.uplink = uplink;
+        this.keys = keys;
+        this.address = address;
+        this.thread = thread;
+        route = uplink.route(keys.ask().ticket().holder(), address);
+        heardUs = env.nowUs();
+    }
+
+    /** Bids for a slot with the core, and if it gets one, starts reading and sending. */
+    void open() {
+        SourceEnd.Ask ask = keys.ask();
+        slot = supply.source().open(ask.ticket(), ask.first(), ask.end(), this::onFailed);
+        if (slot == null) {
+            end(PacketKind.REFUSED, Proof.NONE);
+        } else if (isOpen()) {
+            SegmentStore.Reader reader = supply.store().reader(ask.ticket().segment(), ask.first(), ask.end());
+            bytes = new UploadBytes(reader, ask.end(), thread, this);
+            uplink.add(this);
+            bytes.start();
+        }
+    }
+
+    long address() {
+        return address;
+    }
+
+    Route route() {
+        return route;
+    }
+
+    boolean isOpen() {
+        return lastWord == null;
+    }
+
+    long idleAtUs() {
+        return heardUs + IDLE_US;
+    }
+
+    void onHeard() {
+        heardUs = env.nowUs();
+    }
+
+    void moveTo(long proven) {
+        address = proven;
+        route = uplink.route(keys.ask().ticket().holder(), proven);
+    }
+
+    void onPull(Pull pull) {
+        long now = env.nowUs();
+        limit = Math.max(limit, pull.limit());
+        Flight.Arrival arrival = flight.onPull(pull, route, now);
+        requireNonNull(bytes).releaseBefore(flight.firstNeeded());
+        Flight.Sent newest = arrival.newest();
+        if (newest != null) {
+            long roundTripUs = now - newest.atUs();
+            long heldUs = Math.clamp(pull.heldUs(), 0, roundTripUs);
+            uplink.onSample(route, roundTripUs - heldUs, pull.receivedUs() - newest.atUs());
+        }
+        uplink.onAcknowledged(route, arrival.bytes());
+    }
+
+    boolean hasData() {
+        if (flight.isStalled()) {
+            return flight.isProbeDue();
+        }
+        return !flight.waiting().isEmpty() || mayTake() || hasParity();
+    }
+
+    /** Parity is of no use later, so it does not wait for room in the window. */
+    boolean hasParity() {
+        return !parities.isEmpty();
+    }
+
+    /** Returns what the next burst costs. Only if it {@link #hasData}. */
+    int prepareBurst(int packets, int packetBytes) {
+        while (flight.waiting().size() < burst(packets) && mayTake()) {
+            flight.waiting().add(requireNonNull(bytes).take(packetBytes));
+        }
+        int cost = parities.size() * Parity.WIDTH;
+        int left = burst(packets);
+        for (Iterator<Slice> each = flight.waiting().iterator(); each.hasNext() && left-- > 0; ) {
+            cost += supply.cost(each.next());
+        }
+        return cost;
+    }
+
+    void sendBurst(int packets) {
+        long now = env.nowUs();
+        parities.forEach(parity -> send(address, keys.parity(parity::write)));
+        parities = List.of();
+        for (int left = Math.min(burst(packets), flight.waiting().size()); left > 0; left--) {
+            Slice slice = flight.waiting().removeFirst();
+            flight.onSent(keys.nextNumber(), slice, now);
+            send(address, keys.data(slice, left == 1));
+        }
+        if (!wasSpent && requireNonNull(bytes).isSpent() && flight.waiting().isEmpty()) {
+            wasSpent = true;
+            parities = route.isLossy() ? Parity.over(flight.unacknowledged()) : parities;
+        }
+    }
+
+    void send(long to, DirectBuffer packet) {
+        env.send(to, packet, packet.capacity());
+    }
+
+    /** Ends the transfer if it is open, and tells the holder in either case. The first proof counts, even after that. */
+    void end(PacketKind word, Proof proof) {
+        boolean wasOpen = isOpen();
+        if (wasOpen) {
+            lastWord = word;
+            if (bytes != null) {
+                bytes.close();
+            }
+            flight.clear();
+            uplink.remove(this);
+        }
+        lastWord = word == PacketKind.CLOSED ? word : requireNonNull(lastWord);
+        send(address, keys.lastWord(lastWord));
+        Source.Upload held = slot;
+        slot = proof.bytes() > 0 ? null : held;
+        if (held != null && (wasOpen || proof.bytes() > 0)) {
+            held.end(proof.bytes(), proof.proof());
+        }
+    }
+
+    @Override
+    public void onMore() {
+        uplink.pump();
+    }
+
+    @Override
+    public void onMissing() {
+        end(PacketKind.MISSING, Proof.NONE);
+    }
+
+    @Override
+    public void onFailed() {
+        if (isOpen()) {
+            end(PacketKind.END, Proof.NONE);
+        }
+    }
+
+    private boolean mayTake() {
+        int next = bytes == null ? -1 : bytes.nextPosition();
+        return next >= 0 && next < limit;
+    }
+
+    /** The first packet goes alone, to measure the route without a queue of its own making. */
+    private int burst(int packets) {
+        return flight.isStalled() || flight.isUnused() ? 1 : packets;
+    }
+}

@@ -1,0 +1,102 @@
+package hearthcast.transport.peer;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Puts a transfer's data back in order, and mends what parity can, in bounded memory. */
+final class Reassembly {
+    /** How far a source may run ahead of what has arrived in order: 160 Mbps at a round trip of 100 ms. */
+    static final int WINDOW_BYTES = 2 << 20;
+
+    private static final int BOOKKEEPING_BYTES = 96;
+    private static final int MOST_PARITIES = WINDOW_BYTES / Parity.MOST_BYTES;
+
+    private final Consumer<ByteBuffer> inOrder;
+    private final TreeMap<Integer, byte[]> early = new TreeMap<>();
+    private final TreeMap<Integer, Parity> parities = new TreeMap<>();
+
+    /** The last bytes passed on, as a ring. */
+    private final byte[] past = new byte[Parity.MOST_BYTES];
+
+    private int position;
+    private int heldBytes;
+
+    Reassembly(Consumer<ByteBuffer> inOrder) {
+        this.inOrder = inOrder;
+    }
+
+    int limit() {
+        return position + WINDOW_BYTES;
+    }
+
+    /** Passes on whatever is now in order. False if the source has broken the protocol. */
+    boolean add(int at, ByteBuffer data) {
+        if (at > position) {
+            byte[] copy = new byte[data.remaining()];
+            data.get(copy);
+            if (early.putIfAbsent(at, copy) == null) {
+                heldBytes += copy.length + BOOKKEEPING_BYTES;
+            }
+            return at < limit() && heldBytes <= 2 * WINDOW_BYTES;
+        }
+        if (at == position) {
+            pass(data);
+            catchUp();
+        }
+        return true;
+    }
+
+    void add(Parity parity) {
+        if (parities.size() < MOST_PARITIES) {
+            parities.put(parity.from(), parity);
+            catchUp();
+        }
+    }
+
+    private void catchUp() {
+        do {
+            for (byte[] next = early.remove(position); next != null; next = early.remove(position)) {
+                heldBytes -= next.length + BOOKKEEPING_BYTES;
+                pass(ByteBuffer.wrap(next));
+            }
+        } while (mend());
+    }
+
+    /** Fills the first gap, if it is all that a parity lacks. */
+    private boolean mend() {
+        Map.Entry<Integer, Parity> entry = parities.floorEntry(position);
+        if (entry == null || entry.getValue().to() <= position) {
+            return false;
+        }
+        Parity parity = entry.getValue();
+        SortedMap<Integer, byte[]> after = early.subMap(position, parity.to());
+        int gapEnd = after.isEmpty() ? parity.to() : after.firstKey();
+        int reached = gapEnd;
+        for (Map.Entry<Integer, byte[]> each : after.entrySet()) {
+            reached += each.getKey() == reached ? each.getValue().length : 0;
+        }
+        if (gapEnd - position > Parity.WIDTH || reached != parity.to()) {
+            return false;
+        }
+        parities.remove(parity.from());
+        after.forEach((at, bytes) -> parity.fold(at, bytes, 0, bytes.length));
+        for (int at = parity.from(); at < position; at++) {
+            parity.fold(at, past, at % past.length, 1);
+        }
+        pass(ByteBuffer.wrap(parity.unfold(position, gapEnd - position)));
+        return true;
+    }
+
+    private void pass(ByteBuffer data) {
+        for (int at = data.position(); at < data.limit(); ) {
+            int length = Math.min(data.limit() - at, past.length - position % past.length);
+            data.get(at, past, position % past.length, length);
+            at += length;
+            position += length;
+        }
+        inOrder.accept(data);
+    }
+}

@@ -1,0 +1,242 @@
+package hearthcast.transport.peer;
+
+import hearthcast.protocol.Env;
+import hearthcast.protocol.wire.Outbound;
+import hearthcast.transport.net.Budget;
+import hearthcast.transport.seal.Packet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends all of a box's uploads, in turns of one burst, within the household's limit and behind its other traffic.
+ *
+ * <p>Every route starts at the box's own line, so the queue there is the least that any route shows. One throttle
+ * follows that, and outlives the uploads. Each route has another, so that a viewer on a slow line holds back only itself.
+ */
+final class Uplink {
+    /** Parity as wide has one number more. */
+    static final int PACKET_DATA_BYTES = Outbound.MAX_BYTES - Packet.DATA_OVERHEAD_BYTES - Integer.BYTES;
+
+    /** Before anything is known: 10 Mbps, if the limit allows. */
+    private static final double FIRST_BYTES_PER_S = 1_250_000;
+
+    /** How far one bound may stand above a tighter one. It is not being tested there, and must not drift away. */
+    private static final double HEADROOM = 1.25;
+
+    /** A wake-up costs more than a packet, so packets leave together, and up to half a burst early on an acknowledgement. */
+    private static final int BURST_US = 6_000;
+
+    private static final int MOST_BURST_PACKETS = 32;
+
+    /** Under a very low limit packets are smaller, so that a viewer still sees steady progress. */
+    private static final int LONGEST_PACKET_US = 80_000;
+
+    private static final int LEAST_PACKET_BYTES = 128;
+    private static final int LEAST_WINDOW_PACKETS = 3;
+    private static final int MOST_ROUTES = 64;
+
+    /** A longer queue than this is someone else's. */
+    private static final int LONGEST_OWN_QUEUE_US = 3 * QueueTarget.MOST_US;
+
+    /** Or a holder that kept changing its port could keep the box paused. */
+    private static final int DRAIN_AT_MOST_EVERY_US = 200_000;
+
+    private record Peer(long holder, long address) {}
+
+    private final Env env;
+    private final Budget budget;
+    private final int usualBurstUs;
+    private final QueueTarget target = new QueueTarget();
+    private final Throttle throttle = new Throttle(QueueTarget.MOST_US, FIRST_BYTES_PER_S);
+
+    /** Whoever has waited longest is first. */
+    private final List<PeerUpload> uploads = new ArrayList<>(2);
+
+    private final LinkedHashMap<Peer, Route> routes = new LinkedHashMap<>(2, 0.75f, true);
+    private long paidBytes;
+    private long mayDrainUs;
+    private boolean idle = true;
+
+    Uplink(Env env, Supply supply) {
+        this.env = env;
+        budget = supply.budget();
+        usualBurstUs = (int) Math.min((long) BURST_US * supply.shrink(), LONGEST_PACKET_US);
+    }
+
+    Route route(long holder, long address) {
+        Peer peer = new Peer(holder, address);
+        Route route = routes.get(peer);
+        if (route == null) {
+            route = new Route(throttle.bytesPerS(), drain());
+            routes.put(peer, route);
+        }
+        if (routes.size() > MOST_ROUTES) {
+            routes.pollFirstEntry();
+        }
+        return route;
+    }
+
+    void add(PeerUpload upload) {
+        uploads.addFirst(upload);
+    }
+
+    void remove(PeerUpload upload) {
+        uploads.remove(upload);
+        idle |= uploads.isEmpty();
+        if (!idle) {
+            env.wakeAt(0);
+        }
+    }
+
+    void onSample(Route route, long roundTripUs, long oneWayUs) {
+        long now = env.nowUs();
+        boolean stopped = throttle.isNearlyStopped() || route.throttle.isNearlyStopped();
+        if (route.onSample(roundTripUs, oneWayUs, stopped ? Long.MAX_VALUE : LONGEST_OWN_QUEUE_US, now)
+                || route.detour.wantsProbe(throttle.isHeldBack(), now)) {
+            drain();
+        }
+    }
+
+    void onAcknowledged(Route route, int bytes) {
+        long now = env.nowUs();
+        long queueUs = route.queueUs();
+        long jitterUs = route.jitterUs();
+        double lossPressure = route.lossPressure();
+        for (PeerUpload upload : uploads) {
+            if (upload.route().isFresh(now)) {
+                queueUs = Math.min(queueUs, upload.route().queueUs());
+                jitterUs = Math.min(jitterUs, upload.route().jitterUs());
+                lossPressure = Math.min(lossPressure, upload.route().lossPressure());
+            }
+        }
+        // A loss at a queue that other routes do not share is the holder's own affair.
+        if (route.pollLoss() && route.queueUs() - queueUs < QueueTarget.MOST_US / 2) {
+            target.onLoss(route, throttle.isHeldBack(), now);
+        }
+        throttle.aimAt(target.us(jitterUs, now));
+        throttle.onAcknowledged(
+                bytes, route.roundTripUs(), queueUs, lossPressure, HEADROOM * (double) budget.bytesPerS());
+        route.throttle.onAcknowledged(
+                bytes, route.roundTripUs(), route.queueUs(), route.lossPressure(), HEADROOM * throttle.bytesPerS());
+        if (throttle.isCrowded()) {
+            route.detour.onCrowded(now);
+        }
+    }
+
+    /** Sends what may be sent, and asks to be woken when there may be more. */
+    void pump() {
+        long now = env.nowUs();
+        uploads.forEach(upload -> upload.flight.check(upload.route(), now));
+        for (PeerUpload next = next(now); next != null && sendBurst(next, now); next = next(now)) {
+            uploads.remove(next);
+            uploads.addLast(next);
+        }
+        boolean hasData = false;
+        for (PeerUpload upload : uploads) {
+            long checkUs = upload.flight.check(upload.route(), now);
+            if (checkUs != Long.MAX_VALUE) {
+                env.wakeAt(checkUs);
+            }
+            hasData |= upload.hasData();
+        }
+        idle |= !hasData;
+    }
+
+    /**
+     * Pauses until the box's own queue has emptied, or each new route would take that queue for distance and add its own
+     * target to it. Returns the queue that the household keeps there.
+     */
+    private long drain() {
+        long now = env.nowUs();
+        long leastUs = Long.MAX_VALUE;
+        long mostMeasuredUs = 0;
+        for (Route route : routes.values()) {
+            if (route.isFresh(now)) {
+                leastUs = Math.min(leastUs, route.queueUs());
+                mostMeasuredUs = Math.max(mostMeasuredUs, route.measuredQueueUs());
+            }
+        }
+        if (!uploads.isEmpty() && now >= mayDrainUs) {
+            mayDrainUs = now + DRAIN_AT_MOST_EVERY_US;
+            long untilUs = now + Math.min(LONGEST_OWN_QUEUE_US, mostMeasuredUs) + 3 * BURST_US / 2;
+            throttle.holdUntil(untilUs);
+            uploads.forEach(upload -> upload.route().detour.onPause(untilUs));
+        }
+        long standingUs = Math.min(leastUs, mostMeasuredUs);
+        return standingUs > LONGEST_OWN_QUEUE_US ? standingUs : 0;
+    }
+
+    /** Null if all must wait: for their pace, with a wake asked for, or for acknowledgements. */
+    private @Nullable PeerUpload next(long now) {
+        double load = 0;
+        int packets = 0;
+        for (PeerUpload upload : uploads) {
+            packets += upload.flight.packets();
+            load += throttle.load(upload.flight.bytes(), upload.route().roundTripUs());
+        }
+        for (PeerUpload upload : uploads) {
+            if (upload.hasData() && (packets < LEAST_WINDOW_PACKETS || hasRoom(upload, load))) {
+                if (idle) {
+                    idle = false;
+                    budget.onIdle(now);
+                }
+                Route route = upload.route();
+                long atUs =
+                        Math.max(throttle.nextBurstUs(), route.detour.isProbeDue() ? 0 : route.throttle.nextBurstUs());
+                if (atUs <= now + burstUs(route) / 2) {
+                    return upload;
+                }
+                env.wakeAt(atUs);
+            }
+        }
+        return null;
+    }
+
+    /** A burst is a queue of its own, so it shrinks with the target, and under heavy loss. A probe goes alone. */
+    private int burstUs(Route route) {
+        if (route.detour.isProbeDue()) {
+            return 0;
+        }
+        int burstUs = (int) (usualBurstUs * throttle.targetUs() / QueueTarget.MOST_US);
+        return route.lossPressure() > 0 ? Math.min(burstUs, BURST_US / 4) : burstUs;
+    }
+
+    private boolean hasRoom(PeerUpload upload, double load) {
+        Route route = upload.route();
+        int onRoute = 0;
+        for (PeerUpload other : uploads) {
+            onRoute += other.route() == route ? other.flight.bytes() : 0;
+        }
+        return upload.flight.isProbeDue()
+                || route.detour.isProbeDue()
+                || upload.hasParity()
+                || (load < 1 && route.throttle.load(onRoute, route.roundTripUs()) < 1);
+    }
+
+    /** False if the household's limit says to wait. */
+    private boolean sendBurst(PeerUpload upload, long now) {
+        long limit = Math.max(1, budget.bytesPerS());
+        double bytesPerS = Math.min(
+                (double) limit,
+                Math.min(throttle.bytesPerS(), upload.route().throttle.bytesPerS()));
+        int packets = Math.clamp(
+                (long) (bytesPerS * burstUs(upload.route()) / 1e6 / PACKET_DATA_BYTES), 1, MOST_BURST_PACKETS);
+        int packetBytes = Math.clamp(limit * LONGEST_PACKET_US / 1_000_000, LEAST_PACKET_BYTES, PACKET_DATA_BYTES);
+        int cost = upload.prepareBurst(packets, packetBytes);
+        if (paidBytes < cost) {
+            paidBytes += budget.take(cost - paidBytes, now);
+        }
+        if (paidBytes < cost) {
+            env.wakeAt(now + Math.clamp(Math.ceilDiv((cost - paidBytes) * 1_000_000, limit), 500, LONGEST_PACKET_US));
+            return false;
+        }
+        paidBytes -= cost;
+        upload.sendBurst(packets);
+        upload.route().detour.onSent();
+        throttle.onSent(cost, now);
+        upload.route().throttle.onSent(cost, now);
+        return true;
+    }
+}

@@ -1,0 +1,56 @@
+package hearthcast.transport.seal;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+
+/** AES-GCM with a packet's number as the nonce and its clear part as associated data. One thread owns an instance. */
+@SuppressWarnings("ByteBufferBackingArray") // All its buffers wrap whole arrays.
+final class Gcm {
+    static final int TAG_BYTES = 16;
+    private static final int NONCE_BYTES = 12;
+
+    private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES);
+    private final Cipher cipher;
+
+    Gcm() {
+        try {
+            cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has AES-GCM", e);
+        }
+    }
+
+    /** Encrypts in place what follows the clear part of the packet at {@code at}, and returns its length with the tag. */
+    int seal(SecretKey key, int number, byte[] into, int at, int clearBytes, int bodyBytes) {
+        try {
+            begin(Cipher.ENCRYPT_MODE, key, number, into, at, clearBytes);
+            return clearBytes + cipher.doFinal(into, at + clearBytes, bodyBytes, into, at + clearBytes);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** False if the packet was not sealed under this key. */
+    boolean open(SecretKey key, int number, ByteBuffer packet, int clearBytes, ByteBuffer body) {
+        try {
+            begin(Cipher.DECRYPT_MODE, key, number, packet.array(), 0, clearBytes);
+            body.clear().limit(cipher.doFinal(packet.array(), clearBytes, packet.limit() - clearBytes, body.array()));
+            return true;
+        } catch (AEADBadTagException forged) {
+            return false;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private void begin(int mode, SecretKey key, int number, byte[] packet, int at, int clearBytes)
+            throws GeneralSecurityException {
+        nonce.putInt(NONCE_BYTES - Integer.BYTES, number);
+        cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.array()));
+        cipher.updateAAD(packet, at, clearBytes);
+    }
+}

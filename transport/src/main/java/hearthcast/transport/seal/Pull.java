@@ -1,0 +1,34 @@
+package hearthcast.transport.seal;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A holder's acknowledgement, and its request for more.
+ *
+ * @param largest the highest packet number received
+ * @param recent bit i is set if packet {@code largest - i} was received
+ * @param older the same for the 64 packets before those
+ * @param receivedUs when the largest arrived, on the holder's clock
+ * @param heldUs how long ago that was
+ * @param limit the source may send bytes up to this offset
+ */
+public record Pull(int largest, long recent, long older, long receivedUs, int heldUs, int limit) {
+    static final int BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
+
+    public static Pull read(ByteBuffer body) {
+        return new Pull(body.getInt(), body.getLong(), body.getLong(), body.getLong(), body.getInt(), body.getInt());
+    }
+
+    public boolean covers(int number) {
+        return ReplayWindow.has(recent, older, (long) largest - number);
+    }
+
+    void write(ByteBuffer body) {
+        body.putInt(largest)
+                .putLong(recent)
+                .putLong(older)
+                .putLong(receivedUs)
+                .putInt(heldUs)
+                .putInt(limit);
+    }
+}

@@ -1,0 +1,159 @@
+package hearthcast.transport.media;
+
+import static hearthcast.transport.media.TestSegments.STRANGER;
+import static hearthcast.transport.media.TestSegments.VERIFIER;
+import static hearthcast.transport.media.TestSegments.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.protocol.transfer.Assembly;
+import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.transfer.Transfer;
+import hearthcast.protocol.transfer.Transfer.End;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+
+class AssemblyTest {
+    private static final long KEY = SegmentKey.of(5, 2, 77);
+    private static final Segment GOOD = segment(KEY, 3_200);
+
+    private Dialer.Receiver dialled;
+    private final Dialer dialer = (_, _, _, _, receiver) -> {
+        dialled = receiver;
+        return (_, _) -> {};
+    };
+
+    private record Peer(Transfer transfer, Dialer.Receiver wire, List<End> ends) {
+        void send(byte[] body, int from, int until) {
+            wire.onBytes(ByteBuffer.wrap(body, from, until - from));
+        }
+
+        Peer send(byte[] body) {
+            send(body, 0, body.length);
+            return this;
+        }
+    }
+
+    @Property(seed = "1", tries = 200)
+    void anySizeArrivesWholeInAnyPieces(
+            @ForAll @IntRange(max = 5_000) int size, @ForAll @IntRange(min = 1, max = 900) int piece) {
+        Assembly assembly = assembly();
+        Segment segment = segment(KEY, size);
+        Peer peer = fetch(assembly, 0, 32);
+        byte[] body = body(segment, 0, 32);
+        for (int at = 0; at < body.length; at += piece) {
+            peer.send(body, at, Math.min(body.length, at + piece));
+        }
+        assertThat(peer.ends).containsExactly(End.COMPLETE);
+        assertThat(peer.transfer.verifiedBytes()).isEqualTo(size);
+        assertThat(assembly.segment().content()).isEqualTo(segment.content());
+        assertThat(assembly.segment().manifest()).isEqualTo(segment.manifest());
+    }
+
+    @Property(seed = "2", tries = 600)
+    void anyFlippedBitIsCaughtAndEarlierChunksAreKept(
+            @ForAll @IntRange(max = Manifest.BYTES + 3_199) int at, @ForAll @IntRange(max = 7) int bit) {
+        Assembly assembly = assembly();
+        byte[] body = body(GOOD, 0, 32);
+        body[at] ^= (byte) (1 << bit);
+        Peer liar = fetch(assembly, 0, 32).send(body);
+
+        int kept = Math.max(0, at - Manifest.BYTES) / 100;
+        assertThat(liar.ends).containsExactly(End.CORRUPT);
+        assertThat(liar.transfer.verifiedChunks()).isEqualTo(kept);
+        assertThatThrownBy(assembly::segment).isInstanceOf(IllegalStateException.class);
+
+        fetch(assembly, kept, 32).send(body(GOOD, kept, 32));
+        assertThat(assembly.segment().content()).isEqualTo(GOOD.content());
+    }
+
+    @Property(seed = "3", tries = 500)
+    void noiseIsNeverAManifestOrAnUpload(
+            @ForAll @Size(max = 1_500) byte[] noise, @ForAll @IntRange(max = 16) int genuinePrefix) {
+        byte[] bytes = noise.clone();
+        System.arraycopy(GOOD.manifest(), 0, bytes, 0, Math.min(genuinePrefix, bytes.length));
+        assertThat(VERIFIER.verify(Arrays.copyOf(bytes, Manifest.BYTES), KEY)).isNull();
+        assertThat(VERIFIER.verify(bytes, KEY)).isNull();
+        List<Segment> decoded = SegmentCodec.decode(bytes);
+        assertThat(decoded == null ? List.<Segment>of() : decoded).noneMatch(one -> VERIFIER.isGenuine(KEY, one));
+    }
+
+    @Example
+    void aGenuineManifestOfAnotherSegmentOrPublisherIsCorrupt() {
+        for (Segment wrong : List.of(
+                segment(SegmentKey.of(5, 2, 78), 3_200),
+                segment(SegmentKey.of(5, 3, 77), 3_200),
+                segment(SegmentKey.of(4, 2, 77), 3_200),
+                STRANGER.sign(KEY, GOOD.content()))) {
+            assertThat(fetch(assembly(), 0, 32).send(body(wrong, 0, 32)).ends).containsExactly(End.CORRUPT);
+        }
+    }
+
+    @Example
+    void aLiarRacingOverTheSameChunksSpoilsNothing() {
+        Assembly assembly = assembly();
+        Peer honest = fetch(assembly, 0, 32);
+        byte[] good = body(GOOD, 0, 32);
+        honest.send(good, 0, Manifest.BYTES + 150);
+        Peer liar = fetch(assembly, 0, 32).send(Arrays.copyOf(GOOD.manifest(), good.length));
+        honest.send(good, Manifest.BYTES + 150, good.length);
+
+        assertThat(liar.ends).containsExactly(End.CORRUPT);
+        assertThat(assembly.segment().content()).isEqualTo(GOOD.content());
+    }
+
+    @Example
+    void aShortenedTransferCompletesEarlyAndIgnoresTheRest() {
+        Peer peer = fetch(assembly(), 4, 32);
+        peer.transfer.shorten(10);
+        peer.send(body(GOOD, 4, 32)).wire.onBroken();
+
+        assertThat(peer.ends).containsExactly(End.COMPLETE);
+        assertThat(peer.transfer.verifiedChunks()).isEqualTo(6);
+        assertThat(peer.transfer.verifiedBytes()).isEqualTo(600);
+    }
+
+    @Example
+    void aClosedTransferReportsNothing() {
+        Peer peer = fetch(assembly(), 0, 32);
+        peer.transfer.close(0, 0);
+        assertThat(peer.send(body(GOOD, 0, 32)).ends).isEmpty();
+    }
+
+    @Example
+    void aSegmentOverTheLimitIsNeitherSignedNorParsed() {
+        assertThatThrownBy(() -> STRANGER.sign(KEY, new byte[Manifest.MAX_SEGMENT_BYTES + 1]))
+                .isInstanceOf(BadInput.class);
+        Manifest huge = new Manifest(KEY, Manifest.MAX_SEGMENT_BYTES + 1, new byte[32], new byte[512]);
+        assertThat(Manifest.parse(huge.unsigned())).isNull();
+    }
+
+    private Assembly assembly() {
+        return new VerifyingTransport(dialer, VERIFIER).assemble(KEY);
+    }
+
+    private Peer fetch(Assembly assembly, int first, int end) {
+        List<End> ends = new ArrayList<>();
+        Transfer transfer = assembly.fetch(1, TestSegments.ticket(KEY), first, end, ends::add);
+        return new Peer(transfer, dialled, ends);
+    }
+
+    private static byte[] body(Segment segment, int first, int end) {
+        int from = Chunks.offset(segment.content().length, first);
+        int length = Chunks.offset(segment.content().length, end) - from;
+        return ByteBuffer.allocate(Manifest.BYTES + length)
+                .put(segment.manifest())
+                .put(segment.content(), from, length)
+                .array();
+    }
+}
