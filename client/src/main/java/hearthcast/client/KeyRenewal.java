@@ -2,6 +2,7 @@ package hearthcast.client;
 
 import hearthcast.BadInput;
 import hearthcast.client.directory.HomeDirectory;
+import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -73,12 +74,13 @@ final class KeyRenewal implements AutoCloseable {
     }
 
     private Credentials rekey() throws InterruptedException {
-        for (long backoffMs = 2 * LOOK_EVERY_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
+        Backoff backoff = new Backoff(2 * LOOK_EVERY_MS, MAX_BACKOFF_MS, 2);
+        while (true) {
             try {
                 return control.rekey();
             } catch (IOException | BadInput e) {
                 LOG.warn("cannot renew this home's key yet: {}", e.getMessage());
-                Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs));
+                Thread.sleep(backoff.next(ThreadLocalRandom.current()));
             }
         }
     }

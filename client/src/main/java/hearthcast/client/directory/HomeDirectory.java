@@ -6,6 +6,7 @@ import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.core.catalog.Title;
+import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.net.URI;
@@ -50,7 +51,7 @@ public final class HomeDirectory extends CachedDirectory {
 
     // The polling thread owns these.
     private @Nullable URI lastGood;
-    private long backoffMs = DirectoryOffer.MIN_POLL_MS;
+    private final Backoff backoff = new Backoff(DirectoryOffer.MIN_POLL_MS * 3 / 2, MAX_BACKOFF_MS, 1.5);
     private long demandAllowedAtNs = System.nanoTime();
 
     private HomeDirectory(JoinFile join, TrustStore trust, int region, Path dataDir) {
@@ -176,14 +177,13 @@ public final class HomeDirectory extends CachedDirectory {
                         played.tell(client, address, current, listing());
                     }
                     lastGood = source;
-                    backoffMs = DirectoryOffer.MIN_POLL_MS;
+                    backoff.reset();
                     return Math.clamp(offer.pollAfterMs(), DirectoryOffer.MIN_POLL_MS, DirectoryOffer.MAX_POLL_MS);
                 }
             }
         }
         lastGood = null;
-        backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
-        return ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
+        return backoff.next(ThreadLocalRandom.current());
     }
 
     /** If every server has lost its disk, only homes can tell control which version it has to outrank. */

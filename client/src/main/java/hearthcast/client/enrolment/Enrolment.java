@@ -6,6 +6,7 @@ import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.common.process.Pause;
+import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.HomeId;
 import java.io.IOException;
@@ -84,14 +85,15 @@ public final class Enrolment {
 
     private static Credentials enrol(JoinFile join, Path dataDir, Application application) throws IOException {
         try (AdminClient client = client(join, dataDir)) {
-            for (long backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(backoffMs * 5 / 4, MAX_BACKOFF_MS)) {
+            Backoff backoff = new Backoff(FIRST_BACKOFF_MS, MAX_BACKOFF_MS, 1.25);
+            while (true) {
                 try {
                     return ask(client, join, ENROL, application);
                 } catch (IOException e) {
-                    if (backoffMs > QUIET_BACKOFF_MS) {
+                    if (backoff.pause() > QUIET_BACKOFF_MS) {
                         LOG.warn("Cannot enrol yet: {}", e.getMessage());
                     }
-                    Pause.of(Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs)));
+                    Pause.of(Duration.ofMillis(backoff.next(ThreadLocalRandom.current())));
                 }
             }
         }

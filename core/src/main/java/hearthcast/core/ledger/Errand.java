@@ -1,5 +1,6 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.Backoff;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.message.RedirectDecoder;
 import java.util.List;
@@ -26,11 +27,11 @@ final class Errand {
     private final Supplier<List<Long>> replicas;
     private final BooleanSupplier prepare;
     private final Request request;
+    private final Backoff wait = new Backoff(FIRST_WAIT_US, LONGEST_WAIT_US, 2);
 
     private boolean underWay;
     private long id;
     private long dueUs = NEVER;
-    private long waitUs;
     private int attempts;
     private int asked;
     private int askNext;
@@ -77,9 +78,9 @@ final class Errand {
             underWay = true;
             id = env.random().nextLong();
             attempts = 0;
-            waitUs = FIRST_WAIT_US;
+            wait.reset();
         } else if (++attempts >= replicas.get().size()) {
-            waitUs = Math.min(2 * waitUs, LONGEST_WAIT_US);
+            wait.grow();
         }
         followedRedirect = false;
         ask();
@@ -106,7 +107,7 @@ final class Errand {
             askNext = asked + 1;
             request.send(addresses.get(asked), id);
         }
-        dueAt(env.nowUs() + jittered(waitUs));
+        dueAt(env.nowUs() + jittered(wait.pause()));
     }
 
     private long jittered(long mostUs) {

@@ -1,5 +1,7 @@
 package hearthcast.core.origin;
 
+import hearthcast.protocol.TokenBucket;
+
 /**
  * The authority on the cap: a token bucket that starts empty, whose rate plus burst fit the cap over any one second.
  *
@@ -10,13 +12,12 @@ public final class EgressLimiter {
     private static final double BURST_SHARE = 0.01;
     private static final double RATE_SHARE = 0.975;
 
+    private final TokenBucket bucket;
     private long capBytesPerS;
-    private double tokens;
-    private long filledAtUs;
 
     public EgressLimiter(long capBytesPerS, long nowUs) {
         this.capBytesPerS = capBytesPerS;
-        this.filledAtUs = nowUs;
+        bucket = new TokenBucket(nowUs);
     }
 
     public void setCap(long bytesPerS, long nowUs) {
@@ -36,19 +37,16 @@ public final class EgressLimiter {
     /** Takes up to {@code wanted} bytes and returns how many may be sent now. */
     public long take(long wanted, long nowUs) {
         fill(nowUs);
-        long taken = Math.min(wanted, (long) tokens);
-        tokens -= (double) taken;
-        return taken;
+        return bucket.take(wanted);
     }
 
     /** Takes all of these bytes, or none. */
     public boolean tryTake(long bytes, long nowUs) {
         fill(nowUs);
-        return tokens >= (double) bytes && take(bytes, nowUs) == bytes;
+        return bucket.bytes() >= bytes && bucket.take(bytes) == bytes;
     }
 
     private void fill(long nowUs) {
-        tokens = Math.min((double) burstBytes(), tokens + (double) (nowUs - filledAtUs) * (double) bytesPerS() / 1e6);
-        filledAtUs = nowUs;
+        bucket.fill((double) bytesPerS(), (double) burstBytes(), nowUs);
     }
 }

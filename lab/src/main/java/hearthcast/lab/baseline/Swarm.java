@@ -1,5 +1,6 @@
 package hearthcast.lab.baseline;
 
+import hearthcast.protocol.Backoff;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.transfer.Chunks;
@@ -236,7 +237,7 @@ final class Swarm {
         }
         undecidedSinceUs = undecidedSinceUs == NEVER ? nowUs : undecidedSinceUs;
         askedUs = nowUs;
-        long backoffUs = Math.min(LONGEST_BACKOFF_US, (long) ASK_TIMEOUT_US << Math.min(asks, 8));
+        long backoffUs = Backoff.doubled(ASK_TIMEOUT_US, asks, LONGEST_BACKOFF_US);
         // A viewer that few boxes can reach needs many lists, unless it is the boxes that have gone.
         boolean hardToReach = connected() < 2
                 && asks > 3

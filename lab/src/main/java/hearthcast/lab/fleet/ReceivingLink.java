@@ -1,6 +1,7 @@
 package hearthcast.lab.fleet;
 
 import hearthcast.lab.rig.DelayLine;
+import hearthcast.protocol.TokenBucket;
 import hearthcast.transport.media.Dialer;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.net.Loop;
@@ -21,10 +22,9 @@ final class ReceivingLink {
     private final DelayLine timers;
     private final double bytesPerUs;
     private final List<Stream> waiting = new ArrayList<>();
+    private final TokenBucket bucket = new TokenBucket(0);
     private int streams;
     private boolean ticking;
-    private double tokens;
-    private long filledAtUs;
 
     ReceivingLink(DelayLine timers, double bytesPerS) {
         this.timers = timers;
@@ -34,22 +34,19 @@ final class ReceivingLink {
     /** Close the stream when its transfer ends. */
     Stream open(Dialer.Receiver next) {
         if (streams++ == 0) {
-            tokens = 0;
-            filledAtUs = Loop.nowUs();
+            bucket.empty(Loop.nowUs());
         }
         return new Stream(next);
     }
 
     private void fill() {
-        long nowUs = Loop.nowUs();
-        tokens = Math.min(Math.max(1, BURST_US * bytesPerUs), tokens + (double) (nowUs - filledAtUs) * bytesPerUs);
-        filledAtUs = nowUs;
+        bucket.fill(bytesPerUs * 1e6, Math.max(1, BURST_US * bytesPerUs), Loop.nowUs());
     }
 
     private void planTick() {
         if (!ticking && !waiting.isEmpty()) {
             ticking = true;
-            long firstEndsUs = (long) (((double) waiting.getFirst().queuedBytes - tokens) / bytesPerUs);
+            long firstEndsUs = (long) ((double) (waiting.getFirst().queuedBytes - bucket.bytes()) / bytesPerUs);
             timers.after(Math.clamp(firstEndsUs, 1_000, TICK_US), this::tick);
         }
     }
@@ -59,9 +56,8 @@ final class ReceivingLink {
         waiting.sort((a, b) -> Long.compare(a.queuedBytes, b.queuedBytes));
         List<Stream> served = List.copyOf(waiting);
         for (int i = 0; i < served.size(); i++) {
-            long share = Math.min(served.get(i).queuedBytes, (long) (tokens / (served.size() - i)));
-            tokens -= (double) share;
-            served.get(i).release(share);
+            served.get(i)
+                    .release(bucket.take(Math.min(served.get(i).queuedBytes, bucket.bytes() / (served.size() - i))));
         }
         waiting.removeIf(stream -> stream.queuedBytes == 0);
         ticking = false;
@@ -86,8 +82,7 @@ final class ReceivingLink {
             int free = Math.min(freeBytes, body.remaining());
             freeBytes -= free;
             fill();
-            int passing = free + (waiting.isEmpty() ? (int) Math.min(body.remaining() - free, (long) tokens) : 0);
-            tokens -= passing - free;
+            int passing = free + (waiting.isEmpty() ? (int) bucket.take(body.remaining() - free) : 0);
             ByteBuffer head = body.slice(body.position(), passing);
             body.position(body.position() + passing);
             if (body.hasRemaining()) {

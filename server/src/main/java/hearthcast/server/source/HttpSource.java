@@ -1,5 +1,6 @@
 package hearthcast.server.source;
 
+import hearthcast.protocol.Backoff;
 import hearthcast.server.source.Answer.Extent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -207,7 +208,10 @@ public final class HttpSource {
                     throw new IOException(message, e);
                 }
                 long askedMs = e instanceof Busy busy ? busy.retryAfter.toMillis() : 0;
-                pause(Math.clamp(askedMs, FIRST_PAUSE.toMillis() << (tried - 1), LONGEST_PAUSE_MS));
+                pause(Math.clamp(
+                        askedMs,
+                        Backoff.doubled(FIRST_PAUSE.toMillis(), tried - 1, LONGEST_PAUSE_MS),
+                        LONGEST_PAUSE_MS));
             }
         }
     }

@@ -1,13 +1,14 @@
 package hearthcast.transport.net;
 
+import hearthcast.protocol.TokenBucket;
+
 /** A steady rate, like a wire's: idle time earns nothing. One thread owns an instance. */
 public final class Rate implements Budget {
     /** How late a pacer's tick may come without losing any of the rate. */
     private static final double CATCH_UP_S = 0.25;
 
+    private final TokenBucket bucket = new TokenBucket(Loop.nowUs());
     private long bytesPerS;
-    private double tokens;
-    private long filledAtUs = Loop.nowUs();
 
     public Rate(long bytesPerS) {
         this.bytesPerS = bytesPerS;
@@ -21,9 +22,7 @@ public final class Rate implements Budget {
     @Override
     public long take(long wanted, long nowUs) {
         fill(nowUs);
-        long taken = Math.min(wanted, (long) tokens);
-        tokens -= (double) taken;
-        return taken;
+        return bucket.take(wanted);
     }
 
     @Override
@@ -31,18 +30,12 @@ public final class Rate implements Budget {
         return bytesPerS;
     }
 
-    private long burstBytes() {
-        return (long) Math.ceil((double) bytesPerS * CATCH_UP_S);
-    }
-
     @Override
     public void onIdle(long nowUs) {
-        tokens = 0;
-        filledAtUs = nowUs;
+        bucket.empty(nowUs);
     }
 
     private void fill(long nowUs) {
-        tokens = Math.min((double) burstBytes(), tokens + (double) (nowUs - filledAtUs) * (double) bytesPerS / 1e6);
-        filledAtUs = nowUs;
+        bucket.fill((double) bytesPerS, Math.ceil((double) bytesPerS * CATCH_UP_S), nowUs);
     }
 }
