@@ -37,8 +37,8 @@ final class BoxSeries {
                 counter("home_uploads_cut_off", "Uploads that made way for a higher rank, or outlasted their leases.");
             case LEASES_FORGED -> counter("home_leases_forged", "Grants and leases with a wrong MAC.");
             case LEASES_STALE -> counter("home_leases_stale", "Grants and leases that had expired or been used.");
-            case LEASES_OVER_SLOTS ->
-                counter("home_leases_over_slots", "Requests that were told that this box is busy. That is no fault.");
+            case BUSY_REPLIES ->
+                counter("home_busy_replies", "Requests that were told that this box is busy. That is no fault.");
             case LEASES_NOT_HELD -> counter("home_leases_not_held", "Requests for a segment that this box lacks.");
             case PROOFS_MISSING -> counter("home_proofs_missing", "Uploads that ended without the holder's proof.");
             case COPIES -> counter("home_copies", "Segments copied into the cache.");

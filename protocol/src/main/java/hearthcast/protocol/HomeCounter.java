@@ -24,7 +24,7 @@ public enum HomeCounter {
     UPLOADS_CUT_OFF,
     LEASES_FORGED,
     LEASES_STALE,
-    LEASES_OVER_SLOTS,
+    BUSY_REPLIES,
     LEASES_NOT_HELD,
     PROOFS_MISSING,
     COPIES,

@@ -85,7 +85,7 @@ final class Uploads implements Source {
         host.onUsed(guest, rung);
         Lease lease = new Lease(guest, ticket, rung, now, cutOff);
         if (!host.isLending() || !makeRoom(lease, now)) {
-            return turnAway(HomeCounter.LEASES_OVER_SLOTS);
+            return turnAway(HomeCounter.BUSY_REPLIES);
         }
         slots.take(now);
         leases.add(lease);

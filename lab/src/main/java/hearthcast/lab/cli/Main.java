@@ -27,7 +27,6 @@ public final class Main {
             DemoCommand.class,
             PublishCommand.class,
             CatalogCommands.Titles.class,
-            CatalogCommands.Announce.class,
             CatalogCommands.Popularity.class,
             CatalogCommands.Unpublish.class,
             CatalogCommands.Purge.class,

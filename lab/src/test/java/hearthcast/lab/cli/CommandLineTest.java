@@ -96,7 +96,6 @@ class CommandLineTest {
             recover --cluster @/c --role ledger --index 0 --data @/new | no replica is waiting
             rotate-keys --cluster @/c --retire --over-s 60            | go only with a new epoch
             rotate-keys --cluster @/c --stolen                        | only with --retire
-            announce --cluster @/c --title t --viewers -1             | --viewers must be from 0
             popularity @/c --cluster @/c                              | is not a file
             init --cluster=                                           | the path is empty
             sim --random 2147483647                                   | --random must be from 1

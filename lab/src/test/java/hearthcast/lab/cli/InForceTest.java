@@ -74,12 +74,10 @@ class InForceTest {
         assertThat(run("status").output()).contains("All servers are healthy");
 
         Files.writeString(dir.specFile(), ClusterFile.write(dir.spec().withCap(9_000_000 / 8)));
-        Files.writeString(temp.resolve("demand.csv"), "title,requests\nt0,1\n");
         List<String> commands = List.of(
                 "apply",
                 "set --peer-upload off",
-                "announce --title t0 --viewers 5",
-                "popularity " + temp.resolve("demand.csv"),
+                popularity("t0"),
                 "unpublish --title t1",
                 "purge --title t2",
                 "revoke --box " + box,
@@ -88,7 +86,7 @@ class InForceTest {
                 "rotate-keys --retire",
                 "rotate-keys --enrolment-token");
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            cluster.control().announce("t0", 1);
+            cluster.control().popularity(Map.of("t3", 0.5));
             Future<Program> status = threads.submit(() -> run("status"));
             Map<String, Future<Program>> outcomes =
                     commands.stream().collect(Collectors.toMap(line -> line, line -> threads.submit(() -> run(line))));
@@ -107,17 +105,17 @@ class InForceTest {
     void aServerThatIgnoresControlFailsStatusAndCommands() throws Exception {
         standInForTheOrigin(() -> 1e15);
 
-        CompletableFuture<Program> announce =
-                CompletableFuture.supplyAsync(() -> run("announce --title t3 --viewers 1"));
+        String command = popularity("t3");
+        CompletableFuture<Program> change = CompletableFuture.supplyAsync(() -> run(command));
         Program status = run("status");
         assertThat(status.status()).isOne();
         assertThat(status.out()).containsPattern("origin-0 .* stale .* ignores control");
-        assertThat(announce.get().status()).isOne();
+        assertThat(change.get().status()).isOne();
     }
 
     @Test
-    void serversThatAreDownAreNamed() {
-        Program outcome = run("announce --title t0 --viewers 5");
+    void serversThatAreDownAreNamed() throws IOException {
+        Program outcome = run(popularity("t0"));
 
         assertThat(outcome.status()).isZero();
         assertThat(outcome.err()).contains("not in force", "origin-0", "ledger-2", "scheduler-south-0");
@@ -153,6 +151,10 @@ class InForceTest {
     }
 
     /** The other servers follow control. */
+    private String popularity(String title) throws IOException {
+        return "popularity " + Files.writeString(temp.resolve("demand.csv"), "title,requests\n" + title + ",1\n");
+    }
+
     private void standInForTheOrigin(DoubleSupplier version) throws IOException {
         for (Server server : dir.spec().servers()) {
             if (server.role() == Role.ORIGIN) {

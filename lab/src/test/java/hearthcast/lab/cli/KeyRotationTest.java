@@ -34,6 +34,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -93,7 +94,7 @@ class KeyRotationTest {
             assertThat(awake.verifier().isGenuine(SEGMENT, before)).isTrue();
             run("rotate-keys", "--manifest-key", "--retire").output();
             run("rotate-keys", "--over-s", "0").output();
-            long version = cluster.control().announce("film", 7);
+            long version = cluster.control().popularity(Map.of("film", 0.7));
 
             assertThatThrownBy(() -> intruder.get(origin, "/status", ServerStatus.class))
                     .hasMessageContaining("does not accept");

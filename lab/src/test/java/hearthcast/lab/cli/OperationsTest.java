@@ -112,8 +112,7 @@ class OperationsTest {
         audience.during("changes of settings");
         Path popularity = Files.writeString(temp.resolve("popularity.csv"), "title,requests\nfilm,9\nTotal,9\n");
         assertThat(run("popularity", popularity.toString())).contains("such as 'Total'");
-        run("announce", "--title", "film", "--viewers", "8");
-        assertThat(run("titles")).containsPattern("1.000000 +8 +[0-9.]+ +- +film");
+        assertThat(run("titles")).containsPattern("1.000000 +[0-9.]+ +- +film");
         run("set", "--cap-mbps", "200");
         run("rotate-keys", "--over-s", "60");
         assertThat(run("status")).contains("share 200 Mbps", "epoch 1, 2 accepted");

@@ -43,7 +43,7 @@ tests:
       - {series: 'hearthcast_scheduler_segments_granted_total', values: 0+5000x90}
       - {series: 'hearthcast_scheduler_leases_central_total', values: 0+400x90}
       - {series: 'hearthcast_home_requests_total', values: 0+1000x90}
-      - {series: 'hearthcast_home_leases_over_slots_total', values: 0+500x90}
+      - {series: 'hearthcast_home_busy_replies_total', values: 0+500x90}
       - {series: 'hearthcast_origin_leases_over_backlog_total', values: 0+500x90}
       - {series: 'hearthcast_home_downgraded_total', values: 0+5x90}
       - {series: 'hearthcast_gateway_steered_down_total', values: 0x40 200+200x50}

@@ -7,7 +7,6 @@ import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.core.catalog.Title;
-import hearthcast.daemon.cli.Options;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.PopularityFile;
 import java.io.IOException;
@@ -29,7 +28,7 @@ public final class CatalogCommands {
 
     @Command(name = "titles", description = "Lists the published titles, with their sizes and dates.")
     public static final class Titles extends OperatorCommand {
-        private static final String ROW = "%8s  %-10s  %10s  %10s  %10s  %-20s  %s";
+        private static final String ROW = "%8s  %-10s  %10s  %10s  %-20s  %s";
 
         @Option(
                 names = "--all",
@@ -55,7 +54,7 @@ public final class CatalogCommands {
                     rows.put(id, row(title, kind, listing.publication(id)) + note);
                 });
             }
-            say(ROW.formatted("ID", "KIND", "POPULARITY", "ANNOUNCED", "SIZE_MB", "PUBLISHED", "NAME"));
+            say(ROW.formatted("ID", "KIND", "POPULARITY", "SIZE_MB", "PUBLISHED", "NAME"));
             rows.values().forEach(this::say);
             return DONE;
         }
@@ -68,40 +67,19 @@ public final class CatalogCommands {
                     title.id(),
                     kind,
                     "%.6f".formatted(title.popularity()),
-                    title.announcedViewers(),
                     title.live() ? "-" : "%.1f".formatted((double) bytes / 1e6),
                     date(publication),
                     title.name());
         }
 
         private static String row(int id, String kind, @Nullable Publication publication, String name) {
-            return ROW.formatted(id, kind, "-", "-", "-", date(publication), name);
+            return ROW.formatted(id, kind, "-", "-", date(publication), name);
         }
 
         private static String date(@Nullable Publication publication) {
             return publication == null
                     ? "-"
                     : Instant.ofEpochSecond(publication.atMs() / 1_000).toString();
-        }
-    }
-
-    @Command(name = "announce", description = "Records the audience expected for a title. Schedulers do not act on it.")
-    public static final class Announce extends OperatorCommand {
-        @Option(names = "--title", required = true, paramLabel = "NAME", description = "A published title.")
-        String title;
-
-        @Option(
-                names = "--viewers",
-                required = true,
-                paramLabel = "N",
-                description = "The audience expected across all regions. 0 withdraws the announcement.")
-        int viewers;
-
-        @Override
-        int run(ClusterDir cluster, ControlClient control) throws IOException {
-            Options.requireWithin("--viewers", viewers, 0, Integer.MAX_VALUE);
-            return spread(
-                    control, control.announce(title, viewers), "Announced " + viewers + " viewers for " + title + ".");
         }
     }
 

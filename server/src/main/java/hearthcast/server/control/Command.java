@@ -76,6 +76,7 @@ sealed interface Command {
 
     record Purge(String name) implements OfCatalog {}
 
+    /** Nothing sends this now. The logs of earlier releases hold it. */
     record Announce(String name, int viewers) implements OfCatalog {}
 
     record SetPopularity(Map<String, Double> shares) implements OfCatalog {

@@ -126,10 +126,6 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.Purge(name));
     }
 
-    public long announce(String name, int viewers) throws IOException {
-        return change(new Command.Announce(name, viewers));
-    }
-
     /** Sets yesterday's share of all requests for each title named. */
     public long popularity(Map<String, Double> shares) throws IOException {
         return inBatches(shares, Command.SetPopularity::new);
