@@ -32,7 +32,7 @@ FIRST_ID, TITLES_PER_CALL = 256, 1_000
 LADDER_KBPS = 4000, 2000, 1000, 400
 
 # As in Shelf.java, and the part of a cache that DiskCache and Shelf leave for shelves.
-BUNDLE, STRIPES, STAGGER, SHELF_SHARE = 32, 128, 37, 0.9 * 0.94
+FIRST_SHELF, BUNDLE, STRIPES, RUN, SHELF_SHARE = 1 << 30, 8, 32, 16, 0.9 * 0.94
 MANIFEST_BYTES = 1_000
 
 processes = []
@@ -130,7 +130,8 @@ def stuff(cache, titles, room_bytes):
             cache / f"segments/{title['id']}/{number}/{sequence}": track["segmentBytes"] + MANIFEST_BYTES
             for title in bundle
             for number, track in enumerate(title["tracks"])
-            for sequence in range((stripe - title["id"] * STAGGER) % STRIPES, track["segments"], STRIPES)
+            for sequence in range(track["segments"])
+            if sequence // RUN % STRIPES == stripe
         }
         room_bytes -= sum(files.values())
         if room_bytes < 0:
@@ -139,7 +140,7 @@ def stuff(cache, titles, room_bytes):
             path.parent.mkdir(parents=True, exist_ok=True)
             with path.open("wb") as file:
                 file.truncate(size)
-        listed += struct.pack(">iI", bundle[0]["id"] // BUNDLE * STRIPES + stripe, (1 << len(bundle)) - 1)
+        listed += struct.pack(">ii", FIRST_SHELF + bundle[0]["id"] // BUNDLE * STRIPES + stripe, -1)
     (cache / "shelves").write_bytes(listed + struct.pack(">I", crc32c(listed)))
 
 

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * closing block.
  *
  * <p>What is in memory is the truth, and the disk follows it. Nothing on disk is trusted. Opening drops whatever a shelf or run
- * no longer has complete, and every read is checked against the signed manifest, so a failing disk costs the box its copy
+ * no longer has complete, except for {@link OldShelves}, and every read is checked against the signed manifest, so a failing disk costs the box its copy
  * and not its good name.
  */
 final class DiskCache implements Cache, SegmentStore, AutoCloseable {
@@ -113,8 +113,8 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     }
 
     @Override
-    public synchronized void saveShelf(int shelf, int titles) {
-        removeAll(shelves.set(shelf, titles));
+    public synchronized void saveShelf(int shelf, int cells) {
+        shelves.set(shelf, cells).forEach(this::remove);
         writer.onShelvesChanged(shelves.count());
     }
 
@@ -133,8 +133,10 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     @Override
     public synchronized void put(long segment, Segment content) {
         if (has(segment)) {
+            shelves.old.claim(segment);
             return;
         }
+        makeRoomFor(SegmentCodec.bytes(content));
         if (!room.fits(SegmentCodec.bytes(content))) {
             onFull(segment);
         } else if (writer.write(segment, content)) {
@@ -146,9 +148,14 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     @Override
     public synchronized void remove(long segment) {
-        if (room.remove(segment)) {
-            writer.delete(segment);
+        if (!shelves.old.release(segment)) {
+            delete(segment);
         }
+    }
+
+    @Override
+    public synchronized boolean claimSpare(long segment) {
+        return has(segment) && shelves.old.claim(segment);
     }
 
     @Override
@@ -172,7 +179,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         IntStream.of(titles).filter(title -> current.title(title) == null).forEach(gone::add);
         if (!gone.isEmpty()) {
             synchronized (this) {
-                removeAll(room.keys().filter(key -> gone.contains(SegmentKey.title(key))));
+                deleteAll(room.keys().filter(key -> gone.contains(SegmentKey.title(key))));
             }
         }
     }
@@ -239,28 +246,53 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     private synchronized void onFull(long key) {
         lose(key);
         room.onFull();
+        dropSpares();
     }
 
     private void lose(long key) {
-        remove(key);
+        delete(key);
         lostSegments++;
         onLost.accept(key);
     }
 
-    private void removeAll(LongStream keys) {
+    private void deleteAll(LongStream keys) {
         for (long key : keys.toArray()) {
-            remove(key);
+            delete(key);
         }
+    }
+
+    private void delete(long key) {
+        if (room.remove(key)) {
+            writer.delete(key);
+        }
+    }
+
+    /** Deletes the spares of one old shelf. Returns false if there is none. */
+    private boolean dropSpares() {
+        if (shelves.old.masks().isEmpty()) {
+            return false;
+        }
+        deleteAll(room.keys().filter(shelves.old.dropOne()).filter(key -> !shelves.covers(key)));
+        writer.onShelvesChanged(shelves.count());
+        return true;
+    }
+
+    private void makeRoomFor(long bytes) {
+        while (!room.fits(bytes) && dropSpares()) {}
     }
 
     private synchronized void recover() throws IOException {
         files.takeStock(room::add);
-        shelves.keepComplete(key -> room.bytes(key) >= Manifest.BYTES);
-        removeAll(room.keys().filter(key -> !shelves.covers(key)));
+        deleteAll(room.keys().filter(key -> room.bytes(key) < Manifest.BYTES));
+        shelves.listShelvesOf(room.keys().filter(shelves.old::covers));
+        shelves.keepComplete(this::has);
+        deleteAll(room.keys().filter(key -> !shelves.covers(key) && !shelves.old.covers(key)));
+        shelves.old.keepThoseOf(room.keys().filter(key -> !shelves.covers(key)));
+        makeRoomFor(0);
         for (long first : runs()) {
             if (!room.fits(0)) {
                 saveRun(first, false);
-                removeAll(Reel.run(catalog.get(), first).filter(key -> !shelves.covers(key)));
+                deleteAll(Reel.run(catalog.get(), first).filter(key -> !shelves.covers(key)));
             }
         }
         Iterator<Integer> highestFirst = shelves.copy().descendingKeySet().iterator();

@@ -12,9 +12,12 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The shelves that a cache holds, each with its mask, and its runs: all that it knows of their layout. Not thread-safe. */
 final class SavedShelves {
+    final OldShelves old = new OldShelves();
+
     private final NavigableMap<Integer, Integer> masks = new TreeMap<>();
     private final NavigableSet<Long> runs = new TreeSet<>();
     private final Supplier<Catalog> catalog;
@@ -22,13 +25,16 @@ final class SavedShelves {
     /** Takes what {@link #shelfEntries} and {@link #runEntries} gave. */
     SavedShelves(long[] shelfEntries, long[] runEntries, Supplier<Catalog> catalog) {
         this.catalog = catalog;
-        LongStream.of(shelfEntries).forEach(entry -> masks.put((int) (entry >>> Integer.SIZE), (int) entry));
+        for (long entry : shelfEntries) {
+            int shelf = (int) (entry >>> Integer.SIZE);
+            (Shelf.isId(shelf) ? masks : old.masks()).put(shelf, (int) entry);
+        }
         LongStream.of(runEntries).forEach(runs::add);
     }
 
     /** Each is a shelf above its mask. */
     long[] shelfEntries() {
-        return masks.entrySet().stream()
+        return Stream.concat(old.masks().entrySet().stream(), masks.entrySet().stream())
                 .mapToLong(shelf -> (long) shelf.getKey() << Integer.SIZE | Integer.toUnsignedLong(shelf.getValue()))
                 .toArray();
     }
@@ -47,7 +53,7 @@ final class SavedShelves {
     }
 
     int count() {
-        return masks.size();
+        return old.masks().size() + masks.size();
     }
 
     /** Returns the published segments that this leaves on no shelf and in no run. */
@@ -56,13 +62,24 @@ final class SavedShelves {
         return segments(shelf, before == null ? 0 : before & ~mask).filter(key -> !covers(key));
     }
 
-    /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment. */
+    /** Lists every cell of the shelves that these segments are on, for {@link #keepComplete} to weed. */
+    void listShelvesOf(LongStream keys) {
+        keys.forEach(key -> masks.put(Shelf.of(key), -1));
+    }
+
+    /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment or a lower tier. */
     void keepComplete(LongPredicate isStored) {
         for (Map.Entry<Integer, Integer> shelf : masks.entrySet()) {
             int complete = 0;
-            for (int left = shelf.getValue(); left != 0; left &= left - 1) {
+            int left = shelf.getValue() & Shelf.cells(shelf.getKey(), catalog.get());
+            while (left != 0) {
                 int bit = Integer.lowestOneBit(left);
-                complete |= isComplete(segments(shelf.getKey(), bit), isStored) ? bit : 0;
+                if (isComplete(segments(shelf.getKey(), bit), isStored)) {
+                    complete |= bit;
+                    left &= ~bit;
+                } else {
+                    left &= ~Shelf.titleCells(Integer.numberOfTrailingZeros(bit) / Shelf.TIERS);
+                }
             }
             shelf.setValue(complete);
         }

@@ -17,7 +17,6 @@ import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,8 +33,10 @@ class DiskCacheTest {
     private static final int SIZE = 1_000;
     private static final int FILE_BYTES = SIZE + Manifest.BYTES;
     private static final long ROOMY = 1 << 20;
+    private static final int SECOND = 1 << Shelf.TIERS;
+    private static final int BOTH = 1 | SECOND;
 
-    /** Each title has two segments on each shelf of the striped layout, and a run on each of the first others. */
+    /** Each title has a run on each of its first 16 shelves. */
     private static final Catalog CATALOG = Catalog.of(List.of(title(0), title(1)));
 
     @TempDir
@@ -55,12 +55,12 @@ class DiskCacheTest {
         }
         Files.writeString(folder.resolve("segments/0/0/.draft-123"), "half a segment");
         try (DiskCache cache = open(ROOMY)) {
-            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11));
+            assertThat(cache.shelves()).isEqualTo(Map.of(shelf(3), BOTH));
             long key = keys(3, 1).getLast();
             assertThat(read(cache, key).content()).isEqualTo(segment(key, SIZE).content());
             assertThat(read(cache, temporary)).isNull();
         }
-        assertThat(files()).isEqualTo(4);
+        assertThat(files()).isEqualTo(2 * Shelf.RUN);
         assertThat(lost).isEmpty();
     }
 
@@ -69,37 +69,14 @@ class DiskCacheTest {
         try (DiskCache cache = open(ROOMY)) {
             fill(cache, 3);
             fill(cache, 4);
-            cache.saveShelf(3, 0b10);
-            cache.saveShelf(4, 0);
-            assertThat(cache.usedBytes()).isEqualTo(2 * FILE_BYTES);
-        }
-        assertThat(files()).isEqualTo(2);
-        try (DiskCache cache = open(ROOMY)) {
-            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b10));
-        }
-    }
-
-    @Test
-    void aSegmentStaysUntilNoShelfOfEitherLayoutCoversIt() throws IOException {
-        long shared = keys(3, 0).getFirst();
-        int shelf = Shelf.of(shared);
-        try (DiskCache cache = open(ROOMY)) {
-            fill(cache, 3);
-            Shelf.forEachSegment(shelf, 1, CATALOG, key -> cache.put(key, segment(key, SIZE)));
-            cache.saveShelf(shelf, 1);
-        }
-        assertThat(files()).isEqualTo(Shelf.RUN + 3);
-        try (DiskCache cache = open(ROOMY)) {
-            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11, shelf, 1));
-            cache.saveShelf(3, 0);
-            assertThat(read(cache, shared)).isNotNull();
+            cache.saveShelf(shelf(3), SECOND);
+            cache.saveShelf(shelf(4), 0);
+            assertThat(cache.usedBytes()).isEqualTo(Shelf.RUN * FILE_BYTES);
         }
         assertThat(files()).isEqualTo(Shelf.RUN);
         try (DiskCache cache = open(ROOMY)) {
-            assertThat(cache.shelves()).isEqualTo(Map.of(shelf, 1));
-            cache.saveShelf(shelf, 0);
+            assertThat(cache.shelves()).isEqualTo(Map.of(shelf(3), SECOND));
         }
-        assertThat(files()).isZero();
     }
 
     @Test
@@ -114,7 +91,7 @@ class DiskCacheTest {
         Files.write(file(rotten), bytes);
 
         try (DiskCache cache = open(ROOMY)) {
-            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b10));
+            assertThat(cache.shelves()).isEqualTo(Map.of(shelf(3), SECOND));
             assertThat(read(cache, rotten)).isNull();
             assertThat(lost).containsExactly(rotten);
 
@@ -162,7 +139,7 @@ class DiskCacheTest {
 
     @Test
     void theLimitHoldsWhateverTheCoreAsksAndAfterItIsLowered() throws IOException {
-        try (DiskCache cache = open(8L * FILE_BYTES)) {
+        try (DiskCache cache = open(4L * Shelf.RUN * FILE_BYTES)) {
             fill(cache, 3);
             fill(cache, 4);
             long extra = keys(5, 0).getFirst();
@@ -170,11 +147,11 @@ class DiskCacheTest {
             assertThat(lost).containsExactly(extra);
             assertThat(cache.offerBytes()).isLessThan(cache.usedBytes());
         }
-        assertThat(files()).isEqualTo(8);
-        try (DiskCache cache = open(5L * FILE_BYTES)) {
+        assertThat(files()).isEqualTo(4 * Shelf.RUN);
+        try (DiskCache cache = open((2L * Shelf.RUN + 1) * FILE_BYTES)) {
             assertThat(cache.shelves()).hasSize(1);
         }
-        assertThat(files()).isEqualTo(4);
+        assertThat(files()).isEqualTo(2 * Shelf.RUN);
     }
 
     @Test
@@ -268,32 +245,13 @@ class DiskCacheTest {
     }
 
     @Test
-    void aShelfFileOfAnEarlierReleaseOpensAndIsWrittenBackTheSame() throws IOException {
-        try (DiskCache cache = open(ROOMY)) {
-            fill(cache, 3);
-        }
-        ByteBuffer released = ByteBuffer.allocate(16)
-                .put(new byte[] {'H', 'C', 'S', 1})
-                .putInt(3)
-                .putInt(0b11);
-        CRC32C checksum = new CRC32C();
-        checksum.update(released.array(), 0, 12);
-        released.putInt((int) checksum.getValue());
-        assertThat(folder.resolve("shelves")).hasBinaryContent(released.array());
-        assertThat(folder.resolve("runs")).doesNotExist();
-        try (DiskCache cache = open(ROOMY)) {
-            assertThat(cache.shelves()).isEqualTo(Map.of(3, 0b11));
-        }
-    }
-
-    @Test
     void aTitleThatLeavesTheCatalogueLeavesTheDisk() throws IOException {
         try (DiskCache cache = open(ROOMY)) {
             fill(cache, 3);
             catalog = Catalog.of(List.of(title(1)));
             cache.dropUnpublished();
         }
-        assertThat(files()).isEqualTo(2);
+        assertThat(files()).isEqualTo(Shelf.RUN);
     }
 
     private DiskCache open(long limitBytes) throws IOException {
@@ -302,11 +260,15 @@ class DiskCacheTest {
         return cache;
     }
 
+    private static int shelf(int nth) {
+        return Shelf.firstOf(0) + nth;
+    }
+
     private static void fill(DiskCache cache, int shelf) {
         for (int title = 0; title < 2; title++) {
             keys(shelf, title).forEach(key -> cache.put(key, segment(key, SIZE)));
         }
-        cache.saveShelf(shelf, 0b11);
+        cache.saveShelf(shelf(shelf), BOTH);
     }
 
     private static void copy(DiskCache cache, long first) {
@@ -328,7 +290,7 @@ class DiskCacheTest {
 
     private static List<Long> keys(int shelf, int title) {
         List<Long> keys = new ArrayList<>();
-        Shelf.forEachSegment(shelf, 1 << title, CATALOG, keys::add);
+        Shelf.forEachSegment(shelf(shelf), 1 << title * Shelf.TIERS, CATALOG, keys::add);
         return keys;
     }
 

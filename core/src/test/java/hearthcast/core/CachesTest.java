@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +8,6 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.StripedShelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.util.ArrayList;
@@ -33,36 +31,16 @@ class CachesTest {
     }
 
     @Test
-    void aCacheInTheStripedLayoutIsReshelvedWithNothingFetched() {
+    void fillsFetchNothingThatTheCacheHasSpare() {
         stage.origin(5_000_000);
         for (int serial = 1; serial <= 4; serial++) {
             MemoryCache cache = new MemoryCache();
-            segments(0).forEach(segment -> cache.saveShelf(StripedShelf.of(segment), StripedShelf.titleBit(0)));
+            cache.spares.addAll(segments(0));
             lend(serial, cache, 4 * TITLE_BYTES);
         }
         stage.runMs(300_000);
         assertThat(stage.transport.transfers).isEmpty();
-        playsFromBoxes(0);
-        for (MemoryCache cache : caches) {
-            cache.saved.keySet().removeIf(Shelf::isStriped);
-        }
         assertThat(segments(0)).allMatch(segment -> copies(segment) >= 3);
-    }
-
-    @Test
-    void fullCachesInTheStripedLayoutMakeRoomWithoutLosingASegment() {
-        stage.origin(5_000_000);
-        for (int serial = 1; serial <= 12; serial++) {
-            MemoryCache cache = new MemoryCache();
-            segments(0).forEach(segment -> cache.saveShelf(StripedShelf.of(segment), StripedShelf.titleBit(0)));
-            lend(serial, cache, TITLE_BYTES * 11 / 10);
-        }
-        for (int second = 0; second < 300; second++) {
-            stage.runMs(1_000);
-            assertThat(segments(0)).allMatch(segment -> copies(segment) > 0);
-            assertThat(caches).allMatch(cache -> cache.bytes(stage.catalog) <= TITLE_BYTES * 11 / 10);
-        }
-        assertThat(caches).anyMatch(cache -> cache.saved.containsKey(Shelf.of(SEGMENT)));
         playsFromBoxes(0);
     }
 

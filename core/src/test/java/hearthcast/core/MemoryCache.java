@@ -17,6 +17,7 @@ import java.util.TreeSet;
 final class MemoryCache implements Cache {
     final Map<Integer, Integer> saved = new TreeMap<>();
     final Set<Long> runs = new TreeSet<>();
+    final Set<Long> spares = new HashSet<>();
     final Set<Long> put = new LinkedHashSet<>();
 
     /** Segment, first chunk and end of each part. */
@@ -69,6 +70,11 @@ final class MemoryCache implements Cache {
     @Override
     public void put(long segment, Segment content) {
         put.add(segment);
+    }
+
+    @Override
+    public boolean claimSpare(long segment) {
+        return spares.contains(segment) && put.add(segment);
     }
 
     @Override

@@ -28,6 +28,11 @@ public interface Cache {
 
     void remove(long segment);
 
+    /** Whether storage has this segment although the core never put it. If so, it now counts as put. */
+    default boolean claimSpare(long segment) {
+        return false;
+    }
+
     /** Keeps some chunks in memory, never on disk, to serve ranges among them. A part that there is no longer room for is reported as lost. */
     default void relay(long segment, int first, int end, Segment part) {}
 

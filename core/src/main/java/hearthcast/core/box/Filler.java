@@ -50,8 +50,7 @@ final class Filler {
         }
         Catalog catalog = link.directory().catalog();
         cellsLeft = cells & Shelf.cells(ordered, catalog) & ~shelves.cells(ordered);
-        if (!Shelf.isStriped(ordered)
-                && shelves.makeRoom(ordered, cellsLeft, displace)
+        if (shelves.makeRoom(ordered, cellsLeft, displace)
                 && stock.yieldToShelves(Shelf.bytes(ordered, cellsLeft, catalog))) {
             shelf = ordered;
             seed = fromOrigin;
@@ -115,7 +114,7 @@ final class Filler {
         Reel reel = Reel.of(link.directory().catalog(), segment);
         if (reel == null) {
             stop();
-        } else if (stock.has(segment)) {
+        } else if (stock.has(segment) || stock.claimSpare(segment)) {
             stored++;
         } else if (stock.isBusy()) {
             link.env().wakeAt(nowUs + PAUSE_US);

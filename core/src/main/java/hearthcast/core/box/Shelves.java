@@ -3,7 +3,6 @@ package hearthcast.core.box;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.StripedShelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.HomeCounter;
@@ -42,7 +41,7 @@ final class Shelves {
         this.cacheBytes = cacheBytes;
         cache.shelves().forEach((shelf, cells) -> {
             cellsByShelf.put((int) shelf, (int) cells);
-            digest += digest(shelf, cells);
+            digest += Shelf.digest(shelf, cells);
         });
     }
 
@@ -69,8 +68,7 @@ final class Shelves {
         }
         listedTerm = membership.term();
         listedUs = link.nowUs();
-        int[] shelves =
-                Arrays.stream(sorted()).filter(shelf -> !Shelf.isStriped(shelf)).toArray();
+        int[] shelves = sorted();
         for (int at = 0; at == 0 || at < shelves.length; at += Sizes.SHELVES_PER_PAGE) {
             send(
                     at / Sizes.SHELVES_PER_PAGE,
@@ -88,7 +86,7 @@ final class Shelves {
             return false;
         }
         while (usedBytes + extraBytes > roomBytes || cellsByShelf.size() >= Shelf.MAX_PER_BOX) {
-            if (!(displace || stripedBytes() > 0) || !evictOtherThan(shelf)) {
+            if (!displace || !evictOtherThan(shelf)) {
                 return false;
             }
         }
@@ -103,9 +101,8 @@ final class Shelves {
     void onLost(long segment) {
         Title title = followCatalog().title(SegmentKey.title(segment));
         if (title != null && holds(segment)) {
-            for (int shelf : new int[] {Shelf.of(segment), StripedShelf.of(segment)}) {
-                set(shelf, cells(shelf) & ~Shelf.cellsFrom(shelf, title, SegmentKey.track(segment)));
-            }
+            int shelf = Shelf.of(segment);
+            set(shelf, cells(shelf) & ~Shelf.cellsFrom(title, SegmentKey.track(segment)));
         }
     }
 
@@ -117,12 +114,11 @@ final class Shelves {
         }
     }
 
-    /** Chance decides, which thins all shelves alike; the shard tops up any that get too thin. The old layout goes first. */
+    /** Chance decides, which thins all shelves alike; the shard tops up any that get too thin. */
     private boolean evictOtherThan(int shelf) {
         int[] others = Arrays.stream(sorted()).filter(other -> other != shelf).toArray();
-        int striped = (int) Arrays.stream(others).filter(Shelf::isStriped).count();
         if (others.length > 0) {
-            evict(others[link.env().random().nextInt(striped > 0 ? striped : others.length)]);
+            evict(others[link.env().random().nextInt(others.length)]);
         }
         return others.length > 0;
     }
@@ -135,7 +131,7 @@ final class Shelves {
     private void set(int shelf, int cells) {
         int before = cells == 0 ? cellsByShelf.remove(shelf) : cellsByShelf.put(shelf, cells);
         if (before != cells) {
-            digest += digest(shelf, cells) - digest(shelf, before);
+            digest += Shelf.digest(shelf, cells) - Shelf.digest(shelf, before);
             Catalog current = link.directory().catalog();
             usedBytes += Shelf.bytes(shelf, cells, current) - Shelf.bytes(shelf, before, current);
             cache.saveShelf(shelf, cells);
@@ -162,21 +158,6 @@ final class Shelves {
         return current;
     }
 
-    /** Shards know nothing of the old layout. The box plays from it, and fills shelves from it, until it needs the room. */
-    private static long digest(int shelf, int cells) {
-        return Shelf.isStriped(shelf) ? 0 : Shelf.digest(shelf, cells);
-    }
-
-    private long stripedBytes() {
-        long bytes = 0;
-        for (int shelf : cellsByShelf.keySet()) {
-            bytes += Shelf.isStriped(shelf)
-                    ? Shelf.bytes(shelf, cells(shelf), link.directory().catalog())
-                    : 0;
-        }
-        return bytes;
-    }
-
     private int[] sorted() {
         return cellsByShelf.keySet().stream()
                 .mapToInt(Integer::intValue)
@@ -192,7 +173,7 @@ final class Shelves {
                 .term(membership.term())
                 .sequence(membership.nextSequence())
                 .page((short) page)
-                .usedBytes(usedBytes - stripedBytes())
+                .usedBytes(usedBytes)
                 .idle((short) (filling ? 0 : 1));
         StockEncoder.ShelvesEncoder group = stock.shelvesCount(shelves.length);
         for (int shelf : shelves) {

@@ -65,6 +65,10 @@ final class Stock implements RunCopy.Store {
         return shelves.holds(segment) || copies.has(segment) || filler.has(segment);
     }
 
+    boolean claimSpare(long segment) {
+        return cache.claimSpare(segment);
+    }
+
     boolean yieldToShelves(long bytes) {
         return copies.yieldToShelves(bytes);
     }

@@ -11,8 +11,6 @@ import java.util.function.LongConsumer;
  * holding is a shelf's id and a mask of <em>cells</em>. A cell is one title's part of the shelf on one tier of rungs, so
  * a small cache can hold a part of a shelf, and low rungs can be copied before high ones. A box that has a cell has the
  * lower tiers of that title too.
- *
- * <p>An id includes its layout. The methods that take one also understand {@link StripedShelf}s.
  */
 public final class Shelf {
     public static final int RUN = 16;
@@ -26,7 +24,9 @@ public final class Shelf {
     /** Shelves may fill this much of a cache. The rest allows for segments that are larger than their track's mean. */
     public static final double CACHE_SHARE = 0.94;
 
-    private static final int LAYOUT = 1 << 30;
+    /** Lower ids were those of another layout, which may still be on a box's disk. */
+    private static final int FIRST_ID = 1 << 30;
+
     private static final int LOWEST_TIERS = 0x11111111;
 
     private Shelf() {}
@@ -37,16 +37,16 @@ public final class Shelf {
 
     /** The first of the consecutive shelves that a title is spread over. */
     public static int firstOf(int title) {
-        return LAYOUT + title / TITLES * STRIPES;
+        return FIRST_ID + title / TITLES * STRIPES;
     }
 
-    public static boolean isStriped(int shelf) {
-        return (shelf & LAYOUT) == 0;
+    public static boolean isId(int shelf) {
+        return shelf >= FIRST_ID;
     }
 
-    /** Counts the shelves of one layout from 0. */
+    /** Counts the shelves from 0. */
     public static int ordinal(int shelf) {
-        return shelf & ~LAYOUT;
+        return shelf - FIRST_ID;
     }
 
     /** The bit of the cell that holds this track. */
@@ -63,7 +63,7 @@ public final class Shelf {
         return LOWEST_TIERS << tier;
     }
 
-    /** Whether shelves of either layout, with the masks that {@code cellsOf} gives, cover this segment. */
+    /** Whether shelves with the masks that {@code cellsOf} gives cover this segment. */
     public static boolean covers(long segment, Catalog catalog, IntUnaryOperator cellsOf) {
         Title title = catalog.title(SegmentKey.title(segment));
         int number = SegmentKey.track(segment);
@@ -72,13 +72,12 @@ public final class Shelf {
         return title != null
                 && track != null
                 && SegmentKey.sequence(segment) < track.segments()
-                && ((cellsOf.applyAsInt(of(segment)) & cell(title, number)) != 0
-                        || (cellsOf.applyAsInt(StripedShelf.of(segment)) & StripedShelf.titleBit(title.id())) != 0);
+                && (cellsOf.applyAsInt(of(segment)) & cell(title, number)) != 0;
     }
 
-    /** The cell of this segment on a shelf of either layout, and those that may not be held without it. */
-    public static int cellsFrom(int shelf, Title title, int track) {
-        return isStriped(shelf) ? StripedShelf.titleBit(title.id()) : -cell(title, track) & titleCells(title.id());
+    /** The cell of this track, and those that may not be held without it. */
+    public static int cellsFrom(Title title, int track) {
+        return -cell(title, track) & titleCells(title.id());
     }
 
     /** The sequence number after the last of this one's run. */
@@ -114,9 +113,7 @@ public final class Shelf {
     public static void forEachSegment(int shelf, int cells, Catalog catalog, LongConsumer action) {
         forEachTrack(shelf, cells, catalog, (_, title, track, segments) -> {
             for (int nth = 0; nth < segments; nth++) {
-                int sequence = isStriped(shelf)
-                        ? StripedShelf.sequence(shelf, title.id(), nth)
-                        : (nth / RUN * STRIPES + shelf % STRIPES) * RUN + nth % RUN;
+                int sequence = (nth / RUN * STRIPES + shelf % STRIPES) * RUN + nth % RUN;
                 action.accept(SegmentKey.of(title.id(), track, sequence));
             }
         });
@@ -127,18 +124,15 @@ public final class Shelf {
     }
 
     private static void forEachTrack(int shelf, int cells, Catalog catalog, TrackAction action) {
-        boolean striped = isStriped(shelf);
-        int titles = striped ? StripedShelf.TITLES : TITLES;
-        int first = striped ? StripedShelf.firstTitle(shelf) : ordinal(shelf) / STRIPES * TITLES;
-        for (int id = first; shelf >= 0 && id < first + titles; id++) {
-            boolean wanted = (cells & (striped ? StripedShelf.titleBit(id) : titleCells(id))) != 0;
-            Title title = wanted ? catalog.title(id) : null;
+        int first = ordinal(shelf) / STRIPES * TITLES;
+        for (int id = first; isId(shelf) && id < first + TITLES; id++) {
+            Title title = (cells & titleCells(id)) != 0 ? catalog.title(id) : null;
             for (int track = 0;
                     title != null && !title.live() && track < title.tracks().size();
                     track++) {
                 int all = title.tracks().get(track).segments();
-                int cell = striped ? StripedShelf.titleBit(id) : cell(title, track);
-                int segments = striped ? StripedShelf.segments(shelf, id, all) : segments(shelf, all);
+                int cell = cell(title, track);
+                int segments = segments(shelf, all);
                 if ((cells & cell) != 0 && segments > 0) {
                     action.accept(cell, title, track, segments);
                 }

@@ -36,9 +36,7 @@ final class ShelfIndex {
     }
 
     Holders holders(int shelf) {
-        return shelf >= 0 && !Shelf.isStriped(shelf) && Shelf.ordinal(shelf) < byShelf.length
-                ? byShelf[Shelf.ordinal(shelf)]
-                : none;
+        return Shelf.isId(shelf) && Shelf.ordinal(shelf) < byShelf.length ? byShelf[Shelf.ordinal(shelf)] : none;
     }
 
     /** The box that an entry names, or null if the entry is out of date. */
@@ -116,10 +114,7 @@ final class ShelfIndex {
     private void add(Member box, int shelf, int cells, Catalog catalog) {
         Holders holders = holders(shelf);
         // A shelf that is not in the catalogue stays out of the digest too, so the box will offer it again.
-        if (cells == 0
-                || Shelf.isStriped(shelf)
-                || box.shelves >= Shelf.MAX_PER_BOX
-                || (holders == none && Shelf.cells(shelf, catalog) == 0)) {
+        if (cells == 0 || box.shelves >= Shelf.MAX_PER_BOX || (holders == none && Shelf.cells(shelf, catalog) == 0)) {
             return;
         }
         if (holders == none) {

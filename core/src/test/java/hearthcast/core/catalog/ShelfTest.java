@@ -33,28 +33,11 @@ class ShelfTest {
                 .isFalse();
     }
 
-    /** The layout is what caches of version 0.2.0 were filled by, so it is spelt out here. */
-    @Property(seed = "3", tries = 50)
-    void stripedShelvesHoldWhatTheyAlwaysHave(
-            @ForAll @IntRange(max = 100_000) int id, @ForAll @IntRange(max = 700) int segments) {
-        Catalog catalog = Catalog.of(List.of(title(id, segments, 2)));
-        List<Long> all = new ArrayList<>();
-        for (int stripe = 0; stripe < 128; stripe++) {
-            for (long segment : checkedSegments(id / 32 * 128 + stripe, 1 << id % 32, catalog)) {
-                assertThat((SegmentKey.sequence(segment) + 37L * id) % 128).isEqualTo(stripe);
-                all.add(segment);
-            }
-        }
-        assertThat(Set.copyOf(all)).hasSize(all.size()).hasSize(2 * segments);
-    }
-
     @Property(seed = "4", tries = 200)
     void aRunIsOnOneShelf(
             @ForAll @IntRange(max = SegmentKey.MAX_TITLES - 1) int id, @ForAll @IntRange(max = 1 << 30) int sequence) {
         int shelf = Shelf.of(SegmentKey.of(id, 0, sequence));
-        assertThat(Shelf.isStriped(shelf)).isFalse();
-        assertThat(Shelf.isStriped(StripedShelf.of(SegmentKey.of(id, 0, sequence))))
-                .isTrue();
+        assertThat(Shelf.isId(shelf)).isTrue();
         assertThat(Shelf.of(SegmentKey.of(id, 3, Shelf.runEnd(sequence) - 1))).isEqualTo(shelf);
         assertThat(Shelf.of(SegmentKey.of(id, 0, Shelf.runEnd(sequence)))).isNotEqualTo(shelf);
     }
@@ -65,10 +48,7 @@ class ShelfTest {
         Shelf.forEachSegment(shelf, cell, catalog, segments::add);
         assertThat(segments)
                 .allMatch(segment -> Shelf.covers(segment, catalog, other -> other == shelf ? cell : 0))
-                .noneMatch(segment -> Shelf.covers(
-                        segment,
-                        catalog,
-                        other -> Shelf.isStriped(other) != Shelf.isStriped(shelf) ? 0 : other == shelf ? ~cell : -1));
+                .noneMatch(segment -> Shelf.covers(segment, catalog, other -> other == shelf ? ~cell : -1));
         return segments;
     }
 
