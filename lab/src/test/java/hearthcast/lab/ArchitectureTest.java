@@ -10,11 +10,12 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import com.tngtech.archunit.library.dependencies.SliceAssignment;
-import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,36 +97,53 @@ class ArchitectureTest {
                 .check(PROGRAM);
     }
 
-    /** The protocol counts as one package here, and so does the lab. */
     @Test
     void packagesHaveNoCycles() {
-        slices().assignedFrom(new SliceAssignment() {
-                    @Override
-                    public SliceIdentifier getIdentifierOf(JavaClass type) {
-                        return SliceIdentifier.of(
-                                type.getPackageName().replaceFirst("^(hearthcast\\.(protocol|lab))\\..*", "$1"));
-                    }
+        slices().matching("(**)").should().beFreeOfCycles().check(PROGRAM);
+    }
 
-                    @Override
-                    public String getDescription() {
-                        return "packages";
-                    }
-                })
-                .should()
-                .beFreeOfCycles()
-                .check(PROGRAM);
+    /** {@code BadInput} alone keeps the name by which the library's users catch it. */
+    @Test
+    void aPackageIsNamedAfterItsModule() throws IOException {
+        assertThat(sources().stream()
+                        .map(Path::toString)
+                        .filter(file -> !file.matches("(\\w+)/src/\\w+/java/hearthcast/\\1/.*")))
+                .containsExactlyInAnyOrder(
+                        "common/src/main/java/hearthcast/BadInput.java",
+                        "common/src/main/java/hearthcast/package-info.java");
+    }
+
+    @Test
+    void noTwoClassesShareAName() throws IOException {
+        assertThat(sources().stream()
+                        .map(file -> file.getFileName().toString())
+                        .filter(name -> !name.equals("package-info.java")))
+                .doesNotHaveDuplicates();
     }
 
     @Test
     void everySourcePackageIsCheckedForNulls() throws IOException {
-        try (Stream<Path> files = Files.walk(Path.of("."))) {
-            assertThat(files.filter(file -> file.toString().matches("\\./\\w+/src/main/java/.*\\.java"))
-                            .map(Path::getParent)
-                            .distinct())
-                    .isNotEmpty()
-                    .allSatisfy(folder -> assertThat(folder.resolve("package-info.java"))
-                            .content()
-                            .contains("@NullMarked"));
+        assertThat(sources().stream()
+                        .filter(file -> file.getName(2).endsWith("main"))
+                        .map(Path::getParent)
+                        .distinct())
+                .isNotEmpty()
+                .allSatisfy(folder -> assertThat(folder.resolve("package-info.java"))
+                        .content()
+                        .contains("@NullMarked"));
+    }
+
+    /** Tests too, from the repository's root. */
+    private static List<Path> sources() throws IOException {
+        List<Path> sources = new ArrayList<>();
+        try (DirectoryStream<Path> modules =
+                Files.newDirectoryStream(Path.of(""), module -> Files.exists(module.resolve("src")))) {
+            for (Path module : modules) {
+                try (Stream<Path> files = Files.walk(module.resolve("src"))) {
+                    files.filter(file -> file.toString().endsWith(".java")).forEach(sources::add);
+                }
+            }
         }
+        return sources;
     }
 }

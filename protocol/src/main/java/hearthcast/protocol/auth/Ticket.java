@@ -1,6 +1,5 @@
 package hearthcast.protocol.auth;
 
-import hearthcast.protocol.transfer.Chunks;
 import java.nio.ByteBuffer;
 
 /**
@@ -27,6 +26,9 @@ public record Ticket(
         Plea plea,
         long seal,
         Key secret) {
+    /** How many chunks a segment has, of which a ticket names a range. */
+    public static final int CHUNKS = Integer.SIZE;
+
     public static final int BYTES = 72;
 
     /** A ticket with no plea and no secret. */
@@ -70,7 +72,7 @@ public record Ticket(
 
     /** Whether chunks {@code first} up to, not including, {@code end} are a range that this ticket allows. */
     public boolean covers(int first, int end) {
-        return first >= 0 && first < end && end <= Chunks.COUNT && end - first <= chunks;
+        return first >= 0 && first < end && end <= CHUNKS && end - first <= chunks;
     }
 
     public byte[] toBytes() {

@@ -1,7 +1,5 @@
 package hearthcast.protocol.auth;
 
-import hearthcast.protocol.transfer.Chunks;
-
 /**
  * The most bytes that a lease can earn, as one byte of its mint: a tiny float that rounds up by at most an eighth.
  * Riding in the mint, it reaches the ledger at no cost in datagrams or MACs.
@@ -19,7 +17,7 @@ public final class Worth {
 
     /** Covers any range of so many chunks, of a segment of at most this size. */
     public static int of(int segmentBytes, int chunks) {
-        int below = (int) Math.max(ONE, Math.ceilDiv((long) segmentBytes * chunks, Chunks.COUNT) - 1);
+        int below = (int) Math.max(ONE, Math.ceilDiv((long) segmentBytes * chunks, Ticket.CHUNKS) - 1);
         int exponent = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(below) - FRACTION_BITS;
         return exponent * ONE + (below >> exponent) - ONE;
     }

@@ -1,8 +1,10 @@
 package hearthcast.protocol.transfer;
 
+import hearthcast.protocol.auth.Ticket;
+
 /** Every segment is cut into the same number of chunks, so a range can be asked for before its size is known. */
 public final class Chunks {
-    public static final int COUNT = Integer.SIZE;
+    public static final int COUNT = Ticket.CHUNKS;
 
     private Chunks() {}
 
