@@ -39,7 +39,6 @@ class OldShelvesTest {
     private static final long FILE_BYTES = SIZE + Manifest.BYTES;
     private static final long ROOMY = 1 << 20;
     private static final int FILM = 33;
-    private static final int HIGH = 0;
     private static final int LOW = 1;
     private static final Title TITLE = new Title(
             FILM,
