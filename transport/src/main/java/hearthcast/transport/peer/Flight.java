@@ -13,14 +13,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * One upload's packets between sending and acknowledgement. A packet is lost once a later one has arrived and a little
  * time has passed; when nothing is heard, one packet is repeated as a probe (RFC 9002, 6).
+ *
+ * <p>A quiet burst asks for no acknowledgement, so it neither counts against the window nor times out. The holder still
+ * reports a gap at once, and a later burst's acknowledgement covers it.
  */
 final class Flight {
     private static final int MOST_BACKOFF = 3;
 
+    /** With the burst that asks, about 50 ms: as long as a household may wait before the box sees its queue. */
+    private static final int MOST_QUIET_BURSTS = 7;
+
+    /** With the longest burst, half of what a pull can acknowledge, so that one may be lost. */
+    private static final int MOST_QUIET_PACKETS = 32;
+
     /** What one pull acknowledged. {@code newest} is null unless the pull's own times are about a packet in it. */
     record Arrival(int bytes, @Nullable Sent newest) {}
 
-    record Sent(int number, Slice slice, long atUs) {}
+    record Sent(int number, Slice slice, long atUs, boolean isQuiet) {}
 
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
 
@@ -28,6 +37,9 @@ final class Flight {
     private final SortedSet<Slice> waiting = new TreeSet<>(Comparator.comparingInt(Slice::position));
 
     private int bytes;
+    private int packets;
+    private int quietBursts;
+    private int quietPackets;
     private int largestArrived = -1;
     private long latestRoundTripUs;
     private int lastLost = -1;
@@ -47,7 +59,7 @@ final class Flight {
     }
 
     int packets() {
-        return isStalled() ? 0 : sent.size();
+        return isStalled() ? 0 : packets;
     }
 
     /** The earliest position that may yet be sent again. */
@@ -75,9 +87,28 @@ final class Flight {
         return probeDue;
     }
 
+    /** Whether one more burst of so many packets can do without an acknowledgement. */
+    boolean mayBeQuiet(int burst, Route route, long nowUs) {
+        if (isStalled() || quietBursts >= MOST_QUIET_BURSTS || quietPackets + burst > MOST_QUIET_PACKETS) {
+            return false;
+        }
+        for (Sent packet : sent) {
+            if (!packet.isQuiet) {
+                return nowUs - packet.atUs <= route.timeoutUs();
+            }
+        }
+        return true;
+    }
+
+    void onBurst(int burst, boolean isQuiet) {
+        quietBursts = isQuiet ? quietBursts + 1 : 0;
+        quietPackets = isQuiet ? quietPackets + burst : 0;
+    }
+
+    /** For each packet of the last burst. */
     void onSent(int number, Slice slice, long nowUs) {
-        sent.add(new Sent(number, slice, nowUs));
-        bytes += slice.length();
+        sent.add(new Sent(number, slice, nowUs, quietBursts > 0));
+        count(sent.getLast(), 1);
         lastSentUs = nowUs;
         probeDue = false;
     }
@@ -95,6 +126,7 @@ final class Flight {
                 break;
             } else if (pull.covers(packet.number)) {
                 each.remove();
+                count(packet, -1);
                 route.onFate(false);
                 arrived += packet.slice.length();
                 newest = packet;
@@ -103,7 +135,6 @@ final class Flight {
         if (newest == null) {
             return new Arrival(0, null);
         }
-        bytes -= arrived;
         timeouts = 0;
         probeDue = false;
         if (newest.number > largestArrived) {
@@ -124,7 +155,7 @@ final class Flight {
             route.onFate(true);
             repeat(sent.removeFirst());
         }
-        if (sent.isEmpty() || probeDue) {
+        if (packets == 0 || probeDue) {
             return Long.MAX_VALUE;
         }
         long timeoutAtUs = lastSentUs + (route.timeoutUs() << Math.min(timeouts, MOST_BACKOFF));
@@ -141,10 +172,18 @@ final class Flight {
         sent.clear();
         waiting.clear();
         bytes = 0;
+        packets = 0;
     }
 
     private void repeat(Sent packet) {
-        bytes -= packet.slice.length();
+        count(packet, -1);
         waiting.add(packet.slice);
+    }
+
+    private void count(Sent packet, int times) {
+        if (!packet.isQuiet) {
+            packets += times;
+            bytes += times * packet.slice.length();
+        }
     }
 }

@@ -12,7 +12,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A holder's side of one transfer. It opens, pulls and closes; whenever the source is silent it repeats the step that
+ * A holder's side of one transfer. It opens, pulls when asked to or on a gap, and closes; whenever the source is silent it repeats the step that
  * it is at, which also shows the source that it is still there, and where.
  */
 final class PeerDownload implements Dialer.Call {
@@ -121,6 +121,8 @@ final class PeerDownload implements Dialer.Call {
         if (listening == null) {
             return;
         }
+        repeatUs = FIRST_REPEAT_US;
+        repeatAtUs = env.nowUs() + repeatUs;
         if (!reassembly.add(body.getInt(), body)) {
             close(0, 0);
             listening.onBroken();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import hearthcast.protocol.Env;
 import hearthcast.protocol.transfer.Source;
+import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Slice;
 import hearthcast.transport.media.UploadBytes;
@@ -121,7 +122,9 @@ final class PeerUpload implements UploadBytes.Listener {
     /** Returns what the next burst costs. Only if it {@link #hasData}. */
     int prepareBurst(int packets, int packetBytes) {
         while (flight.waiting().size() < burst(packets) && mayTake()) {
-            flight.waiting().add(requireNonNull(bytes).take(packetBytes));
+            // Pieces of a manifest are no progress to a viewer, so it is not cut up.
+            boolean isManifest = requireNonNull(bytes).nextPosition() < Manifest.BYTES;
+            flight.waiting().add(bytes.take(isManifest ? Manifest.BYTES : packetBytes));
         }
         int cost = parities.size() * Parity.WIDTH;
         int left = burst(packets);
@@ -131,14 +134,19 @@ final class PeerUpload implements UploadBytes.Listener {
         return cost;
     }
 
-    void sendBurst(int packets) {
+    /** @param isCalm whether the uplink can do without news of this burst */
+    void sendBurst(int packets, boolean isCalm) {
         long now = env.nowUs();
         parities.forEach(parity -> send(address, keys.parity(parity::write)));
         parities = List.of();
-        for (int left = Math.min(burst(packets), flight.waiting().size()); left > 0; left--) {
+        int burst = Math.min(burst(packets), flight.waiting().size());
+        boolean goesOn = burst < flight.waiting().size() || mayTake();
+        boolean isQuiet = isCalm && goesOn && flight.mayBeQuiet(burst, route, now);
+        flight.onBurst(burst, isQuiet);
+        for (int left = burst; left > 0; left--) {
             Slice slice = flight.waiting().removeFirst();
             flight.onSent(keys.nextNumber(), slice, now);
-            send(address, keys.data(slice, left == 1));
+            send(address, keys.data(slice, left == 1 && !isQuiet));
         }
         if (!wasSpent && requireNonNull(bytes).isSpent() && flight.waiting().isEmpty()) {
             wasSpent = true;

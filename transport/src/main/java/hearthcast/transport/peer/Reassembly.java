@@ -1,6 +1,7 @@
 package hearthcast.transport.peer;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,8 +19,8 @@ final class Reassembly {
     private final TreeMap<Integer, byte[]> early = new TreeMap<>();
     private final TreeMap<Integer, Parity> parities = new TreeMap<>();
 
-    /** The last bytes passed on, as a ring. */
-    private final byte[] past = new byte[Parity.MOST_BYTES];
+    /** The last bytes passed on, as a ring that grows to its size, since many transfers are turned away or short. */
+    private byte[] past = {};
 
     private int position;
     private int heldBytes;
@@ -84,16 +85,20 @@ final class Reassembly {
         parities.remove(parity.from());
         after.forEach((at, bytes) -> parity.fold(at, bytes, 0, bytes.length));
         for (int at = parity.from(); at < position; at++) {
-            parity.fold(at, past, at % past.length, 1);
+            parity.fold(at, past, at % Parity.MOST_BYTES, 1);
         }
         pass(ByteBuffer.wrap(parity.unfold(position, gapEnd - position)));
         return true;
     }
 
     private void pass(ByteBuffer data) {
+        int needed = Math.min(Parity.MOST_BYTES, position + data.remaining());
+        if (past.length < needed) {
+            past = Arrays.copyOf(past, Math.min(Parity.MOST_BYTES, 3 * needed));
+        }
         for (int at = data.position(); at < data.limit(); ) {
-            int length = Math.min(data.limit() - at, past.length - position % past.length);
-            data.get(at, past, position % past.length, length);
+            int length = Math.min(data.limit() - at, Parity.MOST_BYTES - position % Parity.MOST_BYTES);
+            data.get(at, past, position % Parity.MOST_BYTES, length);
             at += length;
             position += length;
         }

@@ -119,9 +119,13 @@ final class Route {
         reorderEighths = Math.min(8, 2 * reorderEighths);
     }
 
+    boolean isMeasured() {
+        return samples > 0;
+    }
+
     /** Whether {@link #queueUs} describes the present. */
     boolean isFresh(long nowUs) {
-        return samples > 0 && nowUs - sampledUs <= timeoutUs();
+        return isMeasured() && nowUs - sampledUs <= timeoutUs();
     }
 
     long queueUs() {

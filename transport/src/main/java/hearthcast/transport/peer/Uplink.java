@@ -25,12 +25,15 @@ final class Uplink {
     /** How far one bound may stand above a tighter one. It is not being tested there, and must not drift away. */
     private static final double HEADROOM = 1.25;
 
+    /** Nearly all of that. A limit just above the line lets a throttle pass the limit for a while, but not so far. */
+    private static final double AMPLE = 1.2;
+
     /** A wake-up costs more than a packet, so packets leave together, and up to half a burst early on an acknowledgement. */
     private static final int BURST_US = 6_000;
 
     private static final int MOST_BURST_PACKETS = 32;
 
-    /** Under a very low limit packets are smaller, so that a viewer still sees steady progress. */
+    /** Under a very low limit packets are smaller, so that each viewer still sees progress this often. */
     private static final int LONGEST_PACKET_US = 80_000;
 
     private static final int LEAST_PACKET_BYTES = 128;
@@ -48,6 +51,7 @@ final class Uplink {
     private final Env env;
     private final Budget budget;
     private final int usualBurstUs;
+    private final int leastPacketBytes;
     private final QueueTarget target = new QueueTarget();
     private final Throttle throttle = new Throttle(QueueTarget.MOST_US, FIRST_BYTES_PER_S);
 
@@ -63,6 +67,7 @@ final class Uplink {
         this.env = env;
         budget = supply.budget();
         usualBurstUs = (int) Math.min((long) BURST_US * supply.shrink(), LONGEST_PACKET_US);
+        leastPacketBytes = Math.ceilDiv(LEAST_PACKET_BYTES, supply.shrink());
     }
 
     Route route(long holder, long address) {
@@ -218,12 +223,13 @@ final class Uplink {
     /** False if the household's limit says to wait. */
     private boolean sendBurst(PeerUpload upload, long now) {
         long limit = Math.max(1, budget.bytesPerS());
-        double bytesPerS = Math.min(
-                (double) limit,
-                Math.min(throttle.bytesPerS(), upload.route().throttle.bytesPerS()));
+        Route route = upload.route();
+        double lineBytesPerS = Math.min(throttle.bytesPerS(), route.throttle.bytesPerS());
+        double bytesPerS = Math.min((double) limit, lineBytesPerS);
+        int turnUs = LONGEST_PACKET_US / sending();
         int packets = Math.clamp(
-                (long) (bytesPerS * burstUs(upload.route()) / 1e6 / PACKET_DATA_BYTES), 1, MOST_BURST_PACKETS);
-        int packetBytes = Math.clamp(limit * LONGEST_PACKET_US / 1_000_000, LEAST_PACKET_BYTES, PACKET_DATA_BYTES);
+                (long) (bytesPerS * Math.min(turnUs, burstUs(route)) / 1e6 / PACKET_DATA_BYTES), 1, MOST_BURST_PACKETS);
+        int packetBytes = Math.clamp(limit * turnUs / 1_000_000, leastPacketBytes, PACKET_DATA_BYTES);
         int cost = upload.prepareBurst(packets, packetBytes);
         if (paidBytes < cost) {
             paidBytes += budget.take(cost - paidBytes, now);
@@ -233,10 +239,24 @@ final class Uplink {
             return false;
         }
         paidBytes -= cost;
-        upload.sendBurst(packets);
-        upload.route().detour.onSent();
+        upload.sendBurst(packets, isCalm(route, limit, lineBytesPerS));
+        route.detour.onSent();
         throttle.onSent(cost, now);
-        upload.route().throttle.onSent(cost, now);
+        route.throttle.onSent(cost, now);
         return true;
+    }
+
+    /** While the limit sets the pace and the line has room, acknowledgements have only to show that this is still so. */
+    private boolean isCalm(Route route, long limit, double lineBytesPerS) {
+        boolean hasRoom = lineBytesPerS > AMPLE * (double) limit && route.peakQueueUs() < throttle.targetUs();
+        return (hasRoom || limit < Throttle.LEAST_BYTES_PER_S) && route.isMeasured() && !route.detour.isProbeDue();
+    }
+
+    private int sending() {
+        int count = 0;
+        for (PeerUpload upload : uploads) {
+            count += upload.hasData() ? 1 : 0;
+        }
+        return count;
     }
 }

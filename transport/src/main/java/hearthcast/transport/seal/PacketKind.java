@@ -12,7 +12,7 @@ public enum PacketKind {
     CLOSE(0, Proof.BYTES),
     /** The source sends some of the manifest and chunks. */
     DATA(0, Integer.BYTES),
-    /** The same, ending a box's burst, which the holder answers at once, or an origin's transfer. */
+    /** The same, ending a box's burst that the holder is to answer at once, or an origin's transfer. */
     LAST_DATA(0, Integer.BYTES),
     /** The source asks the holder to echo a token from its address. */
     CHALLENGE(0, Long.BYTES),

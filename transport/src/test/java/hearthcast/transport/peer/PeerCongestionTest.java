@@ -197,6 +197,24 @@ class PeerCongestionTest {
         assertThat(far.tookUs).isBetween(1_000_000L, 1_100_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0.0", "4, 0.0", "16, 0.0", "4, 0.01"})
+    void aBoxThatOnlyItsLimitHoldsBackAsksForFewAcknowledgementsAndStillGivesWay(int limitMbps, double loss) {
+        Street limited = new Street(LINE, limitMbps * MBPS);
+        limited.loss = loss;
+        int[] pullsAndData = {0, 0};
+        limited.passes = datagram -> ++pullsAndData[datagram.to() == Street.BOX ? 0 : 1] > 0;
+        Host viewer = limited.viewer(20_000);
+        viewer.play(LEASE, FOREVER);
+        limited.run(20 * SECOND);
+        assertThat(viewer.playedBytes).isGreaterThan((long) (0.79 * 20 * limitMbps * MBPS));
+        assertThat(pullsAndData[0]).isLessThan(pullsAndData[1] / 7);
+
+        limited.passes = _ -> true;
+        limited.loss = 0;
+        assertThat(cubic(limited, 10)).isGreaterThan((long) (0.9 * cubic(new Street(LINE, LINE), 10)));
+    }
+
     private Host viewer(int roundTripUs) {
         viewers.add(street.viewer(roundTripUs));
         return viewers.getLast();
