@@ -2,6 +2,7 @@ package hearthcast.lab.drill;
 
 import hearthcast.common.process.Child;
 import hearthcast.lab.fleet.FleetStatus;
+import hearthcast.lab.fleet.Traffic;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how hard a host worked while viewers were asking, so that a saturated one can be told from a fault. */
 final class LoadMeter {
@@ -18,11 +21,21 @@ final class LoadMeter {
     private static final double SATURATED_BUSY = 0.85;
 
     /**
+     * What this host's homes spent on each request of its viewers, copying and standing by included.
+     *
+     * @param cpuMs in the fleets' processes, which is the product and the harness around it
+     * @param peerPackets all that homes sent each other
+     * @param traffic the same by kind, and all else that they sent
+     */
+    record Cost(double cpuMs, double peerPackets, Map<String, Double> traffic) {}
+
+    /**
      * The content of {@code load.json}.
      *
      * @param busyMean the share of the whole machine in use, by anyone
      * @param processCores the mean number of cores that each process used
      * @param timerLag the worst of the fleets' threads
+     * @param perRequest null on a host without requests
      * @param crashes servers that ended without being killed
      * @param homeCounters sums over this host's homes
      */
@@ -33,13 +46,14 @@ final class LoadMeter {
             Map<String, Double> processCores,
             FleetStatus.Lag timerLag,
             boolean saturated,
+            @Nullable Cost perRequest,
             List<String> crashes,
             Map<String, Long> homeCounters) {
         String summary() {
             return String.format(
                     Locale.ROOT,
                     "harness: %.1f of %d cores used; machine %.0f%% busy (peak %.0f%%); timers late by %.1f ms at p99,"
-                            + " %.0f ms at most%s%s",
+                            + " %.0f ms at most%s%s%s",
                     processCores.values().stream()
                             .mapToDouble(Double::doubleValue)
                             .sum(),
@@ -48,6 +62,13 @@ final class LoadMeter {
                     100 * busyPeak,
                     timerLag.p99Ms(),
                     timerLag.maxMs(),
+                    perRequest == null
+                            ? ""
+                            : String.format(
+                                    Locale.ROOT,
+                                    "; a request cost homes %.2f ms and %.0f packets",
+                                    perRequest.cpuMs,
+                                    perRequest.peerPackets),
                     saturated ? "; SATURATED, so the figures understate the product" : "",
                     crashes.isEmpty() ? "" : "; crashed: " + String.join(", ", crashes));
         }
@@ -85,8 +106,30 @@ final class LoadMeter {
                 cores,
                 total.lag(),
                 total.lag().p99Ms() > SATURATED_LAG_MS || busy.getAverage() > SATURATED_BUSY,
+                cost(total),
                 crashes,
                 total.counters());
+    }
+
+    private @Nullable Cost cost(FleetStatus total) {
+        double requests = total.counters().getOrDefault("requests", 0L).doubleValue();
+        if (requests == 0) {
+            return null;
+        }
+        Map<String, Double> traffic = new TreeMap<>();
+        total.traffic().forEach((kind, count) -> traffic.put(kind, rounded(count.doubleValue() / requests)));
+        return new Cost(
+                rounded(sum(used, Watch.FLEET, cpu -> (double) cpu.toNanos() / 1e6) / requests),
+                rounded(sum(traffic, Traffic.BETWEEN_HOMES, Double::doubleValue)),
+                traffic);
+    }
+
+    private static <T> double sum(Map<String, T> named, String prefix, ToDoubleFunction<T> amount) {
+        return named.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(prefix))
+                .map(Map.Entry::getValue)
+                .mapToDouble(amount)
+                .sum();
     }
 
     private void add(String name, Reading now) {

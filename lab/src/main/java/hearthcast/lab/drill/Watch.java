@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /** Starts this host's fleets, and keeps watch over all its processes whenever the drill waits for something. */
 final class Watch {
+    /** What the name of a fleet's process begins with. */
+    static final String FLEET = "fleet-";
+
     private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int MAX_CRASHES = 10;
@@ -32,10 +35,10 @@ final class Watch {
         List<String> flags = List.of("-XX:+UseZGC", "-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch");
         fleets = IntStream.range(0, plan.fleets())
                 .mapToObj(index -> children.start(
-                        "fleet-" + index,
+                        FLEET + index,
                         List.of("drill-fleet", dir.out().toString(), Integer.toString(index)),
                         flags,
-                        dir.log("fleet-" + index + ".log")))
+                        dir.log(FLEET + index + ".log")))
                 .toList();
     }
 

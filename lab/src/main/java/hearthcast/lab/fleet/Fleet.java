@@ -106,7 +106,7 @@ public final class Fleet {
     }
 
     private void report(FleetStatus.Stage stage) {
-        DrillDir.write(rig.dir().fleetStatus(index), new FleetStatus(stage, FleetStatus.Lag.NONE, Map.of()));
+        DrillDir.write(rig.dir().fleetStatus(index), new FleetStatus(stage, FleetStatus.Lag.NONE, Map.of(), Map.of()));
     }
 
     /** The host's homes are dealt round its lanes in turn, so each lane gets the same mix. */

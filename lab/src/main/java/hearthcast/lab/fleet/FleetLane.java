@@ -63,6 +63,7 @@ final class FleetLane implements ViewerDriver.Stage {
     private final int[] homes;
     private final Loop loop;
     private final DelayLine timers;
+    private final Tunnel tunnel;
     private final DatagramSocket socket;
     private final Recorder recorder;
     private final LeaseLog leases;
@@ -72,6 +73,7 @@ final class FleetLane implements ViewerDriver.Stage {
     private final Int2ObjectHashMap<HomeSession> sessions = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<HomeWire> wires = new Int2ObjectHashMap<>();
     private final Map<String, Long> counters = new TreeMap<>();
+    private final Traffic traffic = new Traffic();
     private final Histogram lagUs = new Histogram(2);
     private long loopAheadUs;
 
@@ -84,6 +86,7 @@ final class FleetLane implements ViewerDriver.Stage {
         world = rig.world();
         loop = new Loop("lane-" + number);
         timers = new DelayLine(loop);
+        tunnel = new Tunnel(timers, this::trueUs, this::send, this::onFromHome);
         recorder = CsvRecorder.buffered(rig.dir().out(), plan.label("lane" + number), plan.run(world));
         leases = new LeaseLog(recorder);
         directory = new Listing(
@@ -123,6 +126,8 @@ final class FleetLane implements ViewerDriver.Stage {
         }
         at(SECOND_US / 2, () -> eachSecond(SECOND_US / 2));
         at(0, () -> probeLag(0));
+        at(0, () -> traffic.setCounting(true));
+        at(world.scenario().durationUs(), () -> traffic.setCounting(false));
         timers.workInTurns(TURN_US);
     }
 
@@ -151,7 +156,7 @@ final class FleetLane implements ViewerDriver.Stage {
         loop.close();
         FleetStatus.Lag lag = new FleetStatus.Lag(
                 lagUs.getValueAtPercentile(50) / 1e3, lagUs.getValueAtPercentile(99) / 1e3, lagUs.getMaxValue() / 1e3);
-        return new FleetStatus(FleetStatus.Stage.ENDED, lag, counters);
+        return new FleetStatus(FleetStatus.Stage.ENDED, lag, counters, traffic.totals());
     }
 
     /** Once the last request is over no new copy gets through, or receipts would never finish draining. */
@@ -168,6 +173,7 @@ final class FleetLane implements ViewerDriver.Stage {
     }
 
     void send(long to, DirectBuffer datagram, int length) {
+        traffic.count(Traffic.Other.REAL_DATAGRAMS);
         socket.send(to, datagram, length);
     }
 
@@ -220,6 +226,14 @@ final class FleetLane implements ViewerDriver.Stage {
         return timers;
     }
 
+    Tunnel tunnel() {
+        return tunnel;
+    }
+
+    Traffic traffic() {
+        return traffic;
+    }
+
     DatagramPaths paths() {
         return fleet.paths();
     }
@@ -268,17 +282,26 @@ final class FleetLane implements ViewerDriver.Stage {
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long socket) {
-        if (paths().isUnwrapped(socket)) {
+        if (!paths().isServer(socket)) {
+            tunnel.onBundle(datagram, length);
+        } else if (paths().isUnwrapped(socket)) {
             HomeWire wire = wires.get(World.home(Inbound.claimedHome(datagram, length)));
             if (wire != null) {
-                wire.onDatagram(datagram, length, socket, socket, 0);
+                wire.onFromServer(datagram, length, socket, socket, 0);
             }
         } else if (length >= Overlay.TRAILER_BYTES) {
             long to = Overlay.to(datagram, length);
             HomeWire wire = wires.get(fleet.overlay().homeAt(to));
             if (wire != null) {
-                wire.onDatagram(datagram, length - Overlay.TRAILER_BYTES, socket, Overlay.from(datagram, length), to);
+                wire.onFromServer(datagram, length - Overlay.TRAILER_BYTES, socket, Overlay.from(datagram, length), to);
             }
+        }
+    }
+
+    private void onFromHome(DirectBuffer datagram, long from, long to) {
+        HomeWire wire = wires.get(fleet.overlay().homeAt(to));
+        if (wire != null) {
+            wire.arrive(datagram, datagram.capacity(), from, to);
         }
     }
 

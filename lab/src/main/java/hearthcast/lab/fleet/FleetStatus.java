@@ -3,19 +3,29 @@ package hearthcast.lab.fleet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What a fleet process tells its supervisor.
  *
  * @param lag how late its threads ran their timers while viewers were asking
  * @param counters sums over its homes, filled in at the end
+ * @param traffic the same for the counts of {@link Traffic}
  */
-public record FleetStatus(Stage stage, Lag lag, Map<String, Long> counters) {
+public record FleetStatus(Stage stage, Lag lag, Map<String, Long> counters, Map<String, Long> traffic) {
     /** The final statuses of several threads or processes, as one. */
     public static FleetStatus merge(List<FleetStatus> parts) {
+        return new FleetStatus(
+                Stage.ENDED,
+                parts.stream().map(FleetStatus::lag).reduce(Lag.NONE, Lag::worst),
+                sum(parts, FleetStatus::counters),
+                sum(parts, FleetStatus::traffic));
+    }
+
+    private static Map<String, Long> sum(List<FleetStatus> parts, Function<FleetStatus, Map<String, Long>> counts) {
         Map<String, Long> sums = new TreeMap<>();
-        parts.forEach(part -> part.counters.forEach((name, value) -> sums.merge(name, value, Long::sum)));
-        return new FleetStatus(Stage.ENDED, parts.stream().map(FleetStatus::lag).reduce(Lag.NONE, Lag::worst), sums);
+        parts.forEach(part -> counts.apply(part).forEach((name, value) -> sums.merge(name, value, Long::sum)));
+        return sums;
     }
 
     public enum Stage {

@@ -25,6 +25,7 @@ import hearthcast.transport.net.Rate;
 import hearthcast.transport.peer.PeerPath;
 import hearthcast.transport.peer.Supply;
 import hearthcast.transport.seal.Packet;
+import hearthcast.transport.seal.PacketKind;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -221,7 +222,7 @@ final class HomeSession implements Node {
     private void sendPacket(long to, DirectBuffer packet, int length) {
         if (!frozen && !over && !silenced.contains(Packet.transferOf(packet))) {
             if (moving != null && Packet.kindOf(packet).isData()) {
-                moving.onDataSent(Packet.transferOf(packet));
+                moving.onDataSent(Packet.transferOf(packet), Packet.kindOf(packet) == PacketKind.LAST_DATA);
             }
             wire.send(to, packet, length);
         }

@@ -71,11 +71,12 @@ final class HomeWire implements Sender {
     @Override
     public void send(long to, DirectBuffer datagram, int length) {
         long from = attachment.send(to, lane.nowUs());
-        if (from == 0 || paths.loses()) {
+        if (from == 0) {
             return;
         }
         if (paths.isServer(to)) {
-            if (!isCutFrom(to)) {
+            lane.traffic().count(Traffic.Other.TO_SERVERS);
+            if (!isCutFrom(to) && !paths.loses()) {
                 post(
                         to,
                         paths.isUnwrapped(to)
@@ -85,47 +86,46 @@ final class HomeWire implements Sender {
             }
             return;
         }
+        lane.traffic().countBetweenHomes(datagram, length);
         int other = overlay.homeAt(to);
-        if (other >= 0 && world.reachable(home, other)) {
-            post(
-                    overlay.socketOf(to),
-                    Overlay.wrap(datagram, length, from, to),
-                    paths.peerDelayUs(region, world.region(other))
-                            + (PeerPath.isPacket(datagram, length) ? 0 : paths.jitterUs()));
+        if (other >= 0 && world.reachable(home, other) && !paths.loses()) {
+            long delayUs = paths.peerDelayUs(region, world.region(other))
+                    + (PeerPath.isPacket(datagram, length) ? 0 : paths.jitterUs());
+            lane.tunnel().send(overlay.socketOf(to), datagram, length, from, to, delayUs);
         }
     }
 
     @Override
     public void sendNear(long to, DirectBuffer datagram, int length) {
+        lane.traffic().count(Traffic.Other.OPENING);
         attachment.send(to, lane.nowUs());
     }
 
     /**
-     * A datagram for this home has reached its lane.
+     * A server's datagram for this home has reached its lane.
      *
      * @param socket the real one that sent it
      * @param to 0 if the sender is unwrapped, and so answers wherever it was asked from
      */
-    void onDatagram(DirectBuffer datagram, int length, long socket, long from, long to) {
-        if (!paths.isServer(socket)) {
-            arrive(datagram, length, from, to);
-        } else if (!isCutFrom(socket) && !paths.loses()) {
+    void onFromServer(DirectBuffer datagram, int length, long socket, long from, long to) {
+        if (!isCutFrom(socket) && !paths.loses()) {
+            lane.traffic().count(Traffic.Other.FROM_SERVERS);
             DirectBuffer copy = DelayLine.copy(datagram, length);
             lane.timers()
                     .after(paths.delayUs(region, socket) - FleetLane.TURN_US, () -> arrive(copy, length, from, to));
         }
     }
 
-    private void arrive(DirectBuffer datagram, int length, long from, long to) {
+    /** A datagram has come as far as the home's router. */
+    void arrive(DirectBuffer datagram, int length, long from, long to) {
         long nowUs = lane.nowUs();
         if (receiver != null && (to == 0 ? attachment.openTo(from, nowUs) != 0 : attachment.letsIn(from, to, nowUs))) {
             receiver.onDatagram(datagram, length, from);
         }
     }
 
-    /** A timer waits half a turn for its lane, and so does a packet that reaches one. */
+    /** A timer waits half a turn for its lane. */
     private void post(long socket, DirectBuffer packet, long delayUs) {
-        long turnsUs = paths.isServer(socket) ? FleetLane.TURN_US / 2 : FleetLane.TURN_US;
-        lane.timers().after(delayUs - turnsUs, () -> lane.send(socket, packet, packet.capacity()));
+        lane.timers().after(delayUs - FleetLane.TURN_US / 2, () -> lane.send(socket, packet, packet.capacity()));
     }
 }

@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 /**
  * Counts from one box's packets how many of its uploads move at once, whatever its core says.
  *
- * <p>An upload moves from the first to the last time that it answers its holder with data. Probes of a silent holder are
- * no movement. So an upload that moves again was moving when each upload that has begun since began.
+ * <p>An upload moves from the first to the last time that it answers its holder with data, or sends some that asks for no
+ * answer. Probes of a silent holder are no movement. So an upload that moves again was moving when each upload that has begun since began.
  */
 final class MovingUploads {
     /** Far more than any box has slots. One that moves is heard from too often to be forgotten. */
@@ -16,6 +16,7 @@ final class MovingUploads {
     private final Runnable onExcess;
     private final LinkedHashMap<Long, Upload> byTransfer = new LinkedHashMap<>(2, 0.75f, true);
     private long moves;
+    private long latestFirstMove;
 
     private static final class Upload {
         boolean isAsked;
@@ -38,17 +39,18 @@ final class MovingUploads {
         }
     }
 
-    void onDataSent(long transfer) {
+    void onDataSent(long transfer, boolean asksForAnswer) {
         Upload upload = byTransfer.get(transfer);
-        if (upload == null || !upload.isAsked) {
+        if (upload == null || (asksForAnswer && !upload.isAsked)) {
             return;
         }
         upload.isAsked = false;
         moves++;
         if (upload.firstMove == 0) {
             upload.firstMove = moves;
+            latestFirstMove = moves;
             check(upload);
-        } else {
+        } else if (latestFirstMove > upload.lastMove) {
             for (Upload later : byTransfer.values()) {
                 if (later.firstMove > upload.lastMove) {
                     later.others++;

@@ -114,13 +114,15 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         }
         Dialer.Call open = connection;
         if (open != null) {
-            lane.timers()
-                    .after(
-                            isCentral ? rttUs / 2 : 0,
-                            () -> inTurn(() -> {
-                                open.close(provenBytes, proof);
-                                closeStreams();
-                            }));
+            Runnable close = () -> inTurn(() -> {
+                open.close(provenBytes, proof);
+                closeStreams();
+            });
+            if (isCentral) {
+                lane.timers().after(rttUs / 2, close);
+            } else {
+                close.run();
+            }
         }
     }
 

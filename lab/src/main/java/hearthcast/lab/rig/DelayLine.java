@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Delays tasks to the nearest millisecond, so that the many due together cost one wake-up. One loop owns it. */
 public final class DelayLine {
-    private static final int STEP_US = 1_000;
+    public static final int STEP_US = 1_000;
 
     private final Loop loop;
     private final Long2ObjectHashMap<List<Runnable>> steps = new Long2ObjectHashMap<>();

@@ -3,6 +3,7 @@ package hearthcast.lab.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,8 +19,17 @@ class MovingUploadsTest {
             if (Character.isUpperCase(packet)) {
                 uploads.onHolderHeard(packet);
             }
-            uploads.onDataSent(Character.toUpperCase(packet));
+            uploads.onDataSent(Character.toUpperCase(packet), true);
         });
         assertThat(excess).hasValue(expected);
+    }
+
+    @Test
+    void dataThatAsksForNoAnswerIsMovementToo() {
+        AtomicInteger excess = new AtomicInteger();
+        MovingUploads uploads = new MovingUploads(1, excess::incrementAndGet);
+        "AB".chars().forEach(uploads::onHolderHeard);
+        "ABA".chars().forEach(transfer -> uploads.onDataSent(transfer, false));
+        assertThat(excess).hasValue(1);
     }
 }
