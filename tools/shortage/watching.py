@@ -23,7 +23,8 @@ PAGES = {
 }
 PLAYERS = [*PAGES, "gstreamer"]
 CHROMIUM = """--headless --disable-gpu --no-first-run --disable-background-networking --disable-component-update --disable-sync
-    --mute-audio --autoplay-policy=no-user-gesture-required""".split()
+    --mute-audio --autoplay-policy=no-user-gesture-required --no-proxy-server""".split()
+CHROMIUM += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]  # Some players call outside time servers.
 
 
 def in_background(work, *arguments):
@@ -31,12 +32,12 @@ def in_background(work, *arguments):
 
 
 class Site(http.server.ThreadingHTTPServer):
-    """Serves the page and the players' scripts, and takes their reports."""
+    """Serves the page, the players' scripts and, as a CDN would, the film. It takes the players' reports."""
 
     request_queue_size = 256
 
-    def __init__(self, modules):
-        self.modules, self.runs = modules, {}
+    def __init__(self, modules, film):
+        self.modules, self.film, self.runs = modules, film, {}
         super().__init__(("127.0.0.1", 0), SiteHandler)
         self.origin = f"http://127.0.0.1:{self.server_port}"
         in_background(self.serve_forever)
@@ -50,6 +51,10 @@ class SiteHandler(http.server.BaseHTTPRequestHandler):
         path = urllib.parse.urlsplit(self.path).path[1:]
         if path in (page.get("script") for page in PAGES.values()):
             self.reply("text/javascript", (self.server.modules / path).read_bytes())
+        elif found := re.fullmatch(r"cdn/(v\d/\w+\.\w+)", path):
+            run = urllib.parse.parse_qs(urllib.parse.urlsplit(self.path).query)["run"][0]
+            self.server.runs[run].from_cdn += found[1].endswith(".m4s")
+            self.reply("application/octet-stream", (self.server.film / found[1]).read_bytes())
         else:
             self.reply("text/html", (HERE / "page.html").read_bytes())
 
@@ -62,6 +67,7 @@ class SiteHandler(http.server.BaseHTTPRequestHandler):
         self.send_response(200)
         self.send_header("Content-Type", kind)
         self.send_header("Content-Length", len(body))
+        self.send_header("Access-Control-Allow-Origin", "*")
         self.end_headers()
         self.wfile.write(body)
 
@@ -74,11 +80,12 @@ class Run:
 
     def __init__(self, name, player, gateway, path, site, out):
         self.name, self.player, self.screen, self.requests = name, player, [], []
+        self.from_cdn = 0
         self.gateway = urllib.parse.urlsplit(gateway)
         self.listener = socket.create_server(("127.0.0.1", 0))
         in_background(self.accept)
         site.runs[name] = self
-        url = f"http://127.0.0.1:{self.listener.getsockname()[1]}/{path}"
+        url = f"http://127.0.0.1:{self.listener.getsockname()[1]}/{path}?run={name}"
         if player in PAGES:
             query = urllib.parse.urlencode({"run": name, "url": url, **PAGES[player]})
             command = [os.environ.get("CHROMIUM", "chromium"), *CHROMIUM, f"--user-data-dir={out / 'profiles' / name}"]

@@ -77,6 +77,7 @@ final class BoxSeries {
             case TOO_SLOW -> "too_slow";
             case UNAVAILABLE -> "unavailable";
             case OVER_LIMIT -> "over_limit";
+            case REVOKED -> "revoked";
         };
     }
 }

@@ -254,6 +254,27 @@ class HomeTest {
     }
 
     @Test
+    void aRevokedHomeStopsPlayingAndItsGrantsAreNoLongerHonoured() {
+        stage.shard(SHARD_A);
+        stage.transport.script = Scripted::flow;
+        Home box = stage.box(1, 1);
+        stage.runMs(13_000);
+        Home viewer = stage.viewer(50);
+        Ending.request(viewer);
+        stage.runMs(5_000);
+        long uploads = stage.leases.size();
+
+        // This request is under way before either home hears.
+        Ending.request(viewer);
+        stage.revoked = stage.leases.getLast().holder();
+        stage.runMs(LEASE_MS);
+
+        assertThat(box.counters().get(HomeCounter.LEASES_STALE)).isPositive();
+        assertThat(stage.leases).hasSize((int) uploads);
+        assertThat(Ending.request(viewer).ends).containsExactly("REVOKED");
+    }
+
+    @Test
     void requestsBeyondTheLimitAreRefusedAtOnce() {
         Home viewer = stage.viewer(50);
         for (int open = 0; open < Fetcher.MAX_OPEN; open++) {

@@ -106,6 +106,7 @@ final class Stage implements Directory {
     final ScriptedTransport transport = new ScriptedTransport(this);
     final Routers routers = new Routers();
     Predicate<Datagram> lost = _ -> false;
+    long revoked = -1;
     long nowUs = 1_000_000;
     long asks;
     long wakes;
@@ -174,6 +175,11 @@ final class Stage implements Directory {
     @Override
     public Topology topology() {
         return topology;
+    }
+
+    @Override
+    public boolean isLatelyRevoked(long home) {
+        return home == revoked;
     }
 
     @Override

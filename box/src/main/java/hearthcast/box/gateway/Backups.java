@@ -5,89 +5,74 @@ import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** Names a title's fallback in its top manifest as the second choice, so that a player outlives this box. */
+/**
+ * Names a title's fallback in its top playlist as a second pathway, so that a player outlives this box.
+ *
+ * <p>A player cannot tell a dead box from one that refuses for long. So it keeps asking this gateway which pathways it may
+ * use (HLS content steering), and in a shortage the answer leaves the fallback out. Only players that are known to obey
+ * are told of the fallback at all. dash.js does not, so an MPD never names it.
+ */
 final class Backups {
-    private static final String GROUP_SUFFIX = "-fallback";
+    private static final String OWN = "hearthcast";
+    private static final String FALLBACK = "fallback";
+    private static final String STEERING = "hearthcast-steering.json";
     private static final List<String> GROUPS = List.of("GROUP-ID", "AUDIO", "VIDEO", "SUBTITLES");
 
-    /** The first element that the schema puts after an MPD's own BaseURLs, or one of those. Comments are passed over. */
-    private static final Pattern MPD_PLACE = Pattern.compile("(?s)<!--.*?-->|<(\\w+:|)(?:BaseURL\\b[^>]*>([^<]*)"
-            + "|(?:ServiceDescription|Initialization\\w+|ContentProtection|Period)[\\s>/])");
+    /** A shortage shows after one attempt, and the player has to hear of it well before its request fails. */
+    private static final int STEERING_LASTS_S = 2;
 
     private Backups() {}
 
-    /** A manifest that cannot name it is left as it is. */
+    static boolean isSteering(Target target) {
+        return ("/" + target.path()).endsWith("/" + STEERING);
+    }
+
+    static String steering(boolean isShortage) {
+        String pathways = isShortage ? OWN : OWN + "\",\"" + FALLBACK;
+        return "{\"VERSION\":1,\"TTL\":%s,\"PATHWAY-PRIORITY\":[\"%s\"]}".formatted(STEERING_LASTS_S, pathways);
+    }
+
+    /** A manifest that cannot name it, or has pathways of its own, is left as it is. */
     static Document addTo(Document document, FallbackUrl fallback, Request request) {
+        if (request.player() != Player.SCRIPT || !document.listsPlaylists()) {
+            return document;
+        }
         Target target = request.target();
         String folder = Uris.encodePath(target.path().substring(0, target.path().lastIndexOf('/') + 1));
-        if (!keepsBackupsForFailure(request)) {
-            return document;
-        }
-        if (document.listsPlaylists()) {
-            return document.adding(document.text().length(), variants(document.text(), fallback, folder, target));
-        }
-        String host = request.header("Host");
-        // Live segments and those from other hosts have names that only the gateway knows. A BaseURL takes no query.
-        if (!document.isXml()
-                || host == null
-                || TrackLayout.hasOwnNames(document.text())
-                || fallback.text().contains("?")) {
-            return document;
-        }
-        Matcher place = MPD_PLACE.matcher(document.text());
-        while (place.find()) {
-            if (place.group(1) != null) {
-                String rest = place.group(2) == null ? "" : place.group(2).strip();
-                // dash.js ignores whatever follows a relative one.
-                String own = "http://" + host + "/" + Uris.encodePath(target.title()) + "/";
-                return document.adding(
-                        place.start(),
-                        baseUrl(place.group(1), "hearthcast", own + folder, rest)
-                                + baseUrl(place.group(1), "fallback", fallback.folder() + folder, rest));
-            }
-        }
-        return document;
-    }
-
-    /** Chromium's own player takes a second choice at once, and desktop players take it for one more rung. */
-    private static boolean keepsBackupsForFailure(Request request) {
-        return request.player() != Player.MEDIA_ELEMENT
-                && !String.valueOf(request.header("User-Agent")).matches(".*(Lavf|mpv|GStreamer|souphttpsrc|VLC).*");
-    }
-
-    private static String baseUrl(String prefix, String name, String url, String escapedRest) {
-        return "<%sBaseURL serviceLocation=\"%s\">%s%s</%sBaseURL>"
-                .formatted(prefix, name, url.replace("&", "&amp;"), escapedRest, prefix);
-    }
-
-    /** Redundant streams, as in RFC 8216, section 6.2.3. A playlist with content steering has its own. */
-    private static String variants(String playlist, FallbackUrl fallback, String folder, Target target) {
-        StringBuilder added = new StringBuilder("\n");
-        for (PlaylistLine line : PlaylistLine.split(playlist)) {
-            String uri = line.uri();
+        StringBuilder own = new StringBuilder();
+        StringBuilder added = new StringBuilder(
+                "#EXT-X-CONTENT-STEERING:SERVER-URI=\"" + STEERING + "\",PATHWAY-ID=\"" + OWN + "\"\n");
+        for (PlaylistLine line : PlaylistLine.split(document.text())) {
+            boolean isVariant = line.tag().equals("EXT-X-STREAM-INF");
             boolean isRendition = line.tag().equals("EXT-X-MEDIA") && !"CLOSED-CAPTIONS".equals(line.attribute("TYPE"));
-            if (line.tag().equals("EXT-X-CONTENT-STEERING")) {
-                return "";
+            if (line.tag().equals("EXT-X-CONTENT-STEERING") || (isVariant && line.attribute("PATHWAY-ID") != null)) {
+                return document;
             }
-            if (!isRendition && !line.isUri() && !line.tag().equals("EXT-X-STREAM-INF")) {
+            own.append(onPathway(line, OWN));
+            if (!isVariant && !isRendition && !line.isUri()) {
                 continue;
             }
             PlaylistLine copy = line;
+            String uri = line.uri();
             if (uri != null && !uri.isEmpty()) {
                 if (!Uris.isPlainRelative(uri) || TrackLayout.hasOwnNames(uri)) {
-                    return "";
+                    return document;
                 }
                 String query = uri.substring(Uris.path(uri).length()).replaceFirst("^\\?", "");
                 copy = copy.withUri(fallback.of(folder + Uris.path(uri), query + "&" + target.token()));
             }
             for (String name : line.isUri() ? List.<String>of() : GROUPS) {
-                copy = copy.appendingTo(name, GROUP_SUFFIX);
+                copy = copy.appendingTo(name, "-" + FALLBACK);
             }
-            added.append(copy.text()).append('\n');
+            added.append(onPathway(copy, FALLBACK));
         }
-        return added.toString();
+        return Document.of(own.append(added).toString());
+    }
+
+    private static String onPathway(PlaylistLine line, String pathway) {
+        return line.tag().endsWith("STREAM-INF")
+                ? line.text().stripTrailing() + ",PATHWAY-ID=\"" + pathway + "\"\n"
+                : line.text() + "\n";
     }
 }

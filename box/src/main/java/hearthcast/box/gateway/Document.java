@@ -27,12 +27,7 @@ final class Document {
     private final boolean isXml;
     private final boolean listsPlaylists;
 
-    private final int additionAt;
-    private final String addition;
-
-    private Document(String text, List<GatewayLink> links, boolean isXml, int additionAt, String addition) {
-        this.additionAt = additionAt;
-        this.addition = addition;
+    private Document(String text, List<GatewayLink> links, boolean isXml) {
         this.text = text;
         this.links = links;
         this.isXml = isXml;
@@ -41,20 +36,11 @@ final class Document {
 
     static Document of(String text) {
         boolean isXml = TitleIndex.isMpd(text);
-        return new Document(text, isXml ? GatewayLink.inMpd(text) : GatewayLink.inPlaylist(text), isXml, 0, "");
-    }
-
-    /** The same with more text, which gets no query, before this character. */
-    Document adding(int at, String more) {
-        return new Document(text, links, isXml, at, more);
+        return new Document(text, isXml ? GatewayLink.inMpd(text) : GatewayLink.inPlaylist(text), isXml);
     }
 
     String text() {
         return text;
-    }
-
-    boolean isXml() {
-        return isXml;
     }
 
     String contentType() {
@@ -88,15 +74,6 @@ final class Document {
     }
 
     private void write(int from, int to, Sink sink) throws IOException, InterruptedException {
-        int split = from < additionAt && additionAt <= to ? additionAt : from;
-        writeText(from, split, sink);
-        if (split > from) {
-            sink.accept(addition.getBytes(UTF_8));
-        }
-        writeText(split, to, sink);
-    }
-
-    private void writeText(int from, int to, Sink sink) throws IOException, InterruptedException {
         for (int at = from, end; at < to; at = end) {
             end = Math.min(to, at + PART_CHARS);
             end += end < to && Character.isLowSurrogate(text.charAt(end)) ? 1 : 0;

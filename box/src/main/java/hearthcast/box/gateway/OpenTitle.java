@@ -51,7 +51,7 @@ final class OpenTitle {
     /** Fetches and reads one of a title's indexes. */
     @FunctionalInterface
     interface IndexSource {
-        Contents load(long segment, Duration patience, boolean startup) throws Unavailable, InterruptedException;
+        Contents load(long segment, Patience patience, boolean startup) throws Unavailable, InterruptedException;
     }
 
     OpenTitle(Title title, SegmentFetcher fetcher, IndexSource source, Playback playback) {
@@ -111,7 +111,7 @@ final class OpenTitle {
         Contents known = index;
         doubtIfStill(known);
         if (known == null) {
-            return load(isLive ? awaitLiveEdge(patience) : 0, patience.left());
+            return load(isLive ? awaitLiveEdge(patience) : 0, patience);
         }
         if (!isLive || System.nanoTime() - confirmedNs < FRESH_NS) {
             return known;
@@ -119,7 +119,7 @@ final class OpenTitle {
         try {
             int edge = probe(patience);
             if (edge > indexSequence) {
-                return load(edge, patience.atMost(INDEX_DEADLINE));
+                return load(edge, patience.within(INDEX_DEADLINE));
             }
             confirmedNs = System.nanoTime();
         } catch (Unavailable e) {
@@ -130,7 +130,7 @@ final class OpenTitle {
         return known;
     }
 
-    private Contents load(int sequence, Duration patience) throws Unavailable, InterruptedException {
+    private Contents load(int sequence, Patience patience) throws Unavailable, InterruptedException {
         Contents loaded = source.load(SegmentKey.of(id, TrackLayout.INDEX_TRACK, sequence), patience, index == null);
         index = loaded;
         indexSequence = sequence;

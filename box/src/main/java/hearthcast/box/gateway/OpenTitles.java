@@ -9,7 +9,6 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -83,6 +82,11 @@ final class OpenTitles {
         return segments.isShortage();
     }
 
+    /** Whether an edition that was found is still published. */
+    boolean isListed(Title title) {
+        return fetcher.catalog().title(title.id()) != null;
+    }
+
     /** A file's size, if the index that is at hand has it, or else -1. Fetches nothing. */
     synchronized long knownSize(Title title, Target target) {
         OpenTitle opened = open.get(title.id());
@@ -128,12 +132,10 @@ final class OpenTitles {
         }
     }
 
-    private Contents load(long segment, Duration patience, boolean startup) throws Unavailable, InterruptedException {
+    private Contents load(long segment, Patience patience, boolean startup) throws Unavailable, InterruptedException {
         Track track = fetcher.catalog().track(segment);
-        long startNs = System.nanoTime();
-        try (Memory.Share room = memory.take(segment, track == null ? 0 : track.segmentBytes(), patience)) {
-            Duration left = patience.minusNanos(System.nanoTime() - startNs);
-            return unpack(segments.fetch(segment, OpenTitle.INDEX_DEADLINE, left, startup, room)
+        try (Memory.Share room = memory.take(segment, track == null ? 0 : track.segmentBytes(), patience.left())) {
+            return unpack(segments.fetch(segment, OpenTitle.INDEX_DEADLINE, patience, startup, room, () -> {})
                     .content());
         } catch (IOException e) {
             throw new Unavailable(

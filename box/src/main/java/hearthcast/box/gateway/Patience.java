@@ -1,12 +1,19 @@
 package hearthcast.box.gateway;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import hearthcast.core.viewer.Deadline;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that one request has for everything that must happen before its answer starts. A player that would come to
+ * The time that one request has for everything that must happen before its answer starts. It waits in steps, and ends
+ * the sooner the later those have ended, since its answer will be held up as much. A player that would come to
  * harm by a 503 is then sent round again by a redirect, so that it waits longer without meeting a longer silence.
  */
 final class Patience {
@@ -14,11 +21,16 @@ final class Patience {
     static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
 
     private static final Duration LEAST_USEFUL = Duration.ofMillis(100);
+    private static final long STEP_US = 100_000;
     private static final Duration LEAST_ROUND = Duration.ofSeconds(1);
 
     private final long startNs = System.nanoTime();
     private final Duration waited;
     private final Duration inAll;
+    private final Duration round;
+
+    /** On a clock that starts with the request. */
+    private final Deadline deadline;
 
     Patience() {
         this(Duration.ZERO, LONGEST_SILENCE);
@@ -26,16 +38,30 @@ final class Patience {
 
     /** @param waited in the rounds before this one */
     Patience(Duration waited, Duration inAll) {
+        this(
+                waited,
+                inAll,
+                Collections.min(List.of(LONGEST_SILENCE, Collections.max(List.of(LEAST_ROUND, inAll.minus(waited))))));
+    }
+
+    private Patience(Duration waited, Duration inAll, Duration round) {
         this.waited = waited;
         this.inAll = inAll;
+        this.round = round;
+        deadline = new Deadline((int) MICROSECONDS.convert(round), 0);
     }
 
     long startNs() {
         return startNs;
     }
 
+    /** May be negative. */
+    Duration remaining() {
+        return Duration.of(deadline.endUs() - nowUs(), MICROSECONDS.toChronoUnit());
+    }
+
     Duration left() throws Unavailable {
-        Duration left = round().minusNanos(System.nanoTime() - startNs);
+        Duration left = remaining();
         if (left.compareTo(LEAST_USEFUL) < 0) {
             throw exhausted();
         }
@@ -46,21 +72,43 @@ final class Patience {
         return Collections.min(List.of(left(), most));
     }
 
+    /** For a step that may take only a part of the time. */
+    Patience within(Duration most) throws Unavailable {
+        return new Patience(Duration.ZERO, Duration.ZERO, atMost(most));
+    }
+
+    /** Waits for the work to end, however it does. Returns false if the time has run out first. */
+    boolean outlasts(CompletableFuture<?> work) throws InterruptedException {
+        while (!work.isDone()) {
+            long nowUs = nowUs();
+            long stepUs = Math.min(STEP_US, deadline.endUs() - nowUs);
+            if (stepUs <= 0) {
+                return false;
+            }
+            try {
+                work.get(stepUs, MICROSECONDS);
+            } catch (ExecutionException | TimeoutException _) {
+                deadline.allowForLateness(nowUs() - nowUs - stepUs);
+            }
+        }
+        return true;
+    }
+
     /** Sees this round out, if another is to follow. Returns the time waited in all of them, or null if none follows. */
     @Nullable
     Duration awaitNextRound() throws InterruptedException {
-        if (inAll.minus(waited).minus(round()).compareTo(LEAST_ROUND) < 0) {
+        if (inAll.minus(waited).minus(round).compareTo(LEAST_ROUND) < 0) {
             return null;
         }
-        Thread.sleep(round().minusNanos(System.nanoTime() - startNs));
-        return waited.plus(round());
+        outlasts(new CompletableFuture<>());
+        return waited.plus(round);
     }
 
     static Unavailable exhausted() {
         return new Unavailable("it did not arrive in time", 0);
     }
 
-    private Duration round() {
-        return Collections.min(List.of(LONGEST_SILENCE, Collections.max(List.of(LEAST_ROUND, inAll.minus(waited)))));
+    private long nowUs() {
+        return (System.nanoTime() - startNs) / 1_000;
     }
 }

@@ -60,7 +60,7 @@ final class Playback {
                 || track == null
                 || piece.track() < TrackLayout.FIRST_MEDIA_TRACK
                 || piece.track() == TrackLayout.KEY_TRACK) {
-            return new Verified(segments.fetch(segment, LEAST_ATTEMPT, patience.left(), true, room), true);
+            return new Verified(segments.fetch(segment, LEAST_ATTEMPT, patience, true, room, () -> {}), true);
         }
         Guide guide =
                 guides.computeIfAbsent(title.top(piece.track()), top -> new Guide(top, this::outlook, Playback::nowUs));
@@ -70,9 +70,9 @@ final class Playback {
         OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
         if (trialUs.isPresent() && !isAwaited && player.takesRefusal() && segments.isShortage()) {
             Duration trial = Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(trialUs.getAsLong()));
-            return new Verified(segments.tryOnce(segment, patience.atMost(trial), room, requested), false);
+            return new Verified(segments.tryOnce(segment, patience.within(trial), room, requested), false);
         }
-        return new Verified(segments.fetch(segment, attempt, patience.left(), isAwaited, room, requested), isAwaited);
+        return new Verified(segments.fetch(segment, attempt, patience, isAwaited, room, requested), isAwaited);
     }
 
     /** How long after the request these bytes of the piece should have been handed over. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers requests for {@code /TITLE/path}. Each runs on a thread of its own, and blocks. */
 final class Responder {
     private static final String METHODS = "GET, HEAD, OPTIONS";
+    private static final String GONE = "this edition has gone; start again from the top playlist";
     private static final int PREFLIGHT_LASTS_S = 7200;
 
     // The heap's parts. With one more index being unpacked, and full connections, the gateway takes about two thirds.
@@ -79,11 +80,11 @@ final class Responder {
         Target target = request.target();
         Title title = titles.title(target);
         if (title == null) {
-            notFound(
-                    target.edition().isEmpty()
-                            ? "no such title; titles play at /NAME/PLAYLIST"
-                            : "this edition has gone; start again from the top playlist",
-                    reply);
+            notFound(target.edition().isEmpty() ? "no such title; titles play at /NAME/PLAYLIST" : GONE, reply);
+            return;
+        } else if (Backups.isSteering(target)) {
+            reply.headers().set("Cache-Control", "no-store");
+            reply.text(HttpResponseStatus.OK, Backups.steering(titles.isShortage()));
             return;
         }
         FallbackUrl fallback = pilot.fallbacks().apply(title.id());
@@ -95,6 +96,11 @@ final class Responder {
         }
         try {
             send(titles.find(title, request), fallback, request, reply);
+        } catch (Unavailable e) {
+            if (reply.isStarted() || titles.isListed(title)) {
+                throw e;
+            }
+            notFound(GONE, reply);
         } catch (CutOffException _) {
             if (elsewhere == null || reply.isStarted()) {
                 throw Unavailable.of(new RefusedException(Refusal.NO_SCHEDULER, 0));
@@ -111,10 +117,7 @@ final class Responder {
                 // Waiting for room would itself keep the text in memory.
                 try (var _ = forDocuments.take(document, document.heapBytes(), Duration.ZERO)) {
                     count(GatewayCounter.PLAYLISTS, 1);
-                    // A player takes a long refusal for a dead box, so one that joins a shortage gets no second choice.
-                    Document sent = fallback == null || titles.isShortage()
-                            ? document
-                            : Backups.addTo(document, fallback, request);
+                    Document sent = fallback == null ? document : Backups.addTo(document, fallback, request);
                     DocumentSender.send(sent, query, request, reply);
                 }
             }

@@ -11,10 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +26,14 @@ final class Segments {
     private static final Duration CACHE_TIME = Duration.ofSeconds(30);
     private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(1);
     private static final Duration LONG_ATTEMPT = Duration.ofSeconds(20);
-    private static final Duration GRACE = Duration.ofMillis(200);
     /** An origin that has just restarted turns tickets away for less than this, just as if it lacked the segment. */
     private static final Duration SECOND_OPINION = Duration.ofSeconds(1);
 
     private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
     private static final Duration SHORTAGE_LASTS = Duration.ofSeconds(30);
-    private static final Duration MOST_GIVING_WAY = Duration.ofSeconds(1);
+
+    /** Asking again would change nothing. */
+    private static final Set<Refusal> FINAL = Set.of(Refusal.UNKNOWN_TITLE, Refusal.REVOKED);
 
     private record Kept(byte[] content, long atNs) {}
 
@@ -58,39 +58,30 @@ final class Segments {
      * @param attempt the deadline of each request
      * @param patience the time for all of them
      * @param room stays taken until a fetch that this call began has ended
+     * @param requested runs as soon as the viewer has each request
      */
-    Fetched fetch(long segment, Duration attempt, Duration patience, boolean startup, Memory.Share room)
-            throws Unavailable, InterruptedException {
-        return fetch(segment, attempt, patience, startup, room, () -> {});
-    }
-
-    /** @param requested runs as soon as the viewer has each request */
     Fetched fetch(
-            long segment, Duration attempt, Duration patience, boolean startup, Memory.Share room, Runnable requested)
+            long segment, Duration attempt, Patience patience, boolean startup, Memory.Share room, Runnable requested)
             throws Unavailable, InterruptedException {
         long startNs = System.nanoTime();
-        if (isShortage()) {
-            giveWay(segment, Collections.min(List.of(MOST_GIVING_WAY, patience.dividedBy(4))));
-        }
-        Duration left = patience.minusNanos(System.nanoTime() - startNs);
+        Duration left = patience.left();
         boolean wasLacking = false;
         while (true) {
             Duration deadline = isShortage() ? LONG_ATTEMPT : Collections.min(List.of(left, attempt));
-            try {
-                CompletableFuture<Fetched> begun = room.keepFor(start(segment, deadline, startup));
-                requested.run();
-                // A fetch that another request began may run on after this one's time is up.
-                Fetched fetched = await(
-                        begun, patience.minusNanos(System.nanoTime() - startNs).plus(GRACE));
-                if (System.nanoTime() - startNs > attempt.toNanos()) {
-                    onShortage();
-                }
-                return fetched;
-            } catch (TimeoutException _) {
+            CompletableFuture<Fetched> begun = room.keepFor(start(segment, deadline, startup));
+            requested.run();
+            if (!patience.outlasts(begun)) {
                 RefusedException last = lastRefusal;
                 throw isShortage()
                         ? Unavailable.of(last != null ? last : new RefusedException(Refusal.TOO_SLOW, 0))
                         : Patience.exhausted();
+            }
+            try {
+                Fetched fetched = await(begun);
+                if (System.nanoTime() - startNs > attempt.toNanos()) {
+                    onShortage();
+                }
+                return fetched;
             } catch (RefusedException refused) {
                 lastRefusal = refused;
                 if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
@@ -100,8 +91,8 @@ final class Segments {
                 Duration pause = lacking
                         ? SECOND_OPINION
                         : Duration.ofMillis(Math.max(LEAST_PAUSE.toMillis(), refused.retryAfterMs()));
-                left = patience.minusNanos(System.nanoTime() - startNs).minus(pause);
-                if (left.compareTo(LEAST_ATTEMPT) < 0 || (lacking && wasLacking)) {
+                left = patience.remaining().minus(pause);
+                if (left.compareTo(LEAST_ATTEMPT) < 0 || (lacking && wasLacking) || FINAL.contains(refused.reason())) {
                     throw Unavailable.of(refused);
                 }
                 wasLacking = lacking;
@@ -111,35 +102,17 @@ final class Segments {
     }
 
     /** One attempt, which ends with the request, for a player that will then turn to another rung. */
-    Fetched tryOnce(long segment, Duration time, Memory.Share room, Runnable requested)
+    Fetched tryOnce(long segment, Patience patience, Memory.Share room, Runnable requested)
             throws Unavailable, InterruptedException {
-        try {
-            CompletableFuture<Fetched> begun = room.keepFor(start(segment, time, false));
-            requested.run();
-            return await(begun, time.plus(GRACE));
-        } catch (TimeoutException _) {
+        CompletableFuture<Fetched> begun = room.keepFor(start(segment, patience.left(), false));
+        requested.run();
+        if (!patience.outlasts(begun)) {
             throw Patience.exhausted();
+        }
+        try {
+            return await(begun);
         } catch (RefusedException refused) {
             throw Unavailable.of(refused);
-        }
-    }
-
-    /**
-     * Lets earlier fetches finish first. The origin sends one transfer at a time when its cap is tight, so a player that
-     * asks for picture after picture would otherwise starve its own sound.
-     */
-    private void giveWay(long segment, Duration most) throws InterruptedException {
-        CompletableFuture<Void> earlier;
-        synchronized (this) {
-            if (recent.containsKey(segment) || underway.containsKey(segment)) {
-                return;
-            }
-            earlier = CompletableFuture.allOf(underway.values().toArray(CompletableFuture<?>[]::new));
-        }
-        try {
-            earlier.get(most.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException | TimeoutException _) {
-            // How they end is their own requests' concern.
         }
     }
 
@@ -149,15 +122,6 @@ final class Segments {
 
     void onShortage() {
         shortUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
-    }
-
-    private static <T> T await(CompletableFuture<T> result, Duration most)
-            throws InterruptedException, TimeoutException {
-        try {
-            return result.get(most.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException _) {
-            return await(result);
-        }
     }
 
     /** The result, or the {@link RefusedException} or {@link CutOffException} itself. */

@@ -13,46 +13,64 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class SegmentsTest implements SegmentFetcher {
     private static final long REFUSED = 1;
-    private static final long SOUND = 2;
-    private static final long PICTURE = 3;
+    private static final long STUCK = 2;
+    private static final long AT_HAND = 3;
+    private static final long UNPUBLISHED = 4;
     private static final Duration ATTEMPT = Duration.ofSeconds(4);
 
     private final Segments segments = new Segments(this);
-    private final CompletableFuture<Fetched> sound = new CompletableFuture<>();
-    private final CountDownLatch soundAsked = new CountDownLatch(1);
     private final Memory.Share room = new Memory(1).tryTake("", 1);
     private final List<Duration> deadlines = new CopyOnWriteArrayList<>();
-    private volatile long pictureAskedNs;
 
     @Test
-    void inAShortageAFetchGivesWayToAnEarlierOneButNotForLong() throws Exception {
-        assertThatThrownBy(() -> segments.fetch(REFUSED, ATTEMPT, ATTEMPT, false, room))
-                .isInstanceOf(Unavailable.class);
-        try (var player = Executors.newSingleThreadExecutor()) {
-            var earlier = player.submit(() -> segments.fetch(SOUND, ATTEMPT, Duration.ofMinutes(1), false, room));
-            soundAsked.await();
-            long startNs = System.nanoTime();
-            segments.fetch(PICTURE, ATTEMPT, Patience.LONGEST_SILENCE, false, room);
-            sound.complete(new Fetched(SOUND, new byte[1], Fetched.From.CENTRAL));
+    void inAShortageAFetchIsNotHeldUpByOneThatIsStuck() throws Exception {
+        segments.onShortage();
+        assertThatThrownBy(() -> fetch(STUCK, Duration.ofMillis(300))).isInstanceOf(Unavailable.class);
 
-            assertThat(pictureAskedNs - startNs).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(1));
-            assertThat(earlier.get().segment()).isEqualTo(SOUND);
-        }
+        long startNs = System.nanoTime();
+        assertThat(fetch(AT_HAND, Patience.LONGEST_SILENCE).segment()).isEqualTo(AT_HAND);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aTitleThatHasGoneIsNotAskedForAgain() {
+        assertThatThrownBy(() -> fetch(UNPUBLISHED, Patience.LONGEST_SILENCE)).isInstanceOf(Unavailable.class);
+        assertThat(deadlines).hasSize(1);
     }
 
     @Test
     void aTrialDoesNotOutlastItsRequestEvenInAShortage() {
         segments.onShortage();
-        assertThatThrownBy(() -> segments.tryOnce(REFUSED, ATTEMPT, room, () -> {}))
+        assertThatThrownBy(() -> segments.tryOnce(REFUSED, new Patience().within(ATTEMPT), room, () -> {}))
                 .isInstanceOf(Unavailable.class);
-        assertThat(deadlines).containsExactly(ATTEMPT);
+        assertThat(deadlines).singleElement().matches(deadline -> deadline.compareTo(ATTEMPT) <= 0);
+    }
+
+    @Test
+    void aRequestEndsInTimeAlthoughEveryTimerIsLate() throws Exception {
+        CompletableFuture<Void> starved = new CompletableFuture<>() {
+            @Override
+            public Void get(long time, TimeUnit unit) throws InterruptedException, TimeoutException {
+                Thread.sleep(unit.toMillis(time) + 600);
+                throw new TimeoutException();
+            }
+        };
+        Patience patience = new Patience().within(ATTEMPT);
+
+        assertThat(patience.outlasts(starved)).isFalse();
+        // The answer then has to wait for one more thread.
+        assertThat(Duration.ofNanos(System.nanoTime() - patience.startNs()).plusMillis(600))
+                .isLessThan(ATTEMPT);
+    }
+
+    private Fetched fetch(long segment, Duration most) throws Unavailable, InterruptedException {
+        return segments.fetch(segment, ATTEMPT, new Patience().within(most), false, room, () -> {});
     }
 
     @Override
@@ -60,13 +78,12 @@ class SegmentsTest implements SegmentFetcher {
         deadlines.add(deadline);
         if (segment == REFUSED) {
             return CompletableFuture.failedFuture(new RefusedException(Refusal.NO_CAPACITY, 60_000));
+        } else if (segment == UNPUBLISHED) {
+            return CompletableFuture.failedFuture(new RefusedException(Refusal.UNKNOWN_TITLE, 100));
         }
-        if (segment == SOUND) {
-            soundAsked.countDown();
-            return sound;
-        }
-        pictureAskedNs = System.nanoTime();
-        return CompletableFuture.completedFuture(new Fetched(segment, new byte[1], Fetched.From.CENTRAL));
+        return segment == STUCK
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(new Fetched(segment, new byte[1], Fetched.From.CENTRAL));
     }
 
     @Override

@@ -81,17 +81,16 @@ class FallbackTest {
 
     @Test
     void noRefusalLeadsToTheFallback() throws Exception {
-        assertThat(cluster.text("film/master.m3u8")).contains("cdn");
+        assertThat(cluster.text("film/hearthcast-steering.json")).contains("[\"hearthcast\",\"fallback\"]");
         cluster.refuses = _ -> true;
         cluster.retryAfterMs = 60_000;
         for (Refusal reason : List.of(Refusal.NO_CAPACITY, Refusal.TOO_SLOW, Refusal.OVER_LIMIT)) {
             cluster.refusal = reason;
             assertThat(cluster.get("film/0.ts").statusCode()).isEqualTo(503);
         }
-        assertThat(cluster.get("film/master.m3u8").body())
-                .asString()
-                .startsWith("#EXTM3U")
-                .doesNotContain("cdn");
+        assertThat(cluster.text("film/hearthcast-steering.json?_HLS_pathway=hearthcast"))
+                .isEqualToIgnoringWhitespace("""
+                        {"VERSION": 1, "TTL": 2, "PATHWAY-PRIORITY": ["hearthcast"]}""");
     }
 
     @Test
@@ -107,36 +106,40 @@ class FallbackTest {
     }
 
     @Test
-    void aPlaylistListsTheFallbackAfterItsOwnStreams() throws Exception {
-        assertThat(cluster.text("film/master.m3u8?token=a")).endsWith("""
-                v%201/index.m3u8?token=a
-
+    void aBrowsersScriptIsToldOfTheFallbackAsAPathwayThatTheGatewayCanWithdraw() throws Exception {
+        assertThat(cluster.get("film/master.m3u8?token=a", "User-Agent", "Mozilla/5.0")
+                        .body())
+                .asString()
+                .endsWith("""
+                CLOSED-CAPTIONS="cc",PATHWAY-ID="hearthcast"
+                v%%201/index.m3u8?token=a&hearthcast-edition=%d
+                #EXT-X-CONTENT-STEERING:SERVER-URI="hearthcast-steering.json?token=a&hearthcast-edition=%<d",PATHWAY-ID="hearthcast"
                 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound-fallback",NAME="en",URI="https://cdn.example/f/en.m3u8?site=1&token=a"
-                #EXT-X-STREAM-INF:BANDWIDTH=8000,AUDIO="sound-fallback",CLOSED-CAPTIONS="cc"
-                https://cdn.example/f/v%201/index.m3u8?site=1&token=a
-                """);
-        for (String agent : List.of("Lavf/59", "Mozilla/5.0")) {
+                #EXT-X-STREAM-INF:BANDWIDTH=8000,AUDIO="sound-fallback",CLOSED-CAPTIONS="cc",PATHWAY-ID="fallback"
+                https://cdn.example/f/v%%201/index.m3u8?site=1&token=a
+                """.formatted(film));
+    }
+
+    @Test
+    void playersThatMightUseItInAShortageAreNotTold() throws Exception {
+        for (String agent : List.of("Lavf/59", "ExoPlayerLib/2.19", "Mozilla/5.0")) {
             assertThat(cluster.get("film/master.m3u8", "User-Agent", agent, "Sec-Fetch-Dest", "video")
                             .body())
                     .asString()
                     .startsWith("#EXTM3U")
                     .doesNotContain("cdn");
         }
-    }
-
-    @Test
-    void anMpdHasTheFallbackAsItsSecondBaseUrl() throws Exception {
         Path mpd = Files.writeString(folder.resolve("film.mpd"), """
-                <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" mediaPresentationDuration="PT4S"><!-- <Period> -->
-                <BaseURL>v%201/</BaseURL><Period><AdaptationSet><Representation id="v" bandwidth="8000">
+                <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" mediaPresentationDuration="PT4S">
+                <Period><AdaptationSet><Representation id="v" bandwidth="8000">
                 <SegmentTemplate media="$Number$.ts" startNumber="0" duration="4"/>
                 </Representation></AdaptationSet></Period></MPD>""");
-        cluster.fallbacks.put(cluster.publish(mpd, "dash").id(), FallbackUrl.parse("https://cdn.example/a&b/"));
+        cluster.fallbacks.put(cluster.publish(mpd, "dash").id(), FallbackUrl.parse("https://cdn.example/f/"));
 
-        assertThat(cluster.text("dash/film.mpd"))
-                .contains(
-                        "<BaseURL serviceLocation=\"hearthcast\">" + cluster.url("dash/v%201/") + "</BaseURL>"
-                                + "<BaseURL serviceLocation=\"fallback\">https://cdn.example/a&amp;b/v%201/</BaseURL><BaseURL>");
+        assertThat(cluster.get("dash/film.mpd", "User-Agent", "Mozilla/5.0").body())
+                .asString()
+                .contains("<Period")
+                .doesNotContain("cdn");
     }
 
     @Test

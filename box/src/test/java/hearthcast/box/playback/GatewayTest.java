@@ -271,6 +271,15 @@ class GatewayTest {
     }
 
     @Test
+    void aRequestThatIsOpenWhenItsTitleIsUnpublishedEndsWithA404() throws Exception {
+        cluster.get("show/index.m3u8");
+        cluster.refusal = Refusal.UNKNOWN_TITLE;
+        cluster.refuses = key -> cluster.editions.remove(SegmentKey.title(key)) != null;
+
+        assertThat(cluster.get("show/one.ts").statusCode()).isEqualTo(404);
+    }
+
+    @Test
     void aLastingRefusalIsA503WithItsTimeToRetry() throws Exception {
         cluster.retryAfterMs = 11_500;
         cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK;

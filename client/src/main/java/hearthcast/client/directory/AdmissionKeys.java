@@ -7,10 +7,11 @@ import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * Who is let in.
@@ -18,20 +19,21 @@ import java.util.TreeSet;
  * @param masters the master key of each epoch that is accepted
  * @param epoch the one in which new credentials are made
  * @param changeOverS the time over which homes spread their moves to it
+ * @param revoked in the order in which they were
  * @param retired oldest first
  */
 public record AdmissionKeys(
         Map<Integer, Key> masters,
         int epoch,
         int changeOverS,
-        Set<Long> revoked,
+        @JsonDeserialize(as = LinkedHashSet.class) Set<Long> revoked,
         String enrolmentTokenHash,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RetiredKey> retired) {
     public AdmissionKeys {
         masters = Map.copyOf(masters);
-        revoked = Collections.unmodifiableSet(new TreeSet<>(revoked));
+        revoked = Collections.unmodifiableSet(new LinkedHashSet<>(revoked));
         retired = List.copyOf(retired);
     }
 
@@ -56,7 +58,7 @@ public record AdmissionKeys(
         int ahead = Math.floorMod(other.epoch - epoch, Keyring.EPOCHS);
         boolean isFurther = ahead == 0 ? other.traces() < traces() : ahead < Keyring.EPOCHS / 2;
         AdmissionKeys further = isFurther ? other : this;
-        Set<Long> both = new TreeSet<>(revoked);
+        Set<Long> both = new LinkedHashSet<>(revoked);
         both.addAll(other.revoked);
         return new AdmissionKeys(
                 further.masters, further.epoch, further.changeOverS, both, enrolmentTokenHash, further.retired);
@@ -65,6 +67,11 @@ public record AdmissionKeys(
     /** What is left of earlier epochs. It falls when one is retired, and again when its key is dropped. */
     private int traces() {
         return 2 * (masters.size() - (masters.containsKey(nextEpoch()) ? 2 : 1)) + retired.size();
+    }
+
+    /** So many of those that were revoked last. */
+    List<Long> lastRevoked(int most) {
+        return revoked.stream().skip(Math.max(0, revoked.size() - most)).toList();
     }
 
     public Keyring keyring() {

@@ -78,6 +78,11 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
         return listing().catalog();
     }
 
+    @Override
+    public boolean isLatelyRevoked(long home) {
+        return listing().isLatelyRevoked(home);
+    }
+
     public @Nullable Title titleNamed(String name) {
         return listing().titleNamed(name);
     }

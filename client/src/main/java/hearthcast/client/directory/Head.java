@@ -1,6 +1,8 @@
 package hearthcast.client.directory;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.Ed25519;
 import hearthcast.client.cluster.ServerLayout;
 import hearthcast.client.cluster.Trust;
@@ -20,6 +22,7 @@ import tools.jackson.core.JacksonException;
  * @param pages the hash of each {@link CatalogPage}, by number
  * @param settings the hash of the {@link ServerSettings}
  * @param leftOutPpm as in the settings
+ * @param revoked the homes that were revoked last, which boxes are not to serve on the grants that they still have
  */
 public record Head(
         int format,
@@ -30,8 +33,15 @@ public record Head(
         int keyChangeOverS,
         Map<Integer, String> pages,
         String settings,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> revoked) {
     static final int FORMAT = 1;
+
+    /** Every home fetches every head, so it has room for no more. */
+    static final int MOST_REVOKED = 128;
+
     private static final int SIGNATURE_BYTES = 64;
 
     /** The signature, then the JSON. */

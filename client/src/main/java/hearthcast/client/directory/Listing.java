@@ -65,7 +65,8 @@ public final class Listing implements Directory {
                 settings.keys().changeOverS(),
                 parts.hashes(),
                 secret.hash(),
-                settings.leftOutPpm());
+                settings.leftOutPpm(),
+                settings.keys().lastRevoked(Head.MOST_REVOKED));
         return new Listing(head.sign(key), head, parts, secret, previous);
     }
 
@@ -105,6 +106,11 @@ public final class Listing implements Directory {
     @Override
     public Catalog catalog() {
         return pages.catalog();
+    }
+
+    @Override
+    public boolean isLatelyRevoked(long home) {
+        return head.revoked().contains(home);
     }
 
     public @Nullable Title titleNamed(String name) {

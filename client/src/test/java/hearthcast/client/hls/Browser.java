@@ -67,7 +67,7 @@ public final class Browser implements AutoCloseable {
         chromium = new Chromium(
                 scratch,
                 "--host-resolver-rules=MAP player.test 127.0.0.1:"
-                        + server.getAddress().getPort(),
+                        + server.getAddress().getPort() + ", " + Chromium.LOOPBACK_ONLY,
                 "%s/?url=%s&config=%s"
                         .formatted(ORIGIN, URLEncoder.encode(playlistUrl, UTF_8), URLEncoder.encode(config, UTF_8)));
     }

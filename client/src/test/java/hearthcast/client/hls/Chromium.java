@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /** A headless browser with a fresh profile. The variable CHROMIUM names another program than {@code chromium}. */
 public final class Chromium implements AutoCloseable {
+    /** Some players call outside time servers. */
+    static final String LOOPBACK_ONLY = "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost";
+
     private final Process process;
 
     public Chromium(Path scratch, String... arguments) throws IOException {
@@ -21,6 +24,8 @@ public final class Chromium implements AutoCloseable {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync",
+                "--no-proxy-server",
+                "--host-resolver-rules=" + LOOPBACK_ONLY,
                 "--mute-audio",
                 "--autoplay-policy=no-user-gesture-required",
                 "--user-data-dir=" + Files.createTempDirectory(scratch, "profile")));

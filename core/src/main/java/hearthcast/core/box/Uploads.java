@@ -69,7 +69,10 @@ final class Uploads implements Source {
         }
         int index = Run.index(ticket.number());
         int rung = guest.reel.rung(ticket.segment());
-        if (!guest.accept(ticket, address) || now >= guest.grant.endUs() || index >= Run.leases(guest.grant.mint())) {
+        if (!guest.accept(ticket, address)
+                || now >= guest.grant.endUs()
+                || index >= Run.leases(guest.grant.mint())
+                || link.directory().isLatelyRevoked(guest.grant.holder())) {
             return turnAway(HomeCounter.LEASES_STALE);
         }
         boolean allowed = rung >= 0

@@ -1,7 +1,7 @@
 package hearthcast.core.viewer;
 
 /** When a request must have its answer. Promise 2 rests on {@link #endUs}, which leaves a margin for a late timer. */
-final class Deadline {
+public final class Deadline {
     /** Shares of the time allowed. Where timers have been late, the margin grows to so many times their lateness. */
     private static final double MARGIN = 0.08;
 
@@ -12,17 +12,17 @@ final class Deadline {
     private final long atUs;
     private long endUs;
 
-    Deadline(int allowedUs, long nowUs) {
+    public Deadline(int allowedUs, long nowUs) {
         this.allowedUs = allowedUs;
         atUs = nowUs + allowedUs;
         endUs = atUs - (long) (allowedUs * MARGIN);
     }
 
-    long endUs() {
+    public long endUs() {
         return endUs;
     }
 
-    void allowForLateness(long lateUs) {
+    public void allowForLateness(long lateUs) {
         endUs = Math.min(
                 endUs, atUs - (long) Math.min((double) lateUs * TIMES_LATENESS, (double) allowedUs * MOST_MARGIN));
     }

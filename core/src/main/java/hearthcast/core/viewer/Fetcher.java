@@ -46,6 +46,8 @@ public final class Fetcher implements Viewer {
         Reel reel = Reel.of(link.directory().catalog(), segment);
         if (reel == null) {
             counted.onRefused(Refusal.UNKNOWN_TITLE, 1_000);
+        } else if (link.directory().isLatelyRevoked(link.me().id())) {
+            counted.onRefused(Refusal.REVOKED, 60_000);
         } else if (reel.isLive() && segment == SegmentKey.whole(segment)) {
             probes.add(new EdgeProbe(
                     link, asker, segment, reel.track(reel.rung(segment)).segmentMs(), timeUs, counted));

@@ -15,5 +15,7 @@ public enum Refusal {
     /** No box was found, and the origins lack the segment or cannot read it. */
     UNAVAILABLE,
     /** This home has more requests open, or has asked more often, than one home may. */
-    OVER_LIMIT
+    OVER_LIMIT,
+    /** The operator has revoked this home. */
+    REVOKED
 }

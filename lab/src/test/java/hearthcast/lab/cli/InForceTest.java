@@ -148,6 +148,7 @@ class InForceTest {
         }
         run("revoke --box " + box).output();
         assertThat(cluster.control().listing().settings().keys().revoked()).contains(box);
+        assertThat(cluster.control().listing().isLatelyRevoked(box)).isTrue();
     }
 
     /** The other servers follow control. */

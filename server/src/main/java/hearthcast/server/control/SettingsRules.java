@@ -14,6 +14,7 @@ import hearthcast.protocol.auth.Key;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -170,7 +171,7 @@ final class SettingsRules {
     }
 
     private static <T> Set<T> toggle(Set<T> set, T member, boolean on) {
-        Set<T> next = new HashSet<>(set);
+        Set<T> next = new LinkedHashSet<>(set);
         if (on) {
             next.add(member);
         } else {

@@ -69,11 +69,11 @@ class OldControlDataTest {
             assertThat(listing.isPurged(listing.titleNamed("late").id() + 1)).isTrue();
             assertThat(listing.settings().cap().bytesPerS()).isEqualTo(10_000_000);
             assertThat(listing.settings().keys().masters()).containsOnlyKeys(0, 1);
-            assertThat(listing.settings().keys().revoked()).containsExactly(5L, FIRST_BOX + 1);
+            assertThat(listing.settings().keys().revoked()).containsExactly(FIRST_BOX + 1, 5L);
 
             control.reinstate(5);
             control.revoke(FIRST_BOX);
-            assertThat(control.listing().settings().keys().revoked()).containsExactly(FIRST_BOX, FIRST_BOX + 1);
+            assertThat(control.listing().settings().keys().revoked()).containsExactly(FIRST_BOX + 1, FIRST_BOX);
         }
     }
 
