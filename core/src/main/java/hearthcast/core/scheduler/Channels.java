@@ -3,6 +3,7 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Chunks;
 
 /**
@@ -118,15 +119,10 @@ final class Channels {
                 && reel.top() > 0
                 && region.choice(~reel.title().id(), 0) == place;
         Crowd crowd = begins ? crowds.of(reel, nowUs) : crowds.find(reel);
-        if (crowd == null || edge.sequence <= crowd.announced) {
+        if (crowd == null || (crowd.news >= 0 && edge.sequence <= SegmentKey.sequence(crowd.news))) {
             return;
         }
-        crowd.announced = edge.sequence;
-        crowd.forEach(copy -> {
-            if (copy.root) {
-                orders.announce(copy.box, segment);
-            }
-        });
+        orders.announce(crowd, segment);
         for (int part = 0; begins && part < parts(reel); part++) {
             int stripe = parts(reel) == 1 ? -1 : Reel.stripe(part);
             crowd.behind = Math.max(crowd.behind, edge.sequence);

@@ -8,7 +8,6 @@ import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One reel's viewers on this shard, and the boxes that carry it besides shelves. */
@@ -49,10 +48,16 @@ final class Crowd {
 
     final Reel reel;
 
-    /** How far behind a channel's edge its viewers start, and the newest segment that its roots were told of. */
+    /** Of a channel: the relays that fetch from the origin. Some may have gone. */
+    final List<Carried> roots;
+
+    /** How far behind a channel's edge its viewers start. */
     int behind;
 
-    int announced = -1;
+    /** A channel's newest segment, or -1, and how many of the roots have yet to be told of it. */
+    long news = -1;
+
+    int untold;
 
     private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1];
     private final int[] joined = new int[PARTS];
@@ -64,6 +69,7 @@ final class Crowd {
 
     Crowd(Reel reel, long nowUs) {
         this.reel = reel;
+        roots = reel.isLive() ? new ArrayList<>() : List.of();
         // A live viewer comes back for new grants, and any other moves on to the next run.
         partUs = (reel.isLive() ? Sizes.GRANT_LIFE_US : Math.max(20_000_000, Shelf.RUN * reel.periodUs())) / PARTS;
         part = nowUs / partUs;
@@ -109,13 +115,10 @@ final class Crowd {
         return carriers;
     }
 
-    /** Each copy that is known, for a caller that is in no hurry. */
-    void forEach(Consumer<Carried> action) {
-        for (Carriers carriers : byStripe) {
-            if (carriers != null) {
-                carriers.all.stream().filter(copy -> !copy.gone).forEach(action);
-            }
-        }
+    /** Takes a copy out without moving all that follow it. */
+    static void removeAt(List<Carried> copies, int at) {
+        copies.set(at, copies.getLast());
+        copies.removeLast();
     }
 
     boolean isIdle(long nowUs) {
@@ -148,7 +151,7 @@ final class Crowd {
             Carried copy = carriers.all.get(at);
             copy.gone |= copy.box.left || nowUs - copy.box.heardUs > GONE_US;
             if (copy.gone) {
-                carriers.all.remove(at--);
+                removeAt(carriers.all, at--);
             } else if (roster.isUsable(copy.box, nowUs)) {
                 count(copy, step, roster, busy);
             }

@@ -39,12 +39,12 @@ final class Crowds {
         return crowd != null && crowd.reel.isLive() == reel.isLive() ? crowd : null;
     }
 
-    /** Past the limit, a crowd is made and not kept. */
+    /** Past the limit, a run's crowd is made and not kept. Channels are no more than the catalogue has. */
     Crowd of(Reel reel, long nowUs) {
         Crowd crowd = find(reel);
         if (crowd == null) {
             crowd = new Crowd(reel, nowUs);
-            if (sweep.size() < MOST_CROWDS) {
+            if (sweep.size() < MOST_CROWDS || reel.isLive()) {
                 byKey.put(reel.key(), crowd);
                 sweep.add(crowd);
                 if (reel.isLive()) {
@@ -95,6 +95,9 @@ final class Crowds {
             roster.rescore(box, nowUs);
         }
         copy.rung = rung;
+        if (root && !copy.root && crowd.reel.isLive()) {
+            crowd.roots.add(copy);
+        }
         copy.root |= root;
         copy.confirmedUs = nowUs;
         return copy;
@@ -133,7 +136,9 @@ final class Crowds {
                 sweep.add(crowd);
             } else {
                 byKey.remove(crowd.reel.key(), crowd);
-                channels.remove(crowd);
+                if (crowd.reel.isLive()) {
+                    channels.remove(crowd);
+                }
             }
         }
     }

@@ -1,10 +1,17 @@
 package hearthcast.core.scheduler;
 
-import java.util.Arrays;
-
-/** The holders of one shelf. An entry is a mask of cells, a box's index and the generation that it was made in. */
+/**
+ * The holders of one shelf. An entry is a mask of cells, a box's index and the generation that it was made in.
+ *
+ * <p>A popular shelf is on a share of all boxes, so entries are hashed by box, with linear probing. Unlike a library's table
+ * it shows its slots, and any stretch of them is a random sample.
+ */
 final class Holders {
-    long[] entries = new long[4];
+    private static final double MOST_FILL = 0.8;
+
+    /** An empty slot is 0, and there is always one. */
+    long[] slots = new long[4];
+
     int size;
 
     static int cells(long entry) {
@@ -19,19 +26,57 @@ final class Holders {
         return (((int) entry ^ mark) & Roster.GENERATION_MASK) == 0;
     }
 
-    /** The place that a random number stands for. */
+    /** The slot that a random number stands for. */
     int drawn(int draw) {
-        return (int) (Integer.toUnsignedLong(draw) * size >>> Integer.SIZE);
+        return (int) (Integer.toUnsignedLong(draw) * slots.length >>> Integer.SIZE);
     }
 
-    void removeAt(int at) {
-        entries[at] = entries[--size];
+    int next(int at) {
+        return at + 1 == slots.length ? 0 : at + 1;
     }
 
-    void add(long entry) {
-        if (size == entries.length) {
-            entries = Arrays.copyOf(entries, size + Math.max(4, size / 4));
+    /** Where the search for a box begins. */
+    int start(int box) {
+        return drawn(box * 0x9e3779b9);
+    }
+
+    /** The slot with the box's entry, of any generation, or the empty one where that would go. */
+    int find(int box) {
+        int at = start(box);
+        while (slots[at] != 0 && box(slots[at]) != box) {
+            at = next(at);
         }
-        entries[size++] = entry;
+        return at;
+    }
+
+    boolean isFull() {
+        return size + 1 > MOST_FILL * slots.length;
+    }
+
+    /** Takes the place of any entry that the box had. */
+    void put(long entry) {
+        if (isFull()) {
+            long[] old = slots;
+            slots = new long[old.length + Math.max(4, old.length / 4)];
+            for (long moved : old) {
+                if (moved != 0) {
+                    slots[find(box(moved))] = moved;
+                }
+            }
+        }
+        int at = find(box(entry));
+        size += slots[at] == 0 ? 1 : 0;
+        slots[at] = entry;
+    }
+
+    /** Later entries that would no longer be found move up, perhaps into this slot. */
+    void removeAt(int removed) {
+        size--;
+        slots[removed] = 0;
+        for (int at = next(removed); slots[at] != 0; at = next(at)) {
+            long entry = slots[at];
+            slots[at] = 0;
+            slots[find(box(entry))] = entry;
+        }
     }
 }

@@ -125,7 +125,7 @@ final class LookAhead {
         long read = 0;
         for (int at = 0; at < shelfCount; at++) {
             Holders holders = index.holders(shelves[at]);
-            read += holders.entries[Math.max(0, holders.size - 1)];
+            read += holders.slots[0];
         }
         return read;
     }

@@ -37,8 +37,6 @@ final class Orders {
     /** So many roots are told of a segment in a tick. Thousands at once would hold up the shard's asks. */
     private static final int ANNOUNCED_PER_TICK = 384;
 
-    private record News(Member box, long segment) {}
-
     private final ServerLink link;
     private final Roster roster;
     private final ShelfIndex index;
@@ -48,7 +46,7 @@ final class Orders {
     private final FillEncoder fill = new FillEncoder();
     private final OrderEncoder order = new OrderEncoder();
     private final PublishedEncoder published = new PublishedEncoder();
-    private final ArrayDeque<News> untold = new ArrayDeque<>();
+    private final ArrayDeque<Crowd> untold = new ArrayDeque<>();
     private int announced;
     private long stampUs;
 
@@ -130,9 +128,13 @@ final class Orders {
         return box;
     }
 
-    /** Tells a root of a new segment. */
-    void announce(Member box, long segment) {
-        untold.addLast(new News(box, segment));
+    /** Tells a channel's roots of a new segment. */
+    void announce(Crowd crowd, long segment) {
+        if (crowd.untold == 0 && !crowd.roots.isEmpty()) {
+            untold.addLast(crowd);
+        }
+        crowd.news = segment;
+        crowd.untold = crowd.roots.size();
         tell();
     }
 
@@ -144,12 +146,17 @@ final class Orders {
     /** A root that is never told asks by itself, a little later. */
     private void tell() {
         for (; announced < ANNOUNCED_PER_TICK && !untold.isEmpty(); announced++) {
-            News news = untold.removeFirst();
-            link.begin(published).edgesCount(1).next().segment(news.segment);
-            send(news.box, published);
-        }
-        while (untold.size() > roster.size() + ANNOUNCED_PER_TICK) {
-            untold.removeFirst();
+            Crowd crowd = untold.removeFirst();
+            Carried root = crowd.roots.get(--crowd.untold);
+            if (root.gone) {
+                Crowd.removeAt(crowd.roots, crowd.untold);
+            } else {
+                link.begin(published).edgesCount(1).next().segment(crowd.news);
+                send(root.box, published);
+            }
+            if (crowd.untold > 0) {
+                untold.addLast(crowd);
+            }
         }
     }
 

@@ -38,8 +38,10 @@ final class Registry {
 
     private static final int LEAST_BEAT_US = 4_000_000;
 
-    /** Every box is looked at once in this many ticks. */
+    /** Every box is looked at once in this many ticks, or less often if a tick would have more than so many. */
     private static final int SWEEP_TICKS = 8;
+
+    private static final int MOST_PER_TICK = 8_192;
 
     private final ServerLink link;
     private final Roster roster;
@@ -132,7 +134,7 @@ final class Registry {
     }
 
     void onTick(long nowUs) {
-        int end = Math.min(roster.size(), cursor + Math.ceilDiv(roster.size(), SWEEP_TICKS));
+        int end = Math.min(roster.size(), cursor + Math.min(MOST_PER_TICK, Math.ceilDiv(roster.size(), SWEEP_TICKS)));
         for (; (cursor = roster.nextDue(cursor, end, nowUs)) < end; cursor++) {
             Member box = roster.at(cursor);
             if (box != null) {

@@ -169,13 +169,11 @@ final class Replicator {
         for (int left = Math.min(urgent.size(), shelves); left > 0 && holders > HOLDERS_PER_TICK / 3; left--) {
             int at = urgent.pollInt();
             progress[at].queued = false;
-            visit(at);
-            holders -= index.holders(plan.shelves[at]).size;
+            holders -= visit(at);
         }
         for (int left = Math.min(progress.length, shelves / 2); left > 0 && holders > 0; left--) {
             cursor = (cursor + 1) % progress.length;
-            visit(cursor);
-            holders -= index.holders(plan.shelves[cursor]).size;
+            holders -= visit(cursor);
         }
     }
 
@@ -186,18 +184,20 @@ final class Replicator {
         return (cells & ~survey.present) == 0 ? survey.copies(title % Shelf.TITLES) : 0;
     }
 
-    private void visit(int at) {
+    /** Returns about how many holders it looked at. */
+    private int visit(int at) {
         Progress shelf = progress[at];
         shelf.fills.removeIf(fill -> !isFilling(fill.box, at));
         Member seeder = shelf.seeder;
         shelf.seeder = seeder != null && isFilling(seeder, at) ? seeder : null;
-        survey.look(plan.shelves[at], nowUs);
+        int looked = survey.look(plan.shelves[at], plan.cells[at], PLENTY, random.nextInt(), nowUs);
         boolean missing = seed(at, shelf);
         boolean starved = replicate(at, shelf);
         if ((missing || starved) && !shelf.queued) {
             shelf.queued = true;
             urgent.offerInt(at);
         }
+        return looked;
     }
 
     /** Returns whether some cell is on no box. */

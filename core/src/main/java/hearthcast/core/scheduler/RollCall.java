@@ -25,6 +25,9 @@ final class RollCall {
     /** If fewer than this share of the first answer, the rest get no work either until they are called. */
     private static final double MASS_OUTAGE = 0.6;
 
+    /** A tick looks at no more boxes than this, so that it holds up no asks. */
+    private static final int MOST_PER_TICK = 8_192;
+
     private static final int IDLE = Integer.MAX_VALUE;
 
     private record Call(Member box, long atUs, boolean inRoll) {}
@@ -37,6 +40,7 @@ final class RollCall {
     private boolean congested;
     private long rollUs = Times.LONG_AGO;
     private int cursor = IDLE;
+    private int doubting = IDLE;
     private double owed;
     private int sampled;
     private int answered;
@@ -81,18 +85,20 @@ final class RollCall {
         }
         if (sampled >= 4 * LEAST_UNANSWERED) {
             if (cursor != IDLE && !allDoubted && answered < MASS_OUTAGE * sampled) {
-                doubtAll(nowUs);
+                allDoubted = true;
+                doubting = cursor;
             }
             sampled = 0;
             answered = 0;
         }
+        doubt(nowUs);
         owed = cursor == IDLE
                 ? 0
                 : owed
                         + (double) Math.max(boxes, roster.size() / 4)
                                 * (double) Math.min(elapsedUs, ANSWER_US)
                                 / ROLL_US;
-        for (; owed >= 1 && cursor < roster.size(); cursor++) {
+        for (int left = MOST_PER_TICK; owed >= 1 && cursor < roster.size() && left > 0; cursor++, left--) {
             Member box = roster.at(cursor);
             if (box != null && roster.isPresent(box, nowUs) && box.heardUs < rollUs && box.calledUs <= box.heardUs) {
                 call(box, true, nowUs);
@@ -102,15 +108,15 @@ final class RollCall {
         cursor = cursor < roster.size() ? cursor : IDLE;
     }
 
-    private void doubtAll(long nowUs) {
-        allDoubted = true;
-        for (int index = cursor; index < roster.size(); index++) {
-            Member box = roster.at(index);
+    private void doubt(long nowUs) {
+        for (int left = MOST_PER_TICK; doubting < roster.size() && left > 0; left--) {
+            Member box = roster.at(doubting++);
             if (box != null && box.heardUs < rollUs) {
                 box.doubted = true;
                 roster.rescore(box, nowUs);
             }
         }
+        doubting = doubting < roster.size() ? doubting : IDLE;
     }
 
     private void call(Member box, boolean inRoll, long nowUs) {

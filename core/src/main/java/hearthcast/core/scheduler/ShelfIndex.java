@@ -6,7 +6,7 @@ import hearthcast.protocol.message.StockDecoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Which boxes hold each shelf, at eight bytes for a holding. It is rebuilt from what boxes say. */
+/** Which boxes hold each shelf, at about eleven bytes for a holding. It is rebuilt from what boxes say. */
 final class ShelfIndex {
     private static final long FILL_PATIENCE_US = 150_000_000;
 
@@ -47,8 +47,9 @@ final class ShelfIndex {
 
     /** The cells of the shelf that the box has. */
     int cells(int shelf, Member box) {
-        int at = find(holders(shelf), box);
-        return at < 0 ? 0 : Holders.cells(holders(shelf).entries[at]);
+        Holders holders = holders(shelf);
+        long entry = holders.slots[holders.find(box.index)];
+        return (int) entry == tag(box) ? Holders.cells(entry) : 0;
     }
 
     /** Returns false for a list that is late or repeated. */
@@ -82,10 +83,10 @@ final class ShelfIndex {
         return true;
     }
 
-    /** Drops the entries that are out of date. */
-    void purge(Holders holders) {
-        for (int at = holders.size - 1; at >= 0; at--) {
-            if (holder(holders.entries[at]) == null) {
+    /** Drops the entries that are out of date from so many slots. */
+    void purge(Holders holders, int from, int count) {
+        for (int at = from, left = count; left > 0; at = holders.next(at), left--) {
+            while (isStale(holders.slots[at])) {
                 holders.removeAt(at);
             }
         }
@@ -94,21 +95,14 @@ final class ShelfIndex {
     /** Judged by a sample, since reading every holder's mark at each growth would be most of the cost of a join. */
     private boolean seemsStale(Holders holders) {
         boolean stale = false;
-        for (int at = holders.size - 1; at >= 0; at -= 1 + holders.size / STALE_SAMPLES) {
-            long entry = holders.entries[at];
-            stale |= !Holders.isCurrent(entry, roster.mark(Holders.box(entry)));
+        for (int at = 0; at < holders.slots.length; at += 1 + holders.slots.length / STALE_SAMPLES) {
+            stale |= isStale(holders.slots[at]);
         }
         return stale;
     }
 
-    private int find(Holders holders, Member box) {
-        int wanted = tag(box);
-        for (int at = 0; at < holders.size; at++) {
-            if ((int) holders.entries[at] == wanted) {
-                return at;
-            }
-        }
-        return -1;
+    private boolean isStale(long entry) {
+        return entry != 0 && !Holders.isCurrent(entry, roster.mark(Holders.box(entry)));
     }
 
     private void add(Member box, int shelf, int cells, Catalog catalog) {
@@ -128,21 +122,20 @@ final class ShelfIndex {
             holders = new Holders();
             byShelf[ordinal] = holders;
         }
-        if (holders.size == holders.entries.length && seemsStale(holders)) {
-            purge(holders);
+        if (holders.isFull() && seemsStale(holders)) {
+            purge(holders, 0, holders.slots.length);
         }
-        holders.add((long) cells << 32 | Integer.toUnsignedLong(tag(box)));
+        holders.put((long) cells << 32 | Integer.toUnsignedLong(tag(box)));
         box.digest += Shelf.digest(shelf, cells);
         box.shelves++;
     }
 
     private void drop(Member box, int shelf) {
-        Holders holders = holders(shelf);
-        int at = find(holders, box);
-        if (at >= 0) {
-            box.digest -= Shelf.digest(shelf, Holders.cells(holders.entries[at]));
+        int cells = cells(shelf, box);
+        if (cells != 0) {
+            box.digest -= Shelf.digest(shelf, cells);
             box.shelves--;
-            holders.removeAt(at);
+            holders(shelf).removeAt(holders(shelf).find(box.index));
         }
     }
 

@@ -118,12 +118,12 @@ final class Shortlist {
         wishedBytesPerS = 0;
         held = false;
         int at = shelf.drawn(random.nextInt());
-        for (int next = Math.min(shelf.size, at + samples + samples / 2) - 1; next >= at; next--) {
-            fetched += roster.mark(Holders.box(shelf.entries[next]));
+        for (int next = Math.min(shelf.slots.length, at + 2 * samples) - 1; next >= at; next--) {
+            fetched += roster.mark(Holders.box(shelf.slots[next]));
         }
-        for (; looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0; looked++) {
-            long entry = shelf.entries[at];
-            at = at + 1 == shelf.size ? 0 : at + 1;
+        for (; looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0; at = shelf.next(at)) {
+            long entry = shelf.slots[at];
+            looked += entry == 0 ? 0 : 1;
             int mark = roster.mark(Holders.box(entry));
             int cells = Holders.cells(entry);
             if ((cells & low) != 0 && Holders.isCurrent(entry, mark)) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class Survey {
     private static final int READ = 6;
 
+    /** A long shelf is judged by a sample of so many slots, or a few times as many until that shows enough copies. */
+    private static final int SAMPLE = 256;
+
     private final Roster roster;
     private final ShelfIndex index;
     private final int[] copies = new int[Shelf.TITLES];
@@ -57,12 +60,32 @@ final class Survey {
         return roster.isUsable(box, nowUs) && box.fillingUntilUs <= nowUs;
     }
 
+    /** Counts all holders. */
     void look(int shelf, long nowUs) {
         Holders holders = index.holders(shelf);
-        index.purge(holders);
+        count(holders, 0, holders.slots.length, nowUs);
+    }
+
+    /** Stops once it has seen so many copies of each of these cells. Returns how many slots it read. */
+    int look(int shelf, int cells, int enough, int draw, long nowUs) {
+        Holders holders = index.holders(shelf);
+        for (int slots = SAMPLE; ; slots *= 4) {
+            count(holders, holders.drawn(draw), Math.min(slots, holders.slots.length), nowUs);
+            boolean isShort = (cells & ~present) != 0;
+            for (int title = 0; title < Shelf.TITLES; title++) {
+                isShort |= (cells & Shelf.titleCells(title)) != 0 && copies[title] < enough;
+            }
+            if (!isShort || slots >= holders.slots.length) {
+                return Math.min(slots, holders.slots.length);
+            }
+        }
+    }
+
+    private void count(Holders holders, int from, int slots, long nowUs) {
+        index.purge(holders, from, slots);
         present = 0;
-        for (int at = 0; at < holders.size; at++) {
-            long entry = holders.entries[at];
+        for (int at = from, left = slots; left > 0; at = holders.next(at), left--) {
+            long entry = holders.slots[at];
             present |= roster.mark(Holders.box(entry)) > Roster.NO_SCORE ? Holders.cells(entry) : 0;
         }
         Arrays.fill(copies, 0);
@@ -71,8 +94,8 @@ final class Survey {
         Arrays.fill(behind, null);
         Arrays.fill(read, 0);
 
-        for (int at = 0; at < holders.size; at++) {
-            long entry = holders.entries[at];
+        for (int at = from, left = slots; left > 0; at = holders.next(at), left--) {
+            long entry = holders.slots[at];
             if (roster.mark(Holders.box(entry)) > Roster.NO_SCORE) {
                 int cells = Holders.cells(entry);
                 int complete = ofTitles(cells) & ~ofTitles(present & ~cells);
