@@ -263,13 +263,13 @@ public final class Pool {
         return lacking;
     }
 
-    /** Whether few of a viewer's boxes for a run, connected or not, have the rung that it would like. */
+    /** Whether few of a viewer's boxes for a run, connected or not, have the rung that it would like and still needs. */
     boolean lacksBest() {
         int count = 0;
         for (Link link : links) {
             count += link.has(bestRung(), reel.end() - 1) && (link.isConnected() || link.isConnecting()) ? 1 : 0;
         }
-        return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0;
+        return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0 && outlasts(home.nowUs());
     }
 
     boolean borrows() {
