@@ -3,6 +3,10 @@ package hearthcast.core.scheduler;
 /** A run that a box has copied, or a stripe that it relays, as it was ordered or as the box last said. */
 final class Carried {
     final Member box;
+
+    /** The box's, so that a draw need not read its record. */
+    final int index;
+
     final Crowd crowd;
     final int stripe;
     final long sinceUs;
@@ -17,6 +21,7 @@ final class Carried {
     Carried(Member box, Crowd crowd, int stripe, long sinceUs) {
         this.sinceUs = sinceUs;
         this.box = box;
+        index = box.index;
         this.crowd = crowd;
         this.stripe = stripe;
     }

@@ -115,11 +115,12 @@ final class Census {
     private void count(Member box) {
         double most = latest.boxes == 0 ? Double.MAX_VALUE : 8.0 / latest.boxes;
         double bytesPerS = Math.min(box.bytesPerS, most * Math.max(1, latest.bytesPerS));
-        Router router = box.candidates.router;
+        int kind = Roster.kind(roster.mark(box.index));
+        Router router = Candidates.routerOf(kind);
         counting.boxes++;
         counting.filling += box.fillingUntilUs > nowUs ? 1 : 0;
         counting.byRouter[router.value()]++;
-        counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(box.candidates.kind()) ? 1 : 0;
+        counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(kind) ? 1 : 0;
         counting.slots += box.slots;
         counting.busySlots += box.slots * box.load;
         counting.bytesPerS += bytesPerS;

@@ -2,6 +2,7 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.message.BeatDecoder;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Sizes;
@@ -9,22 +10,28 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The reels that are watched or carried on this shard. What is carried is rebuilt from boxes' beats. */
 final class Crowds {
     private static final int MOST_CROWDS = 1 << 18;
+    private static final int PARTS = 64;
 
     /** Every crowd is looked at once in this many ticks. */
-    private static final int SWEEP_TICKS = 200;
+    private static final int SWEEP_TICKS = 600;
 
     /** An order may still be on its way to a box whose beat does not mention it. */
     private static final long ORDER_US = 1_000_000;
 
     private final Roster roster;
     private final Directory directory;
-    private final Long2ObjectHashMap<Crowd> byKey = new Long2ObjectHashMap<>();
+
+    /** In parts, so that no rehash stalls the shard. */
+    private final List<Long2ObjectHashMap<Crowd>> byKey =
+            Stream.generate(Long2ObjectHashMap<Crowd>::new).limit(PARTS).toList();
+
     private final ArrayDeque<Crowd> sweep = new ArrayDeque<>();
     private final List<Crowd> channels = new ArrayList<>();
 
@@ -35,7 +42,7 @@ final class Crowds {
 
     @Nullable
     Crowd find(Reel reel) {
-        Crowd crowd = byKey.get(reel.key());
+        Crowd crowd = part(reel).get(reel.key());
         return crowd != null && crowd.reel.isLive() == reel.isLive() ? crowd : null;
     }
 
@@ -45,7 +52,7 @@ final class Crowds {
         if (crowd == null) {
             crowd = new Crowd(reel, nowUs);
             if (sweep.size() < MOST_CROWDS || reel.isLive()) {
-                byKey.put(reel.key(), crowd);
+                part(reel).put(reel.key(), crowd);
                 sweep.add(crowd);
                 if (reel.isLive()) {
                     channels.add(crowd);
@@ -128,6 +135,10 @@ final class Crowds {
         }
     }
 
+    private Long2ObjectHashMap<Crowd> part(Reel reel) {
+        return byKey.get((int) Scatter.mix(reel.key()) & (PARTS - 1));
+    }
+
     void onTick(long nowUs) {
         for (int left = Math.ceilDiv(sweep.size(), SWEEP_TICKS); left > 0; left--) {
             Crowd crowd = sweep.remove();
@@ -135,7 +146,7 @@ final class Crowds {
             if (!crowd.isIdle(nowUs)) {
                 sweep.add(crowd);
             } else {
-                byKey.remove(crowd.reel.key(), crowd);
+                part(crowd.reel).remove(crowd.reel.key(), crowd);
                 if (crowd.reel.isLive()) {
                     channels.remove(crowd);
                 }

@@ -33,6 +33,9 @@ final class LookAhead {
     /** Those that are asked for or listed. More would push each other out of the cache again. */
     private final int[] shelves = new int[2_048];
 
+    /** For each, the place among the boxes of the one that lists it, or -1. */
+    private final int[] listers = new int[shelves.length];
+
     private int askerCount;
     private int boxCount;
     private int shelfCount;
@@ -76,7 +79,7 @@ final class LookAhead {
             case StockDecoder.TEMPLATE_ID -> {
                 boxes[boxCount++] = inbound.home();
                 for (StockDecoder.ShelvesDecoder holding : inbound.read(stock).shelves()) {
-                    noteShelf(holding.shelf());
+                    noteShelf(holding.shelf(), boxCount - 1);
                 }
             }
             default -> boxes[boxCount++] = inbound.home();
@@ -85,7 +88,7 @@ final class LookAhead {
 
     private void noteAsk() {
         askers[askerCount++] = inbound.home();
-        noteShelf(Shelf.of(inbound.read(ask).segment()));
+        noteShelf(Shelf.of(inbound.read(ask).segment()), -1);
         for (AskDecoder.AvoidDecoder avoided = ask.avoid(); avoided.hasNext(); ) {
             avoided.next();
         }
@@ -95,8 +98,9 @@ final class LookAhead {
         }
     }
 
-    private void noteShelf(int shelf) {
+    private void noteShelf(int shelf, int lister) {
         shelfCount = Math.min(shelfCount, shelves.length - 1);
+        listers[shelfCount] = lister;
         shelves[shelfCount++] = shelf;
     }
 
@@ -125,7 +129,7 @@ final class LookAhead {
         long read = 0;
         for (int at = 0; at < shelfCount; at++) {
             Holders holders = index.holders(shelves[at]);
-            read += holders.slots[0];
+            read += holders.slots[listers[at] < 0 ? 0 : holders.start(indexes[listers[at]])];
         }
         return read;
     }

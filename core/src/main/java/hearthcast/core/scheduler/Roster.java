@@ -44,6 +44,9 @@ final class Roster {
     private @Nullable Member[] byIndex = new Member[64];
     private int[] marks = new int[64];
 
+    /** The capacity that each box has for a further grant, as the bits of a float. */
+    private int[] rooms = new int[64];
+
     /** When time alone next changes anything about the box. Never late, but may be early. */
     private long[] dueUs = new long[64];
 
@@ -94,6 +97,7 @@ final class Roster {
             int index = Math.max(0, indexes[at]);
             Member box = byIndex[index];
             read += marks[index]
+                    + rooms[index]
                     + dueUs[index]
                     + (box == null ? 0 : box.id + box.heardUs + box.fillingUntilUs + box.slots + box.relays);
         }
@@ -120,6 +124,7 @@ final class Roster {
             int capacity = index + index / 4;
             byIndex = Arrays.copyOf(byIndex, capacity);
             marks = Arrays.copyOf(marks, capacity);
+            rooms = Arrays.copyOf(rooms, capacity);
             dueUs = Arrays.copyOf(dueUs, capacity);
         }
         Member box = new Member(id, index);
@@ -139,6 +144,11 @@ final class Roster {
     /** Marks order as their scores do. */
     int mark(int index) {
         return marks[index];
+    }
+
+    /** Like a mark, it is near enough a logarithm. */
+    int room(int index) {
+        return rooms[index];
     }
 
     /** Puts all of the box's index entries out of date. */
@@ -187,6 +197,7 @@ final class Roster {
                     * (1 - LOAD_WEIGHT * box.load)
                     / (1 + 2 * box.relays);
         }
+        rooms[box.index] = Float.floatToRawIntBits(capacity(box) / (box.grants + 4));
         marks[box.index] = Float.floatToRawIntBits(score) & ~NO_SCORE
                 | box.candidates.kind() << Byte.SIZE
                 | marks[box.index] & GENERATION_MASK;

@@ -68,6 +68,10 @@ final class Shortlist {
     private final int[] avoided = new int[Sizes.MAX_AVOIDED + 1];
     private Question ask = new Question();
     private int avoidedCount;
+
+    /** A bit for each box that is avoided or has been listed, by its index modulo 64. It spares most searches. */
+    private long known;
+
     private int size;
     private int from;
     private int until;
@@ -99,6 +103,10 @@ final class Shortlist {
             avoided[avoidedCount] = roster.indexOf(ask.avoid[avoidedCount]);
         }
         avoided[avoidedCount++] = ask.forCopy ? roster.indexOf(ask.home) : -1;
+        known = 0;
+        for (int at = 0; at < avoidedCount; at++) {
+            known |= 1L << avoided[at];
+        }
     }
 
     /** Starts a draw of so many more, or as many as the answer has room for. */
@@ -160,7 +168,7 @@ final class Shortlist {
             at = at + 1 == copies.size() ? 0 : at + 1;
             samples -= !copy.gone
                             && (copy.rung >= rung || !ask.upper)
-                            && offer(copy.box.index, bonus(copy, rung), 0, copy.stripe, copies.size())
+                            && offer(copy.index, bonus(copy, rung), 0, copy.stripe, copies.size())
                     ? 1
                     : 0;
         }
@@ -202,22 +210,22 @@ final class Shortlist {
         return stripes[at];
     }
 
-    /** Brings so many copies, their boxes and their marks into the processor's cache, a step at a time for all. */
+    /** Brings so many copies and their marks into the processor's cache, a step at a time for all. */
     private void fetch(List<Carried> copies, int first, int count) {
         long read = 0;
         for (int at = 0; at < count; at++) {
             read += copies.get(first + at).rung;
         }
         for (int at = 0; at < count; at++) {
-            read += roster.mark(copies.get(first + at).box.index);
+            int index = copies.get(first + at).index;
+            read += (long) roster.mark(index) + roster.room(index);
         }
         fetched += read;
     }
 
     /** A crowd's boxes would otherwise be named as often as each other, and the oldest would have by far the most guests. */
     private int bonus(Carried copy, int rung) {
-        float roomBytesPerS = roster.capacity(copy.box) / (copy.box.grants + 4);
-        int room = (Float.floatToRawIntBits(roomBytesPerS) - Float.floatToRawIntBits(1e5f)) * 2;
+        int room = (roster.room(copy.index) - Float.floatToRawIntBits(1e5f)) * 2;
         boolean warming = ask.nowUs - copy.sinceUs < WARMING_US;
         return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE)
                 + (copy.rung >= rung ? 0 : LOWER_RUNGS)
@@ -229,10 +237,13 @@ final class Shortlist {
         int mark = roster.mark(index);
         int pairing = PAIRING[ask.candidates.kind() * Candidates.KINDS + Roster.kind(mark)];
         pairing = pairing == UNREACHABLE && among <= FEW && isNextDoor(index) ? 0 : pairing;
-        if (mark <= Roster.NO_SCORE || pairing == UNREACHABLE || isListed(index)) {
+        if (mark <= Roster.NO_SCORE || pairing == UNREACHABLE) {
             return false;
         }
         int drawn = mark + pairing + bonus + NOISE[random.nextInt() & (NOISE.length - 1)];
+        if ((known >>> index & 1) != 0 && isListed(index)) {
+            return false;
+        }
         int at = size < until ? size++ : until;
         for (; at > from && marks[at - 1] < drawn; at--) {
             if (at < until) {
@@ -273,6 +284,7 @@ final class Shortlist {
     }
 
     private void put(int at, int index, int mark, int rungs, int stripe) {
+        known |= 1L << index;
         indexes[at] = index;
         marks[at] = mark;
         shelved[at] = rungs;
