@@ -7,7 +7,6 @@ import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.protocol.transfer.Chunks;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class HedgingTest {
@@ -81,7 +80,6 @@ class HedgingTest {
         assertThat(transfersIfASegmentTakes(1_500)).isOne();
     }
 
-    @Disabled("Not met: the tail of one that needs half of the time or more goes to another")
     @Test
     void aSourceOnScheduleIsLeftAlone() {
         assertThat(transfersIfASegmentTakes(2_400)).isOne();

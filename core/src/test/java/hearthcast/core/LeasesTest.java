@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Puppet.Bid;
 import hearthcast.core.Puppet.Granted;
+import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.HomeCounter;
@@ -146,11 +147,17 @@ class LeasesTest {
         for (int i = 0; i < 30; i++) {
             Ending.request(viewer);
         }
-        stage.transport.script = transfer -> transfer.flow(Stage.SEGMENT_BYTES / 3);
-        stage.runMs(200);
-        assertThat(stage.leases).hasSizeBetween(1, 12);
+        long most = 0;
+        for (int ms = 0; ms < 3_000; ms++) {
+            stage.runMs(1);
+            most = Math.max(
+                    most,
+                    stage.transport.transfers.stream().filter(Scripted::isOpen).count());
+        }
+        assertThat(most).isEqualTo(12);
         Ending.request(stage.viewer(51));
-        stage.runUntil(() -> stage.leases.getLast().holder() == Stage.id(51), 2 * LEASE_MS);
+        stage.runMs(LEASE_MS);
+        assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(51));
     }
 
     @Test

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 class MembershipTest {
     private static final long BOX = Stage.id(1);
     private static final int MANY = 2_200;
-    private static final int BEAT_MS = Tuning.DEFAULT.beatUs() / 1_000;
 
     private final Stage stage = new Stage(SHARD_A, SHARD_B);
     private final List<Long> addresses = List.of(SHARD_A, SHARD_B);
@@ -155,7 +154,7 @@ class MembershipTest {
     void manyBoxesThatCannotHearTheirShardAllLeaveIt() {
         startMany();
         stage.lost = datagram -> datagram.from() == SHARD_A;
-        stage.runMs(BEAT_MS * 5 / 2 + 2_000);
+        stage.runMs(42_000);
         assertThat(lendingTo(1)).isEqualTo(MANY);
     }
 
@@ -163,7 +162,7 @@ class MembershipTest {
     void manyBoxesReturnToARestartedShardInTime() {
         startMany();
         shards.set(0, stage.shard(SHARD_A));
-        stage.runMs(BEAT_MS + 3_500);
+        stage.runMs(19_500);
         assertThat(IntStream.rangeClosed(1, MANY).filter(serial -> stage.homeShard(serial) == 0))
                 .allMatch(
                         serial -> shards.getFirst().explainBox(Stage.id(serial)).lending());

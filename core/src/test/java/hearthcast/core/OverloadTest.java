@@ -2,7 +2,6 @@ package hearthcast.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,17 +10,10 @@ class OverloadTest {
     private static final double UNLIMITED = 1e9;
 
     @ParameterizedTest
-    @CsvSource({"250, 1.2", "250, 2", "250, 3"})
+    @CsvSource({"50, 1.2", "50, 2", "50, 3", "250, 1.2", "250, 2", "250, 3", "2000, 1.2", "2000, 2", "2000, 3"})
     void serviceFallsNoFurtherThanCapacityAndReturnsWithIt(int queueMs, double overload) {
         Evening.Period squeezed = squeezeAndRelease(new Evening(queueMs * 1_000L, true), overload);
         assertThat(squeezed.asksPerRequest()).isLessThan(2);
-    }
-
-    @Disabled("Not met: a link that drops datagrams, or holds them for seconds, costs more than its excess")
-    @ParameterizedTest
-    @CsvSource({"50, 1.2", "50, 2", "50, 3", "2000, 1.2", "2000, 2", "2000, 3"})
-    void theSameHoldsBehindAVeryShortOrAVeryLongQueue(int queueMs, double overload) {
-        serviceFallsNoFurtherThanCapacityAndReturnsWithIt(queueMs, overload);
     }
 
     @ParameterizedTest

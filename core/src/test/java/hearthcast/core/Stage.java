@@ -81,7 +81,7 @@ final class Stage implements Directory {
     static final int MOST_RUNGS = 4;
 
     /** From a request to its lease: three round trips, for the ask, the greeting and the ticket. */
-    static final int LEASE_MS = 30;
+    static final int LEASE_MS = 27;
 
     private static final int IPV6_AND_UDP_BYTES = 48;
     private static final int MOST_WAKES_AT_ONE_INSTANT = 1_000;

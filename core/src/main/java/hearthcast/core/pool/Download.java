@@ -23,11 +23,20 @@ import org.jspecify.annotations.Nullable;
 public abstract class Download {
     private static final int MOST_SOURCES = 10;
 
+    /** All of a home's downloads together hold no more. Those that can wait leave two for those that cannot. */
+    private static final int MOST_SLOTS = MOST_SOURCES + 2;
+
     /** After so many origins have said so, a segment that no box has does not exist. */
     private static final int MOST_MISSING = 3;
 
     /** An origin that lacks it is asked again only if no pass for another has come in this time. */
     private static final long OTHER_PASS_US = 700_000;
+
+    /** Readings of a speed are rough, so a source keeps its tail up to this far past the horizon, if so much time is spare. */
+    private static final double TOLERANCE = 1.3;
+
+    private static final double SPARE_S = 0.7;
+    private static final double MOST_TOLERATED_S = 3;
 
     public final Pool pool;
     public final int rung;
@@ -391,13 +400,14 @@ public abstract class Download {
     private int uncovered(long nowUs) {
         long leftUs = dueUs - nowUs;
         double horizonS = hedges(nowUs) ? horizonS(nowUs) : Double.POSITIVE_INFINITY;
+        double toleratedS = Math.min(TOLERANCE * horizonS, Math.min((double) leftUs / 1e6 - SPARE_S, MOST_TOLERATED_S));
         boolean lineIsExcuse = home.line.isKnown() || home.line.seconds(missingBytes()) < 0.5e-6 * (double) leftUs;
         int covered = verified;
         for (Range range : ranges) {
             int end = range.end();
             if (range.rate() > 0 && !(lineIsExcuse && home.line.limits(range.rate()))) {
-                end = range.first
-                        + (int) Math.min(end - range.first, (range.bytes() + range.rate() * horizonS) / chunkBytes);
+                int reached = range.first + (int) Math.min(end, (range.bytes() + range.rate() * horizonS) / chunkBytes);
+                end = range.secondsTo(end, chunkBytes) <= toleratedS ? end : Math.min(end, reached);
             } else if (!range.hasBegun()
                     && range.rank.isAbove(Rank.COPY)
                     && Double.isFinite(horizonS)
@@ -412,7 +422,8 @@ public abstract class Download {
     private @Nullable Link choose(int chunks, long nowUs) {
         // A box is of use if it can send one chunk in most of the time left, and within a lease.
         double leastBytesPerS = chunkBytes * 1e6 / Math.clamp((dueUs - nowUs) * 7 / 10, 200_000, 4_000_000);
-        return ranges.size() < MOST_SOURCES
+        int most = rank(nowUs).isAbove(Rank.COPY) ? MOST_SLOTS : MOST_SOURCES;
+        return ranges.size() < MOST_SOURCES && home.line.transfers() < most
                 ? pool.choose(rung, sequence, chunks, rank(nowUs), leastBytesPerS, nowUs)
                 : null;
     }

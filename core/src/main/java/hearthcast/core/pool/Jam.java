@@ -6,46 +6,55 @@ import java.util.random.RandomGenerator;
 
 /**
  * Whether the way to all boxes is overloaded. Moving a range assumes that the next source will do better. Behind a shared
- * queue it will not, and each move adds to the queue, so the home then waits for its sources, and takes the lowest rung.
+ * queue it will not, and each move adds to the queue. So a queue first makes the home wait longer. If it does harm even so,
+ * or is long and stands, that is a jam: the home takes the lowest rung, and makes do with the boxes that it has.
  *
- * <p>The sign is that boxes which fell silent turn out to be there, one after another. Boxes that have left answer nothing,
- * and full ones say so at once; both need every hedge.
+ * <p>Only replies are evidence. Boxes that have left answer nothing, and full ones say so at once; both need every hedge.
+ * The values come from the runs in journal/backing-off.md.
  */
 public final class Jam {
-    /** How long a source may be silent in a jam. */
-    static final long PATIENCE_US = 4_000_000;
-
     /** A pool in a jam makes do with so many, since each costs greetings. */
     static final int BOXES = 2;
 
-    /** So many false alarms in a row start a jam, or bring back the queue of one that is on. */
+    /** A full queue drops packets, and their repeats take this long. It doubles while bids stay unanswered. */
+    private static final long PATIENCE_US = 1_000_000;
+
+    private static final long MOST_PATIENCE_US = 6_000_000;
+
+    /** Where only transfers are held up, so many boxes in a row answer a greeting after they have not answered a bid. */
     private static final int FALSE_ALARMS = 4;
 
-    private static final int FURTHER_ALARMS = 2;
+    /** So many slow trips in a row are a queue. At 1% loss, two came together once in every few minutes of viewing. */
+    private static final int SLOW_TRIPS = 3;
 
-    /** So do so many greetings in a row that take this much longer than the quickest did. */
-    private static final int SLOW_TRIPS = 5;
+    /** A queue of this length is a jam once it has stood so long, and one that takes all patience is at once. */
+    private static final long LONG_QUEUE_US = 210_000;
 
-    private static final long QUEUE_US = 210_000;
+    private static final long STANDING_US = 2_000_000;
 
     /**
-     * It ends about this long after the last stall, at a time of the home's own, so that a crowd does not return in step. A
-     * first jam may be one hiccup; each that soon follows another is held twice as long.
+     * It ends about this long after its last sign, at a time of the home's own, so that a crowd does not return in step. A
+     * first jam may be one hiccup. One that has lasted, or soon follows another, is held longer.
      */
     private static final long LEAST_HOLD_US = 4_000_000;
 
-    private static final long MOST_HOLD_US = 16_000_000;
+    private static final long MOST_HOLD_US = 14_000_000;
 
-    /** The queue has drained once so many ranges in a row have not stalled. */
+    /** For so long after a jam, fewer slow trips bring it back, before the queue has had time to grow. */
+    private static final long WARY_US = 30_000_000;
+
+    /** The queue has drained once so many ranges in a row have not met it. */
     private static final int PROMPT_RANGES = 2;
 
     private final RandomGenerator random;
+    private final Delay greetings = new Delay();
+    private final Delay bids = new Delay();
     private int falseAlarms;
     private int promptRanges;
-    private int slowTrips;
-    private long latestUs;
-    private long leastUs = Times.NEVER;
+    private long patienceUs = PATIENCE_US;
+    private long longSinceUs = Times.NEVER;
     private long holdUs;
+    private long beganUs;
     private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random) {
@@ -61,43 +70,98 @@ public final class Jam {
         return isOn(nowUs) && promptRanges < PROMPT_RANGES;
     }
 
+    /** What to add to any wait for a reply. */
+    long graceUs(long nowUs) {
+        return Math.min(MOST_PATIENCE_US, (delays(nowUs) ? patienceUs : 0) + 2 * queueUs(nowUs));
+    }
+
     /** Whether a source's silence might be the fault of a queue, even one too short to be a jam. */
     boolean excuses(long nowUs) {
-        return delays(nowUs) || latestUs - leastUs > QUEUE_US / 2;
+        return delays(nowUs) || latestQueueUs(nowUs) > 0;
     }
 
-    /** A box whose range was given up as silent has answered a greeting. */
+    /** A box has been given up as silent, in spite of any grace. */
+    void onSilent(boolean leased, long nowUs) {
+        patienceUs = delays(nowUs) && !leased ? Math.min(2 * patienceUs, MOST_PATIENCE_US) : patienceUs;
+        if (queueUs(nowUs) > 0) {
+            hold(nowUs);
+        }
+    }
+
+    /** A box that did not answer a bid has answered a greeting, as promptly as ever. */
     void onFalseAlarm(long nowUs) {
-        if (++falseAlarms >= (isOn(nowUs) ? FURTHER_ALARMS : FALSE_ALARMS) && !delays(nowUs)) {
+        if (greetings.queueUs(1, nowUs) == 0 && ++falseAlarms >= FALSE_ALARMS / (isOn(nowUs) ? 2 : 1)) {
             hold(nowUs);
         }
     }
 
-    /** A greeting has been answered. Its box may be far or busy, so only several that were slow in a row are a sign. */
-    void onRoundTrip(long tookUs, long ownDelayUs, long nowUs) {
-        latestUs = tookUs;
-        leastUs = Math.min(leastUs, tookUs);
-        slowTrips = tookUs - ownDelayUs > leastUs + QUEUE_US ? slowTrips + 1 : 0;
-        if (slowTrips >= SLOW_TRIPS) {
-            hold(nowUs);
+    /** @param homeIsBusy whether the reply may have waited at the home itself */
+    void onGreeted(long tookUs, boolean homeIsBusy, long nowUs) {
+        if (greetings.sample(tookUs, nowUs)) {
+            onTrip(greetings.queueUs(1, nowUs), homeIsBusy, nowUs);
         }
     }
 
-    /** @param stalled whether it would have been given up as silent, but for the jam */
-    void onRangeEnd(boolean stalled, long nowUs) {
-        if (!stalled) {
+    /** A bid has brought its first bytes. Those pass every queue that a greeting does, and perhaps more. */
+    void onLeased(long tookUs, boolean homeIsBusy, long nowUs) {
+        if (!bids.sample(tookUs, nowUs)) {
+            return;
+        }
+        long overUs = bids.queueUs(1, nowUs);
+        patienceUs = PATIENCE_US;
+        if (overUs == 0) {
             falseAlarms = 0;
-            promptRanges++;
-        } else if (isOn(nowUs)) {
-            hold(nowUs);
+            greetings.onDrained();
         }
+        onTrip(overUs, homeIsBusy, nowUs);
+    }
+
+    /** @param stalled whether it would have been given up as silent, but for the grace */
+    void onRangeEnd(boolean stalled, long nowUs) {
+        if (stalled && isOn(nowUs)) {
+            hold(nowUs);
+        } else if (latestQueueUs(nowUs) == 0) {
+            promptRanges++;
+        }
+    }
+
+    private void onTrip(long overUs, boolean homeIsBusy, long nowUs) {
+        if (overUs < LONG_QUEUE_US) {
+            longSinceUs = Times.NEVER;
+        }
+        if (overUs > 0 && !homeIsBusy) {
+            longSinceUs = overUs < LONG_QUEUE_US ? longSinceUs : Math.min(longSinceUs, nowUs);
+            boolean stands = longSinceUs < nowUs - STANDING_US || isWary(nowUs);
+            if (overUs > PATIENCE_US || (stands && queueUs(nowUs) > 0)) {
+                hold(nowUs);
+            }
+        }
+    }
+
+    private boolean isWary(long nowUs) {
+        return nowUs - untilUs < WARY_US;
+    }
+
+    private long queueUs(long nowUs) {
+        return queueUs(!isWary(nowUs) ? SLOW_TRIPS : latestQueueUs(nowUs) < LONG_QUEUE_US ? 2 : 1, nowUs);
+    }
+
+    private long latestQueueUs(long nowUs) {
+        return queueUs(1, nowUs);
+    }
+
+    private long queueUs(int trips, long nowUs) {
+        return Math.max(greetings.queueUs(trips, nowUs), bids.queueUs(trips, nowUs));
     }
 
     private void hold(long nowUs) {
         promptRanges = 0;
         if (!isOn(nowUs)) {
-            holdUs = nowUs - untilUs < 2 * MOST_HOLD_US ? Math.min(2 * holdUs, MOST_HOLD_US) : LEAST_HOLD_US;
+            holdUs = isWary(nowUs) ? 2 * holdUs : LEAST_HOLD_US;
+            beganUs = nowUs;
         }
+        // Behind a long queue, news of it is slow to come.
+        holdUs = Math.min(MOST_HOLD_US, Math.max(holdUs, Math.max(nowUs - beganUs, 4 * latestQueueUs(nowUs))));
         untilUs = Math.max(untilUs, nowUs + Backoff.spread(holdUs, random));
     }
 }

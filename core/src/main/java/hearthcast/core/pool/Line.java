@@ -1,5 +1,7 @@
 package hearthcast.core.pool;
 
+import hearthcast.protocol.Times;
+
 /**
  * What a home has learned about its own downlink, so that it neither blames sources for it nor asks more of it than it
  * can carry. Until something is measured, the line counts as 0 and is never full.
@@ -13,11 +15,17 @@ public final class Line {
 
     private static final double FULL = 0.88;
 
+    /** A line that carried this share so lately may still hold a queue of the home's own making. */
+    private static final double BUSY = 0.4;
+
+    private static final long BUSY_US = 250_000;
+
     private double bytesPerS;
     private double flowingBytesPerS;
     private boolean known;
     private long receivedBytes;
     private long sampledUs;
+    private long busyUs = Times.LONG_AGO;
     private int transfers;
     private double rates;
     private int sending;
@@ -34,6 +42,15 @@ public final class Line {
 
     public boolean isFull() {
         return bytesPerS > 0 && flowingBytesPerS >= FULL * bytesPerS;
+    }
+
+    int transfers() {
+        return transfers;
+    }
+
+    /** Whether it carries so much that replies may queue behind that. */
+    boolean isBusy(long nowUs) {
+        return nowUs - busyUs < BUSY_US;
     }
 
     /** How long it needs for so many bytes, or 0 if that is unknown. */
@@ -75,6 +92,7 @@ public final class Line {
         double mean = measure ? (double) receivedBytes * 1e6 / (double) (nowUs - sampledUs) : 0;
         flowingBytesPerS = measure ? Math.max(mean, rates) : 0;
         known = mean < 1.1 * bytesPerS && (known || (sending > 1 && mean > 0.97 * bytesPerS));
+        busyUs = flowingBytesPerS > BUSY * bytesPerS ? nowUs : busyUs;
         rates = 0;
         sending = 0;
         bytesPerS = Math.max(bytesPerS, mean);

@@ -60,7 +60,7 @@ final class Link {
     private boolean everConnected;
     private boolean proven;
     private boolean reviewed;
-    private boolean fellSilent;
+    private boolean ignoredBid;
     private boolean stalled;
     private int greetings;
     private long greetUs;
@@ -201,7 +201,7 @@ final class Link {
 
         restsUntilUs = untilUs;
         bytesPerS *= 0.7;
-        fellSilent = true;
+        ignoredBid = !leased;
     }
 
     /** It must answer before it is used again. */
@@ -238,7 +238,8 @@ final class Link {
         } else if (isLost() && nowUs - sentUs >= Sizes.KEEP_OPEN_US / 2) {
             send(pool.stage());
         }
-        return Math.min(greetUs, everConnected ? sentUs + Sizes.KEEP_OPEN_US / (connected ? 1 : 2) : Times.NEVER);
+        return Math.min(
+                greetUs, connected || isLost() ? sentUs + Sizes.KEEP_OPEN_US / (connected ? 1 : 2) : Times.NEVER);
     }
 
     /** Tells the box of a change in the pool's wishes, if it is listening. */
@@ -288,17 +289,17 @@ final class Link {
         heardSerial = have.serial();
         boolean isAnswer = have.stampUs() > echoedUs;
         if (isAnswer) {
-            if (fellSilent) {
-                fellSilent = false;
-                home.jam.onFalseAlarm(now);
-            }
             echoedUs = have.stampUs();
             greetUs = Times.NEVER;
             greetings = 0;
             if (!far) {
                 home.neighbours.onRoundTrip(now - echoedUs);
-                home.jam.onRoundTrip(now - echoedUs, 2 * home.alarm.lateUs(now), now);
+                home.jam.onGreeted(now - echoedUs, home.isBusy(), now);
                 stalled &= !home.jam.excuses(now);
+            }
+            if (ignoredBid) {
+                ignoredBid = false;
+                home.jam.onFalseAlarm(now);
             }
         }
         way.onHeard(from, isAnswer);
@@ -352,9 +353,7 @@ final class Link {
 
     private void greet() {
         send(pool.stage());
-        long waitUs = (home.jam.delays(sentUs) ? Jam.PATIENCE_US : 0)
-                + home.neighbours.overdueUs(far)
-                + home.alarm.lateUs(sentUs);
+        long waitUs = home.jam.graceUs(sentUs) + home.neighbours.overdueUs(far) + home.alarm.lateUs(sentUs);
         greetUs = sentUs + (waitUs << Math.min(greetings++, TRIES - 1) / 2);
     }
 

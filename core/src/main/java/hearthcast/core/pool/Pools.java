@@ -146,6 +146,11 @@ public final class Pools {
         alarm.wakeAt(nowUs() + 500);
     }
 
+    /** Whether a reply may have waited at the home itself, behind its own download or for its processor. */
+    boolean isBusy() {
+        return line.isBusy(nowUs()) || alarm.lateUs(nowUs()) > 30_000;
+    }
+
     boolean has(Pool pool) {
         return pools.contains(pool);
     }
@@ -181,6 +186,7 @@ public final class Pools {
     /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
     void onSilent(Pool pool, Link box, boolean hadBegun) {
         long now = nowUs();
+        jam.onSilent(hadBegun, now);
         box.onSilent(hadBegun, now + TOGETHER_US / 4);
         pool.doubt(box);
         if (!jam.delays(now) && now - silentUs < TOGETHER_US && now - doubtedUs > TOGETHER_US * 3 / 2) {

@@ -16,6 +16,9 @@ final class Range implements Transfer.Listener {
     /** An origin queues a transfer for up to this long. */
     private static final long ORIGIN_QUEUE_US = 500_000;
 
+    /** First bytes may wait this long in the home's own router, behind its other downloads. */
+    private static final long OWN_QUEUE_US = 400_000;
+
     /** A new reading of the speed replaces the old one in full after this long. */
     private static final double SMOOTHING_US = 80_000;
 
@@ -74,6 +77,9 @@ final class Range implements Transfer.Listener {
         leased = true;
         sampledUs = home.nowUs();
         progressUs = sampledUs;
+        if (link != null && !link.far) {
+            home.jam.onLeased(sampledUs - dialledUs, home.isBusy(), sampledUs);
+        }
         if (link != null && sampledUs < expiresUs()) {
             home.link.witness().leaseArrived(ticket, expiresUs());
         }
@@ -148,7 +154,7 @@ final class Range implements Transfer.Listener {
                 ? 3 * roundTripUs + ORIGIN_QUEUE_US
                 : leased ? Math.max(SILENCE_US, 2 * roundTripUs) : firstByteUs() + roundTripUs / 2 + SILENCE_US;
         stalled |= sampledUs - progressUs >= patienceUs;
-        patienceUs = home.jam.delays(nowUs) ? Math.max(patienceUs, Jam.PATIENCE_US) : patienceUs;
+        patienceUs += Math.max(home.jam.graceUs(nowUs), !leased && home.line.isBusy(nowUs) ? OWN_QUEUE_US : 0);
         boolean hedges = home.link.tuning().hedging();
         return sampledUs - progressUs
                 >= (hedges

@@ -238,7 +238,7 @@ final class Search {
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy)
                 + 2 * home.alarm.lateUs(nowUs);
         overdueUs += Math.clamp(unanswered - 1, 0, 8) * SLOWER_US;
-        overdueUs += home.jam.delays(nowUs) ? Jam.PATIENCE_US : 0;
+        overdueUs += home.jam.graceUs(nowUs);
         asks++;
         unanswered++;
     }

@@ -34,7 +34,7 @@ final class Registry {
     private static final long MOST_BEAT_AGE_US = 4_000_000;
 
     /** A shard hears its boxes more often than it must, while that costs no more than this. */
-    private static final int BEATS_PER_S = 20;
+    private static final int BEATS_PER_S = 60;
 
     private static final int LEAST_BEAT_US = 4_000_000;
 

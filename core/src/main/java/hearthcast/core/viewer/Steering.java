@@ -164,7 +164,9 @@ final class Steering {
     /** A fetch that kept to its plan raises the rate toward the line's. One that did not shows what there is. */
     void learn(Fetch fetch) {
         Reel reel = fetch.pool.reel;
-        if (reel.top() == 0 || fetch.activeUs == 0) {
+        // Boxes that take up a lease for the lowest rung and send none of it have failed, and are not slow.
+        boolean failed = fetch.rung == 0 && fetch.wasLeased() && fetch.heldBytes() == 0 && fetch.busy == 0;
+        if (reel.top() == 0 || fetch.activeUs == 0 || failed) {
             return;
         }
         learnedUs = home.nowUs();

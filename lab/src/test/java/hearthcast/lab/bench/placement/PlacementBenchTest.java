@@ -16,11 +16,12 @@ class PlacementBenchTest {
     @Test
     void killedSchedulersBoxesMoveAndNoGrantIsWrong(@TempDir Path dir) throws IOException {
         // Shards of this size hear their boxes every few seconds, so those soon notice a dead one.
-        var settings = new BenchSettings(Mix.HOMES, 2, 2, 2, 33L, 1, 8, Duration.ofSeconds(20), Duration.ZERO, 1, true);
+        var settings =
+                new BenchSettings(Mix.HOMES, 2, 2, 2, 100L, 1, 8, Duration.ofSeconds(20), Duration.ZERO, 1, true);
 
         Map<String, Object> result = PlacementBench.run(dir, settings, _ -> {});
 
-        assertThat(result).containsEntry("wrong", 0L).containsEntry("boxes", 168L);
+        assertThat(result).containsEntry("wrong", 0L).containsEntry("boxes", 510L);
         assertThat((Long) result.get("decisions_per_s")).isPositive();
         assertThat((Double) result.get("grants_checked_share")).isPositive();
         Map<?, ?> kill = (Map<?, ?>) result.get("kill");
