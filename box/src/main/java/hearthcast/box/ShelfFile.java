@@ -1,5 +1,6 @@
 package hearthcast.box;
 
+import hearthcast.common.io.Crc;
 import hearthcast.common.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +52,6 @@ final class ShelfFile {
     }
 
     private static int checksum(byte[] file) {
-        CRC32C crc = new CRC32C();
-        crc.update(file, 0, file.length - Integer.BYTES);
-        return (int) crc.getValue();
+        return Crc.of(ByteBuffer.wrap(file, 0, file.length - Integer.BYTES));
     }
 }

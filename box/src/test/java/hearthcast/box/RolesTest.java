@@ -184,8 +184,7 @@ class RolesTest {
         try (SchedulerClient schedulers = new SchedulerClient(cluster.dir())) {
             assertThat(schedulers.explainTitle(film))
                     .singleElement()
-                    .satisfies(answer -> assertThat(answer.report().published()).isTrue());
-            assertThat(schedulers.explainBox(1)).hasSize(1);
+                    .satisfies(report -> assertThat(report.published()).isTrue());
         }
         assertThat(cluster.status(cluster.scheduler()).problems()).isEmpty();
     }

@@ -1,5 +1,6 @@
 package hearthcast.daemon;
 
+import hearthcast.common.io.Crc;
 import hearthcast.common.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,7 +16,7 @@ public final class MirroredFile {
     public static void write(Path file, byte[] content) throws IOException {
         byte[] half = ByteBuffer.allocate(content.length + Integer.BYTES)
                 .put(content)
-                .putInt(checksum(content))
+                .putInt(Crc.of(content))
                 .array();
         DurableFiles.write(file, half, half);
     }
@@ -26,7 +27,7 @@ public final class MirroredFile {
         for (int start = 0; half > Integer.BYTES && start <= half; start += half) {
             int end = start + half - Integer.BYTES;
             byte[] content = Arrays.copyOfRange(stored, start, end);
-            if (ByteBuffer.wrap(stored).getInt(end) == checksum(content)) {
+            if (ByteBuffer.wrap(stored).getInt(end) == Crc.of(content)) {
                 return content;
             }
         }
@@ -44,11 +45,5 @@ public final class MirroredFile {
             }
         }
         return null;
-    }
-
-    private static int checksum(byte[] content) {
-        CRC32C crc = new CRC32C();
-        crc.update(content);
-        return (int) crc.getValue();
     }
 }

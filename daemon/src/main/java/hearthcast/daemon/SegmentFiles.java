@@ -10,7 +10,6 @@ import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -89,12 +88,12 @@ public final class SegmentFiles {
     /** Deletes the title's segments and leaves its folder. */
     public void emptyTitle(int title) throws IOException {
         for (int track : tracks(title)) {
-            deleteTree(root.resolve(title + "/" + track));
+            DurableFiles.deleteTree(root.resolve(title + "/" + track));
         }
     }
 
     public void deleteTitle(int title) throws IOException {
-        deleteTree(root.resolve(Integer.toString(title)));
+        DurableFiles.deleteTree(root.resolve(Integer.toString(title)));
     }
 
     /**
@@ -196,22 +195,6 @@ public final class SegmentFiles {
     private static boolean isEmpty(Path folder) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
             return entries.findAny().isEmpty();
-        }
-    }
-
-    private static void deleteTree(Path folder) throws IOException {
-        for (Path path : childrenFirst(folder)) {
-            Files.deleteIfExists(path);
-        }
-    }
-
-    private static List<Path> childrenFirst(Path folder) throws IOException {
-        try (Stream<Path> tree = Files.walk(folder)) {
-            return tree.toList().reversed();
-        } catch (NoSuchFileException e) {
-            return List.of();
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
         }
     }
 

@@ -1,13 +1,13 @@
 package hearthcast.box.receipts;
 
 import hearthcast.BadInput;
+import hearthcast.common.io.Crc;
 import hearthcast.protocol.auth.Receipt;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.zip.CRC32C;
 
 /**
  * The format of a box's receipt file: a magic number, a version, then fixed-size changes, each with a checksum. Those of
@@ -69,7 +69,7 @@ final class ReceiptJournal {
         int damaged = 0;
         int changeBytes = bodyBytes + Integer.BYTES;
         for (int at = HEADER_BYTES; at + changeBytes <= in.limit(); at += changeBytes) {
-            if (in.getInt(at + bodyBytes) != checksum(in.slice(at, bodyBytes))) {
+            if (in.getInt(at + bodyBytes) != Crc.of(in.slice(at, bodyBytes))) {
                 damaged++;
                 continue;
             }
@@ -113,12 +113,6 @@ final class ReceiptJournal {
                 .putLong(receipt.mint())
                 .putLong(receipt.proof())
                 .put((byte) receipt.form())
-                .putInt(checksum(out.slice(at, BODY_BYTES)));
-    }
-
-    private static int checksum(ByteBuffer body) {
-        CRC32C crc = new CRC32C();
-        crc.update(body);
-        return (int) crc.getValue();
+                .putInt(Crc.of(out.slice(at, BODY_BYTES)));
     }
 }

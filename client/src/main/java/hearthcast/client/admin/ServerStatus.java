@@ -1,5 +1,6 @@
 package hearthcast.client.admin;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,13 @@ public record ServerStatus(List<String> problems, List<Sample> samples) {
         public Sample {
             labels = Map.copyOf(labels);
         }
+    }
+
+    /** The same as {@link #sum(String, String...)}, over many servers. */
+    public static double sum(Collection<ServerStatus> servers, String name, String... labelValues) {
+        return servers.stream()
+                .mapToDouble(server -> server.sum(name, labelValues))
+                .sum();
     }
 
     public boolean has(String name) {

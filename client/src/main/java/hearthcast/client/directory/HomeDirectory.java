@@ -93,11 +93,6 @@ public final class HomeDirectory extends CachedDirectory {
         return find(() -> titleNamed(name));
     }
 
-    /** May block for a refresh. */
-    public @Nullable Title findTitle(int id) {
-        return find(() -> catalog().title(id));
-    }
-
     /** Never blocks. However often it is called, it causes two polls a second at most. */
     public void refreshSoon() {
         if (demands.availablePermits() == 0) {

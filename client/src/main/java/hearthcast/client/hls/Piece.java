@@ -1,7 +1,7 @@
 package hearthcast.client.hls;
 
+import hearthcast.common.io.Crc;
 import hearthcast.core.catalog.SegmentKey;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +51,6 @@ public record Piece(
     }
 
     private static long checksum(byte[] content) {
-        CRC32C crc = new CRC32C();
-        crc.update(content);
-        return crc.getValue();
+        return Integer.toUnsignedLong(Crc.of(content));
     }
 }

@@ -2,15 +2,19 @@ package hearthcast.common.io;
 
 import hearthcast.BadInput;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** Whole-file writes that survive a power cut. */
 public final class DurableFiles {
@@ -77,6 +81,23 @@ public final class DurableFiles {
     public static void rename(Path from, Path to) throws IOException {
         Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
         sync(folderOf(to));
+    }
+
+    /** Others may be deleting it too. Follows no links. */
+    public static void deleteTree(Path folder) throws IOException {
+        for (Path path : childrenFirst(folder)) {
+            Files.deleteIfExists(path);
+        }
+    }
+
+    private static List<Path> childrenFirst(Path folder) throws IOException {
+        try (Stream<Path> tree = Files.walk(folder)) {
+            return tree.toList().reversed();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     static Path folderOf(Path file) {

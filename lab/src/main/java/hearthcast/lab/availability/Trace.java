@@ -2,8 +2,8 @@ package hearthcast.lab.availability;
 
 import hearthcast.BadInput;
 import hearthcast.lab.record.CsvBlocks;
-import hearthcast.lab.record.Ids;
 import hearthcast.lab.record.Row;
+import hearthcast.protocol.Scatter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,7 +47,8 @@ public record Trace(List<Box> boxes, double startS, double endS) {
         }
         List<Box> boxes = rows.entrySet().stream()
                 .map(box -> new Box(box.getKey(), merged(box.getValue())))
-                .sorted(Comparator.comparingLong((Box box) -> Ids.mix(box.name().hashCode()))
+                .sorted(Comparator.comparingLong(
+                                (Box box) -> Scatter.mix(box.name().hashCode()))
                         .thenComparing(Box::name))
                 .toList();
         return new Trace(

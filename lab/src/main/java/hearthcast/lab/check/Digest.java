@@ -1,6 +1,6 @@
 package hearthcast.lab.check;
 
-import hearthcast.lab.record.Ids;
+import hearthcast.protocol.Scatter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -23,15 +23,15 @@ final class Digest {
     }
 
     private static long of(byte[] bytes, int from, int until, long setBits) {
-        long digest = Ids.mix(until - from);
+        long digest = Scatter.mix(until - from);
         int at = from;
         for (; at + Long.BYTES <= until; at += Long.BYTES) {
-            digest = Ids.mix(digest ^ ((long) LONGS.get(bytes, at) | setBits));
+            digest = Scatter.mix(digest ^ ((long) LONGS.get(bytes, at) | setBits));
         }
         long tail = 0;
         for (; at < until; at++) {
             tail = tail << 8 | (bytes[at] & 0xff);
         }
-        return Ids.mix(digest ^ (tail | setBits)) | 1;
+        return Scatter.mix(digest ^ (tail | setBits)) | 1;
     }
 }

@@ -3,7 +3,6 @@ package hearthcast.lab.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.lab.record.CsvBlocks;
-import hearthcast.lab.record.Ids;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.Row;
@@ -14,6 +13,7 @@ import hearthcast.lab.record.Timing;
 import hearthcast.lab.report.Findings;
 import hearthcast.lab.report.Promise;
 import hearthcast.lab.report.Score;
+import hearthcast.protocol.Scatter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -288,7 +288,7 @@ final class RecordReader {
     }
 
     private static long content(Row row, int title, int segment) {
-        return Ids.mix(Ids.mix(id(row, title)) + id(row, segment));
+        return Scatter.mix(Scatter.mix(id(row, title)) + id(row, segment));
     }
 
     private static long id(Row row, int column) {

@@ -2,9 +2,9 @@ package hearthcast.lab.check;
 
 import static hearthcast.lab.report.Findings.seconds;
 
-import hearthcast.lab.record.Ids;
 import hearthcast.lab.report.Findings;
 import hearthcast.lab.report.Promise;
+import hearthcast.protocol.Scatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -212,7 +212,7 @@ final class SlotRule {
             Long2LongHashMap places = new Long2LongHashMap(2 * before, 0.65f, -1);
             size = 0;
             for (int i = 0; i < before; i++) {
-                long key = Ids.mix(Ids.mix(lease(i)) + holder(i));
+                long key = Scatter.mix(Scatter.mix(lease(i)) + holder(i));
                 int place = (int) places.get(key);
                 if (place < 0) {
                     places.put(key, size);

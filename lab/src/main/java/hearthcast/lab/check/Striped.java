@@ -1,6 +1,6 @@
 package hearthcast.lab.check;
 
-import hearthcast.lab.record.Ids;
+import hearthcast.protocol.Scatter;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,7 +17,7 @@ final class Striped<T> {
     }
 
     static int index(long key) {
-        return (int) (Ids.mix(key) >>> (Long.SIZE - BITS));
+        return (int) (Scatter.mix(key) >>> (Long.SIZE - BITS));
     }
 
     T of(long key) {

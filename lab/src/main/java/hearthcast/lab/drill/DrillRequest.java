@@ -19,10 +19,4 @@ public record DrillRequest(
         double startAtEpochS,
         @Nullable Integer serverHosts,
         @Nullable Integer basePort,
-        @Nullable Integer sampleOneIn) {
-
-    /** Everything on this machine, on free loopback ports. */
-    public static DrillRequest local(Path scenario, Path out) {
-        return new DrillRequest(scenario, out, null, List.of(), 0, 0, null, null, null);
-    }
-}
+        @Nullable Integer sampleOneIn) {}

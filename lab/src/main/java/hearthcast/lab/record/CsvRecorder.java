@@ -2,6 +2,7 @@ package hearthcast.lab.record;
 
 import hearthcast.BadInput;
 import hearthcast.core.viewer.Refusal;
+import hearthcast.protocol.Scatter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -107,7 +108,7 @@ public final class CsvRecorder implements Recorder {
 
     @Override
     public void manifest(int title, int segment, int kbps, byte[] sha256) {
-        long key = Ids.mix(Ids.lease(title, kbps, segment)) + Arrays.hashCode(sha256);
+        long key = Scatter.mix(Ids.lease(title, kbps, segment)) + Arrays.hashCode(sha256);
         int place = (int) key & (REMEMBERED_MANIFESTS - 1);
         if (recentManifests[place] != key) {
             recentManifests[place] = key;

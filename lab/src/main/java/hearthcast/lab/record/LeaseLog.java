@@ -1,5 +1,6 @@
 package hearthcast.lab.record;
 
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.auth.Ticket;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -71,7 +72,7 @@ public final class LeaseLog implements AutoCloseable {
     }
 
     private static long key(Ticket ticket) {
-        return Ids.mix(Ids.lease(ticket.box(), ticket.term(), ticket.number())) + ticket.holder();
+        return Scatter.mix(Ids.lease(ticket.box(), ticket.term(), ticket.number())) + ticket.holder();
     }
 
     private static final class Held {

@@ -1,5 +1,6 @@
 package hearthcast.lab.record;
 
+import hearthcast.protocol.Scatter;
 import java.util.List;
 
 /**
@@ -54,6 +55,6 @@ public record RunFacts(
 
     /** Every host draws the same sample, and it is unrelated to a box's shard or class. */
     public boolean samples(long box) {
-        return sampleOneIn == 1 || Long.remainderUnsigned(Ids.mix(box), sampleOneIn) == 0;
+        return sampleOneIn == 1 || Long.remainderUnsigned(Scatter.mix(box), sampleOneIn) == 0;
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.lab.world;
 
+import hearthcast.protocol.Scatter;
 import java.util.SplittableRandom;
 
 /** Random draws addressed by purpose and subject, so that any host gets the same draw without making the others. */
@@ -60,9 +61,6 @@ record Dice(long seed) {
 
     /** One step of SplitMix64. */
     private static long mix(long value) {
-        long z = value + GOLDEN_GAMMA;
-        z = (z ^ (z >>> 30)) * 0xBF58476D1CE4E5B9L;
-        z = (z ^ (z >>> 27)) * 0x94D049BB133111EBL;
-        return z ^ (z >>> 31);
+        return Scatter.mix(value + GOLDEN_GAMMA);
     }
 }

@@ -1,8 +1,8 @@
 package hearthcast.lab.world;
 
-import hearthcast.lab.record.Ids;
 import hearthcast.lab.scenario.Scenario.Nat;
 import hearthcast.protocol.Address;
+import hearthcast.protocol.Scatter;
 import java.util.Arrays;
 
 /**
@@ -121,6 +121,6 @@ final class Router {
     }
 
     private long draw() {
-        return Ids.mix(++random);
+        return Scatter.mix(++random);
     }
 }

@@ -65,11 +65,6 @@ public final class Viewing {
         return number;
     }
 
-    /** Whether the title goes on after this segment. */
-    public boolean hasSuccessor() {
-        return sequence + 1 < segments;
-    }
-
     public void advance() {
         number++;
         sequence++;

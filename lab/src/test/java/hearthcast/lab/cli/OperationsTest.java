@@ -210,8 +210,7 @@ class OperationsTest {
             eventually("all boxes lend", () -> sum(cluster.spec().servers(), "scheduler_boxes") == BOXES);
             eventually(
                     "boxes hold the title",
-                    () -> schedulers.explainTitle(0).stream()
-                            .allMatch(answer -> answer.report().leastCopies() >= 2));
+                    () -> schedulers.explainTitle(0).stream().allMatch(answer -> answer.leastCopies() >= 2));
         }
     }
 

@@ -142,8 +142,8 @@ class BoxFaultTest {
 
     private int leastCopies(SchedulerClient scheduler) {
         return scheduler.explainTitle(title).stream()
-                .filter(answer -> answer.report().published())
-                .mapToInt(answer -> answer.report().leastCopies())
+                .filter(answer -> answer.published())
+                .mapToInt(answer -> answer.leastCopies())
                 .sum();
     }
 

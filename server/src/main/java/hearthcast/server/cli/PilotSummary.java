@@ -1,5 +1,7 @@
 package hearthcast.server.cli;
 
+import static hearthcast.client.admin.ServerStatus.sum;
+
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Played;
@@ -56,11 +58,5 @@ final class PilotSummary {
         lines.add("  Filling caches is not play. With that, origins have sent %,.1f MB since they started."
                 .formatted(sum(servers, "origin_egress_bytes") / 1e6));
         return lines;
-    }
-
-    private static double sum(Collection<ServerStatus> servers, String metric, String... labels) {
-        return servers.stream()
-                .mapToDouble(server -> server.sum(metric, labels))
-                .sum();
     }
 }

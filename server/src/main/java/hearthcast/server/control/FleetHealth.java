@@ -113,9 +113,7 @@ public record FleetHealth(List<ServerStatus> schedulers) {
     }
 
     private double sum(String metric, String... labelValues) {
-        return schedulers.stream()
-                .mapToDouble(status -> status.sum(metric, labelValues))
-                .sum();
+        return ServerStatus.sum(schedulers, metric, labelValues);
     }
 
     private static String success(double connected, double tried) {

@@ -236,11 +236,6 @@ public final class OriginClient implements AutoCloseable {
         onEach("DELETE", OriginRoutes.SEGMENTS + query, new byte[0]);
     }
 
-    /** Deletes a title from the origins in reach. */
-    public void purge(int title) throws IOException {
-        onEach("DELETE", OriginRoutes.TITLE + "?title=" + title, new byte[0]);
-    }
-
     @Override
     public void close() {
         watch.close();

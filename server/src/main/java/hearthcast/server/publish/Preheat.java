@@ -4,7 +4,6 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.scheduler.TitleReport;
 import hearthcast.server.scheduler.SchedulerClient;
-import hearthcast.server.scheduler.SchedulerClient.Answer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -43,9 +42,7 @@ public final class Preheat {
         long startNs = System.nanoTime();
         try (SchedulerClient schedulers = new SchedulerClient(cluster)) {
             for (int warm = 0; warm < titles.size(); ) {
-                List<TitleReport> reports = schedulers.explainTitle(titles.get(warm)).stream()
-                        .map(Answer::report)
-                        .toList();
+                List<TitleReport> reports = schedulers.explainTitle(titles.get(warm));
                 List<TitleReport> shards =
                         reports.stream().filter(shard -> shard.boxes() > 0).toList();
                 if (!shards.isEmpty() && shards.stream().allMatch(Preheat::isWarm)) {

@@ -15,6 +15,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Resources;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Key;
@@ -25,7 +26,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,7 +97,7 @@ class ControlServerTest {
             eventually("a leader is known", () -> control.leader().isPresent());
             int leader = control.leader().orElseThrow();
             cluster.stopControl(leader);
-            delete(dir.dataDir(dir.spec().controls().get(leader)));
+            DurableFiles.deleteTree(dir.dataDir(dir.spec().controls().get(leader)));
 
             int second = control.allocateTitles(1);
             control.commit(title(second, "second"));
@@ -135,7 +134,7 @@ class ControlServerTest {
                     .isNotNull();
             cluster.stopControl();
             for (Map.Entry<Server, Path> host : replicas.entrySet()) {
-                delete(host.getValue());
+                DurableFiles.deleteTree(host.getValue());
                 ControlBackup.restore(backup, dir, Map.ofEntries(host));
             }
             cluster.startControl();
@@ -364,13 +363,5 @@ class ControlServerTest {
 
     private Server scheduler() {
         return dir.spec().server(Role.SCHEDULER, "north", 0);
-    }
-
-    private static void delete(Path folder) throws IOException {
-        try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
     }
 }

@@ -1,10 +1,10 @@
 package hearthcast.transport.media;
 
+import hearthcast.common.io.Sha256;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.transfer.Chunks;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,7 +31,7 @@ public record Manifest(long segment, int size, byte[] sha256, byte[] chunkHashes
     /** The size of the signed form. */
     public static final int BYTES = STATEMENT_BYTES + SIGNATURE_BYTES;
 
-    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Manifest::newDigest);
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::newDigest);
 
     static Manifest of(long segment, byte[] content) {
         ByteBuffer hashes = ByteBuffer.allocate(Chunks.COUNT * CHUNK_HASH_BYTES);
@@ -103,13 +103,5 @@ public record Manifest(long segment, int size, byte[] sha256, byte[] chunkHashes
         MessageDigest digest = DIGEST.get();
         digest.update(bytes, from, length);
         return digest.digest();
-    }
-
-    private static MessageDigest newDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }
