@@ -5,6 +5,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.common.process.Health;
 import hearthcast.lab.bench.BenchCluster;
 import hearthcast.server.ledger.LedgerClient;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,6 +117,8 @@ public final class LedgerBench {
         result.put("held", best.wasHeld());
         result.put("seconds", settings.length().toSeconds());
         result.put("max_ms", best.tally().percentileMs(100));
+        result.put("gap_ms", best.tally().gapUs / 1_000);
+        result.put("receipts", best.tally().receipts());
         result.put("resent", best.tally().resent);
         result.put("snapshots", best.snapshots());
         result.put("export_s", secondsSince(startNs));
@@ -158,6 +161,8 @@ public final class LedgerBench {
                 CompletableFuture.delayedExecutor(length.toMillis() / 2, TimeUnit.MILLISECONDS));
         Duration cpuBefore = cpu.get();
         AtomicBoolean cutShort = new AtomicBoolean();
+        progress.accept("offering %,.0f receipts/s".formatted(perS));
+        long fromUs = Loop.nowUs();
         generator.offer(perS, length);
         LedgerTally tally = generator.await(progress, soFar -> {
             if (mayGiveUp && (double) soFar.late > 0.01 * perS * (double) length.toSeconds()) {
@@ -167,7 +172,8 @@ public final class LedgerBench {
         });
         reminder.cancel(false);
         Duration used = cpu.get().minus(cpuBefore);
-        LedgerTrial trial = new LedgerTrial(perS, length, tally, snapshotsSince(before), used, cutShort.get());
+        Duration took = Duration.ofMillis(Math.max(length.toMillis(), (tally.lastAnswerUs - fromUs) / 1_000));
+        LedgerTrial trial = new LedgerTrial(perS, took, tally, snapshotsSince(before), used, cutShort.get());
         wrong += tally.wrong;
         progress.accept(trial.toString());
         return trial;

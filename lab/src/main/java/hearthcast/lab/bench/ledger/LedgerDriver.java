@@ -14,6 +14,7 @@ import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.LoopEnv;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -27,6 +28,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class LedgerDriver {
     private static final long TICK_US = 1_000;
     private static final long RESEND_US = 1_000_000;
+
+    /** Under an election's length, so that an outage's length is the ledger's own. */
+    private static final long TRY_ANOTHER_US = 250_000;
+
+    private static final long NOT_ASKED = Long.MAX_VALUE;
     private static final int MAX_SENDS_PER_TICK = 512;
     private static final int SENDS_PER_SOCKET = 8;
     private static final int MAX_UNANSWERED = 50_000;
@@ -39,7 +45,11 @@ final class LedgerDriver {
     private final Keyring keys;
     private final List<List<Long>> groups;
     private final int[] leaders;
-    private final long[] trustedAtUs;
+
+    /** For each group, the first send since it last answered or another replica was chosen. */
+    private final long[] askedAtUs;
+
+    private final long[] answeredAtUs;
     private final List<DatagramSocket> sockets = new ArrayList<>();
     private final LoopEnv env;
     private final Submitter submitter = new Submitter();
@@ -66,7 +76,9 @@ final class LedgerDriver {
         this.keys = keys;
         this.groups = groups;
         this.leaders = new int[groups.size()];
-        this.trustedAtUs = new long[groups.size()];
+        this.askedAtUs = new long[groups.size()];
+        this.answeredAtUs = new long[groups.size()];
+        Arrays.fill(askedAtUs, NOT_ASKED);
         this.env = new LoopEnv(loop, this::sendFromNextSocket);
         this.nextId = env.random().nextLong();
         for (int source : sources) {
@@ -133,10 +145,6 @@ final class LedgerDriver {
 
     private void resendIfUnanswered(Sent sent, long nowUs) {
         if (unanswered.containsKey(sent.id())) {
-            int group = HomeId.ledgerGroup(sent.batch().box().id());
-            if (nowUs - trustedAtUs[group] > 2 * RESEND_US) {
-                trust(group, leaders[group] + 1, nowUs);
-            }
             tally.resent++;
             send(new Sent(sent.id(), sent.box(), sent.batch(), sent.dueUs(), nowUs));
         }
@@ -147,6 +155,10 @@ final class LedgerDriver {
         bySendTime.addLast(sent);
         Earnings.Batch batch = sent.batch();
         int group = HomeId.ledgerGroup(batch.box().id());
+        if (askedAtUs[group] < sent.sentUs() - TRY_ANOTHER_US) {
+            trust(group, leaders[group] + 1);
+        }
+        askedAtUs[group] = Math.min(askedAtUs[group], sent.sentUs());
         submitter.send(env, groups.get(group).get(leaders[group]), batch.box(), sent.id(), batch.receipts());
     }
 
@@ -163,7 +175,7 @@ final class LedgerDriver {
             int group = HomeId.ledgerGroup(inbound.home());
             // A replica may go on naming a dead leader for a while; hearing that again is no news.
             if (from == groups.get(group).get(leaders[group])) {
-                trust(group, redirect.leader(), Loop.nowUs());
+                trust(group, redirect.leader());
             }
         }
     }
@@ -175,8 +187,10 @@ final class LedgerDriver {
         }
         long nowUs = Loop.nowUs();
         busy.clear(sent.box());
-        trustedAtUs[HomeId.ledgerGroup(inbound.home())] = nowUs;
-        tally.onSettled(sent.batch().fresh(), nowUs - sent.dueUs());
+        int group = HomeId.ledgerGroup(inbound.home());
+        tally.onSettled(sent.batch().fresh(), sent.dueUs(), answeredAtUs[group], nowUs);
+        askedAtUs[group] = NOT_ASKED;
+        answeredAtUs[group] = nowUs;
         int credited = 0;
         for (SettledDecoder.VerdictsDecoder verdict : answer.verdicts()) {
             credited += verdict.verdict() == Verdict.CREDITED ? 1 : 0;
@@ -184,8 +198,8 @@ final class LedgerDriver {
         tally.wrong += Math.abs(sent.batch().receipts().size() - credited);
     }
 
-    private void trust(int group, int replica, long nowUs) {
+    private void trust(int group, int replica) {
         leaders[group] = replica % groups.get(group).size();
-        trustedAtUs[group] = nowUs;
+        askedAtUs[group] = NOT_ASKED;
     }
 }

@@ -10,8 +10,15 @@ final class LedgerTally {
     long late;
     long resent;
     long wrong;
+    long lastAnswerUs;
 
-    void onSettled(int receipts, long tookUs) {
+    /** The longest that a group answered nothing while a batch was due. */
+    long gapUs;
+
+    void onSettled(int receipts, long dueUs, long previousAnswerUs, long nowUs) {
+        long tookUs = nowUs - dueUs;
+        gapUs = Math.max(gapUs, Math.min(tookUs, nowUs - previousAnswerUs));
+        lastAnswerUs = nowUs;
         latencyUs.recordValueWithCount(Math.max(0, tookUs), receipts);
         late += tookUs > LATE_US ? receipts : 0;
     }
@@ -26,8 +33,8 @@ final class LedgerTally {
 
     @Override
     public String toString() {
-        return "p50 %.1f ms, p99 %.1f ms, max %.0f ms, %,d batches resent"
-                .formatted(percentileMs(50), percentileMs(99), percentileMs(100), resent);
+        return "p50 %.1f ms, p99 %.1f ms, max %.0f ms, gap %d ms, %,d batches resent"
+                .formatted(percentileMs(50), percentileMs(99), percentileMs(100), gapUs / 1_000, resent);
     }
 
     LedgerTally add(LedgerTally other) {
@@ -35,6 +42,8 @@ final class LedgerTally {
         late += other.late;
         resent += other.resent;
         wrong += other.wrong;
+        lastAnswerUs = Math.max(lastAnswerUs, other.lastAnswerUs);
+        gapUs = Math.max(gapUs, other.gapUs);
         return this;
     }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 /**
  * One rate, offered for a fixed time.
  *
+ * @param length until the last answer, if that came later
  * @param snapshots the fewest that any replica finished meanwhile
  * @param cpu of all three replicas, or zero if they are not ours to measure
  * @param cutShort whether it was given up because too many receipts were late already

@@ -23,7 +23,7 @@ final class ReceiptGenerator implements AutoCloseable {
     private static final int SOURCES = 1_024;
     private static final int FIRST_LOOPBACK_SOURCE = 127 << 24 | 77 << 16 | 1;
     private static final Duration POLL = Duration.ofMillis(200);
-    private static final Duration REPORT_EVERY = Duration.ofSeconds(5);
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
 
     /** Long enough for all the replicas to be restarted by hand. */
     private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
@@ -82,8 +82,10 @@ final class ReceiptGenerator implements AutoCloseable {
                 total.add(more);
                 recent.add(more);
             }
-            if (System.nanoTime() - reportedNs > REPORT_EVERY.toNanos()) {
-                progress.accept("  %,d more receipts: %s".formatted(recent.receipts(), recent));
+            long sinceNs = System.nanoTime() - reportedNs;
+            if (sinceNs > REPORT_EVERY.toNanos()) {
+                progress.accept("  %tT %,.0f receipts/s: %s"
+                        .formatted(System.currentTimeMillis(), recent.receipts() * 1e9 / sinceNs, recent));
                 recent = new LedgerTally();
                 reportedNs = System.nanoTime();
             }
