@@ -1,7 +1,8 @@
 package hearthcast.core.ledger;
 
 /**
- * One box's totals and its memory of {@link Credited} leases: a flyweight over one of some {@link Records}.
+ * One box's totals and its memory of {@link Credited} leases: a view of one of some {@link Records}. Make one
+ * for each use: that is free, while pointing a lasting one elsewhere costs the collector a memory fence.
  *
  * <p>It splits the totals over the open payout period and the closed ones still kept. Closing a period touches no
  * account; each catches up when it is next credited or read.
@@ -35,18 +36,16 @@ public final class Account {
         NOT_NOW
     }
 
-    private final Credited credited = new Credited();
-    private Records records = new Records(0);
-    private int record;
-    private long[] words = {};
-    private int at;
+    private final Records records;
+    private final int record;
+    private final long[] words;
+    private final int at;
 
-    public Account wrap(Records records, int record) {
+    public Account(Records records, int record) {
         this.records = records;
         this.record = record;
         this.words = records.words;
         this.at = record * WORDS;
-        return this;
     }
 
     /** False for a record of {@link BlindStarts}, whose other words mean nothing here. */
@@ -74,16 +73,17 @@ public final class Account {
         return words[at + BOX];
     }
 
-    /** Valid until the next {@link #wrap}. */
     Credited credited() {
-        return credited.wrap(records, record, CREDITED, CREDITED_TOPS);
+        return new Credited(records, record, CREDITED, CREDITED_TOPS);
     }
 
-    /** A cheap check that reads the first, a middle and the last word that most credits touch. */
+    /** A cheap check that reads every cache line that a credit or a copy touches. */
     boolean isSound(long box) {
         return box() == box
                 && words[at + PERIOD_BYTES] <= words[at + BYTES]
-                && Integer.toUnsignedLong(half(PERIOD_RECEIPTS_HALF + PERIODS - 1)) <= words[at + RECEIPTS];
+                && Integer.toUnsignedLong(half(PERIOD_RECEIPTS_HALF + PERIODS - 1)) <= words[at + RECEIPTS]
+                && words[at + WORDS - 1] <= words[at + BYTES]
+                && records.olderMarks[record].length <= Depth.grants(Depth.MOST);
     }
 
     void open(long box) {

@@ -17,8 +17,6 @@ final class AccountTable {
 
     private final List<Records> pages = new ArrayList<>();
     private final Long2LongHashMap[] slots = new Long2LongHashMap[1 << INDEX_BITS];
-    private final Account account = new Account();
-    private final BlindStarts blindStarts = new BlindStarts();
     private int size;
     private int boxes;
 
@@ -76,15 +74,14 @@ final class AccountTable {
         return slot;
     }
 
-    /** The result is valid until the next call. */
     Account at(int slot) {
-        return account.wrap(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS);
+        return new Account(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS);
     }
 
     /** In an account, or in a record of {@link BlindStarts} if the term is of one. */
     Account.Outcome remember(int slot, long term, int depth, int number, boolean ofRun) {
         return TermIds.isBlind(term)
-                ? blindStarts.remember(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS, term, number, ofRun)
+                ? BlindStarts.remember(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS, term, number, ofRun)
                 : at(slot).credited().remember(term, depth, number, ofRun);
     }
 

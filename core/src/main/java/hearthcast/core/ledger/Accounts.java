@@ -30,9 +30,8 @@ public final class Accounts {
     }
 
     public void restore(Records chunk) {
-        Account account = new Account();
         for (int record = 0; record < chunk.size(); record++) {
-            account.wrap(chunk, record);
+            Account account = new Account(chunk, record);
             table.copyIn(table.open(account.box()), chunk, record);
             if (account.isAccount()) {
                 receipts += account.total().receipts();
@@ -62,9 +61,9 @@ public final class Accounts {
      * not credited again, and if it has been already, it leaves the open period.
      */
     public void rememberPaid(Records closed) {
-        Account theirs = new Account();
         for (int record = 0; doubt.takesNotes() && record < closed.size(); record++) {
-            long key = theirs.wrap(closed, record).box();
+            Account theirs = new Account(closed, record);
+            long key = theirs.box();
             List<Doubt.Note> notes = doubt.of(key);
             if (notes.isEmpty() || notes.getFirst().term() != Doubt.Note.NO_TERM) {
                 int slot = table.findOrOpen(key);
@@ -103,8 +102,11 @@ public final class Accounts {
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
         byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
-        for (int run = 0, claim = 0; run < entry.runs; run++) {
+        // Apart from crediting, so that the copies' cache misses overlap.
+        for (int run = 0; run < entry.runs; run++) {
             beforeChange(slots[run]);
+        }
+        for (int run = 0, claim = 0; run < entry.runs; run++) {
             for (; claim < entry.ends[run]; claim++) {
                 result[claim] = (byte) (waits ? Account.Outcome.NOT_NOW : credit(run, claim)).ordinal();
             }
@@ -224,7 +226,6 @@ public final class Accounts {
         }
     }
 
-    /** Each is valid until the next. */
     private Stream<Account> accounts() {
         return IntStream.range(0, table.size()).mapToObj(table::at).filter(Account::isAccount);
     }

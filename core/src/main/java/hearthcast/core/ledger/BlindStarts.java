@@ -4,7 +4,7 @@ import hearthcast.core.ledger.Account.Outcome;
 import java.util.Arrays;
 
 /**
- * The memory of credited leases for a box's blind starts (see {@link TermIds}): a flyweight over a record that only a box
+ * The memory of credited leases for a box's blind starts (see {@link TermIds}): it lies in a record that only a box
  * with such a start has, stored among the accounts under {@link #key}.
  *
  * <p>The two starts that came last each have a {@link Credited}. Of those before them it lists the highest, and has a floor
@@ -21,14 +21,14 @@ final class BlindStarts {
     /** How many starts may be higher than a new one. */
     static final int KEPT = 2 + Account.WORDS - ENDED - 1;
 
-    private final Credited credited = new Credited();
+    private BlindStarts() {}
 
     /** Negative, as no box's id is. */
     static long key(long box) {
         return ~box;
     }
 
-    Outcome remember(Records records, int record, long term, int number, boolean ofRun) {
+    static Outcome remember(Records records, int record, long term, int number, boolean ofRun) {
         long[] words = records.words;
         int at = record * Account.WORDS;
         long start = TermIds.start(term);
@@ -42,14 +42,14 @@ final class BlindStarts {
             System.arraycopy(words, at + live, words, at + PREVIOUS, LIVE_WORDS);
             Arrays.fill(words, at + live, at + live + LIVE_WORDS, 0);
         }
-        return wrap(records, record, live).remember(term, 0, number, ofRun);
+        return credited(records, record, live).remember(term, 0, number, ofRun);
     }
 
-    private long start(Records records, int record, int live) {
-        return TermIds.start(wrap(records, record, live).highestTerm());
+    private static long start(Records records, int record, int live) {
+        return TermIds.start(credited(records, record, live).highestTerm());
     }
 
-    private Credited wrap(Records records, int record, int live) {
-        return credited.wrap(records, record, live, live + Credited.WORDS);
+    private static Credited credited(Records records, int record, int live) {
+        return new Credited(records, record, live, live + Credited.WORDS);
     }
 }

@@ -4,7 +4,7 @@ import hearthcast.core.ledger.Account.Outcome;
 import hearthcast.protocol.auth.Run;
 
 /**
- * The memory of which leases were credited: a flyweight over four words and one more that holds two ints. It takes one of
+ * The memory of which leases were credited: a view of four words and one more that holds two ints. It takes one of
  * two layouts, after the receipts of the highest term.
  *
  * <ul>
@@ -31,20 +31,19 @@ final class Credited {
     /** In place of the second term's top number, which is never negative. */
     private static final int HOLDS_RUNS = -1;
 
-    private long[] words = {};
-    private byte[][] olderMarks = {};
-    private int record;
-    private int at;
-    private int topHalf;
+    private final long[] words;
+    private final byte[][] olderMarks;
+    private final int record;
+    private final int at;
+    private final int topHalf;
 
     /** The two places count from the record's first word. */
-    Credited wrap(Records records, int record, int word, int topsWord) {
+    Credited(Records records, int record, int word, int topsWord) {
         this.words = records.words;
         this.olderMarks = records.olderMarks;
         this.record = record;
         this.at = record * Account.WORDS + word;
         this.topHalf = 2 * (record * Account.WORDS + topsWord);
-        return this;
     }
 
     long highestTerm() {

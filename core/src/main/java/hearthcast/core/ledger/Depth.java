@@ -8,7 +8,7 @@ package hearthcast.core.ledger;
 final class Depth {
     private static final int FORM_BITS = 3;
     private static final int STEP_GRANTS = 32;
-    private static final int MOST = (1 << (Byte.SIZE - FORM_BITS)) - 1;
+    static final int MOST = (1 << (Byte.SIZE - FORM_BITS)) - 1;
 
     private Depth() {}
 

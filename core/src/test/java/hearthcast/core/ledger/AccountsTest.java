@@ -82,8 +82,7 @@ class AccountsTest {
             }
             close(accounts, "next");
             long owed = paid.contains("lost") ? 2 : 3;
-            assertThat(new Account()
-                            .wrap(accounts.scan().next(), 0)
+            assertThat(new Account(accounts.scan().next(), 0)
                             .in(accounts.periods().find("next")))
                     .isEqualTo(new Earned(1, owed, 100 * owed, 100 * owed));
             assertThat(accounts.receipts()).isEqualTo(3);
@@ -297,7 +296,7 @@ class AccountsTest {
                 claim(accounts, 1, 1, number);
                 expected.add(expected.removeLast() + 1);
             }
-            Account account = new Account().wrap(accounts.scan().next(), 0);
+            Account account = new Account(accounts.scan().next(), 0);
             assertThat(accounts.periods().open()).isEqualTo(expected.size() - 1);
             for (int period = expected.size() - 1;
                     period >= 0 && accounts.periods().isKept(period);
@@ -342,7 +341,7 @@ class AccountsTest {
     private static long receiptsIn(Accounts accounts, String period) {
         Records all = accounts.scan().next();
         return IntStream.range(0, all.size())
-                .mapToObj(record -> new Account().wrap(all, record))
+                .mapToObj(record -> new Account(all, record))
                 .filter(Account::isAccount)
                 .mapToLong(
                         account -> account.in(accounts.periods().find(period)).receipts())

@@ -130,7 +130,7 @@ class RunCreditTest {
                 .forEach(box.outbox::add);
         world.run(60 * SECOND);
         assertThat(forged).map(box.verdicts::get).containsOnly(Verdict.REJECTED);
-        assertThat(new Account().wrap(world.accounts.scan().next(), 0).total())
+        assertThat(new Account(world.accounts.scan().next(), 0).total())
                 .isEqualTo(new Earned(10, 3, 3_000, 2_000));
     }
 
@@ -159,7 +159,7 @@ class RunCreditTest {
         box.lend(0);
         world.run(40 * SECOND);
         world.accounts.rememberPaid(forgotten.accounts.scan().next());
-        assertThat(new Account().wrap(world.accounts.scan().next(), 0).in(0).receipts())
+        assertThat(new Account(world.accounts.scan().next(), 0).in(0).receipts())
                 .isOne();
     }
 

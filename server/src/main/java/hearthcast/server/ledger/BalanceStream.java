@@ -25,11 +25,11 @@ final class BalanceStream {
     /** Writes a row for every account of which {@code part} holds any receipts. */
     static void write(SharedAccounts.View view, Function<Account, Earned> part, OutputStream out) throws IOException {
         out.write(VERSION);
-        Account account = new Account();
         for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
             List<Earned> rows = new ArrayList<>();
             for (int record = 0; record < chunk.size(); record++) {
-                if (account.wrap(chunk, record).isAccount()) {
+                Account account = new Account(chunk, record);
+                if (account.isAccount()) {
                     rows.add(part.apply(account));
                 }
             }
