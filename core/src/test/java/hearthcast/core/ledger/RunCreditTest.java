@@ -130,8 +130,7 @@ class RunCreditTest {
                 .forEach(box.outbox::add);
         world.run(60 * SECOND);
         assertThat(forged).map(box.verdicts::get).containsOnly(Verdict.REJECTED);
-        assertThat(new Account(world.accounts.scan().next(), 0).total())
-                .isEqualTo(new Earned(10, 3, 3_000, 2_000));
+        assertThat(new Account(world.accounts.scan().next(), 0).total()).isEqualTo(new Earned(10, 3, 3_000, 2_000));
     }
 
     @Test

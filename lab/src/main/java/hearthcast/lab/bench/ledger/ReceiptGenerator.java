@@ -1,10 +1,12 @@
 package hearthcast.lab.bench.ledger;
 
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Hosts;
 import hearthcast.core.ledger.Balance;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.server.ledger.LedgerClient;
+import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +40,11 @@ final class ReceiptGenerator implements AutoCloseable {
         this.ledger = ledger;
         this.boxes = boxes;
         Keyring keys = cluster.initialKeyring();
-        List<List<Long>> groups = cluster.spec().topology(true).ledgerGroups();
+        List<List<Long>> groups = IntStream.range(0, cluster.spec().ledgerGroups())
+                .mapToObj(group -> cluster.spec().ledgerGroup(group).stream()
+                        .map(replica -> Addresses.of(Hosts.resolve(replica.host(), replica.port())))
+                        .toList())
+                .toList();
         boolean isLoopback = Address.ipv4(groups.getFirst().getFirst()) >>> 24 == 127;
         for (int thread = 0; thread < threads; thread++) {
             int first = (int) ((long) boxes * thread / threads);

@@ -2,8 +2,12 @@ package hearthcast.lab.bench.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
+import hearthcast.core.catalog.Region;
 import hearthcast.lab.bench.BenchCluster;
+import hearthcast.server.bootstrap.ClusterBuilder;
+import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.ledger.LedgerClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +20,12 @@ class ReceiptGeneratorTest {
 
     @Test
     void killingEveryReplicaUnderLoadCostsNoCreditAndTheAuditWouldNotice(@TempDir Path dir) throws IOException {
-        try (BenchCluster local = new BenchCluster(dir, 1).start(Role.CONTROL, Role.LEDGER);
+        ClusterSpec byName = new ClusterBuilder(ClusterBuilder.freePorts())
+                .hosts((_, _, _) -> "localhost")
+                .region(BenchCluster.REGION, 1, 1, Region.UNLIMITED)
+                .build();
+        try (BenchCluster local = new BenchCluster(dir, at -> NewCluster.init(at, byName), "localhost")
+                        .start(Role.CONTROL, Role.LEDGER);
                 LedgerClient ledger = new LedgerClient(local.cluster(), PATIENCE)) {
             LedgerBench.awaitLeader(local, ledger);
             try (ReceiptGenerator load = new ReceiptGenerator(local.cluster(), ledger, 3_000, 1)) {
@@ -25,7 +34,11 @@ class ReceiptGeneratorTest {
                 load.offer(3_000, Duration.ofSeconds(2));
                 ledger.snapshot(0);
                 local.crashAndRestart(Role.LEDGER);
-                tally.add(load.await(_ -> {}, _ -> {}));
+                LedgerTally outage = load.await(_ -> {}, _ -> {});
+                assertThat((double) outage.gapUs / 1e3)
+                        .as("from an election's length to the longest wait")
+                        .isBetween(400.0, outage.percentileMs(100));
+                tally.add(outage);
                 assertThat(tally.resent).isPositive();
                 assertThat(tally.wrong).isZero();
                 assertThat(load.audit()).isZero();
