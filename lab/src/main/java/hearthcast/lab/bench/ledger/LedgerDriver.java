@@ -49,7 +49,9 @@ final class LedgerDriver {
     /** For each group, the first send since it last answered or another replica was chosen. */
     private final long[] askedAtUs;
 
-    private final long[] answeredAtUs;
+    /** The same, whichever replicas were asked. */
+    private final long[] silentSinceUs;
+
     private final List<DatagramSocket> sockets = new ArrayList<>();
     private final LoopEnv env;
     private final Submitter submitter = new Submitter();
@@ -77,8 +79,9 @@ final class LedgerDriver {
         this.groups = groups;
         this.leaders = new int[groups.size()];
         this.askedAtUs = new long[groups.size()];
-        this.answeredAtUs = new long[groups.size()];
+        this.silentSinceUs = new long[groups.size()];
         Arrays.fill(askedAtUs, NOT_ASKED);
+        Arrays.fill(silentSinceUs, NOT_ASKED);
         this.env = new LoopEnv(loop, this::sendFromNextSocket);
         this.nextId = env.random().nextLong();
         for (int source : sources) {
@@ -159,6 +162,7 @@ final class LedgerDriver {
             trust(group, leaders[group] + 1);
         }
         askedAtUs[group] = Math.min(askedAtUs[group], sent.sentUs());
+        silentSinceUs[group] = Math.min(silentSinceUs[group], sent.sentUs());
         submitter.send(env, groups.get(group).get(leaders[group]), batch.box(), sent.id(), batch.receipts());
     }
 
@@ -188,9 +192,9 @@ final class LedgerDriver {
         long nowUs = Loop.nowUs();
         busy.clear(sent.box());
         int group = HomeId.ledgerGroup(inbound.home());
-        tally.onSettled(sent.batch().fresh(), sent.dueUs(), answeredAtUs[group], nowUs);
+        tally.onSettled(sent.batch().fresh(), sent.dueUs(), silentSinceUs[group], nowUs);
         askedAtUs[group] = NOT_ASKED;
-        answeredAtUs[group] = nowUs;
+        silentSinceUs[group] = NOT_ASKED;
         int credited = 0;
         for (SettledDecoder.VerdictsDecoder verdict : answer.verdicts()) {
             credited += verdict.verdict() == Verdict.CREDITED ? 1 : 0;

@@ -12,12 +12,12 @@ final class LedgerTally {
     long wrong;
     long lastAnswerUs;
 
-    /** The longest that a group answered nothing while a batch was due. */
+    /** The longest that a group answered nothing after it was asked. */
     long gapUs;
 
-    void onSettled(int receipts, long dueUs, long previousAnswerUs, long nowUs) {
+    void onSettled(int receipts, long dueUs, long silentSinceUs, long nowUs) {
         long tookUs = nowUs - dueUs;
-        gapUs = Math.max(gapUs, Math.min(tookUs, nowUs - previousAnswerUs));
+        gapUs = Math.max(gapUs, nowUs - silentSinceUs);
         lastAnswerUs = nowUs;
         latencyUs.recordValueWithCount(Math.max(0, tookUs), receipts);
         late += tookUs > LATE_US ? receipts : 0;

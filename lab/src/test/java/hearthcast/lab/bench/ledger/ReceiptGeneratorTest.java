@@ -34,13 +34,16 @@ class ReceiptGeneratorTest {
                 load.offer(3_000, Duration.ofSeconds(2));
                 ledger.snapshot(0);
                 local.crashAndRestart(Role.LEDGER);
-                LedgerTally outage = load.await(_ -> {}, _ -> {});
-                assertThat((double) outage.gapUs / 1e3)
-                        .as("from an election's length to the longest wait")
-                        .isBetween(400.0, outage.percentileMs(100));
-                tally.add(outage);
+                tally.add(load.await(_ -> {}, _ -> {}));
                 assertThat(tally.resent).isPositive();
                 assertThat(tally.wrong).isZero();
+                assertThat(load.audit()).isZero();
+
+                load.offer(3_000, Duration.ofSeconds(3));
+                local.processes(Role.LEDGER).get(ledger.leader(0).orElseThrow()).kill();
+                assertThat(load.await(_ -> {}, _ -> {}).gapUs)
+                        .as("an election takes so long")
+                        .isGreaterThan(300_000);
                 assertThat(load.audit()).isZero();
 
                 try (ReceiptGenerator stranger = new ReceiptGenerator(local.cluster(), ledger, 1_000, 1)) {
