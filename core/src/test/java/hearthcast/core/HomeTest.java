@@ -23,6 +23,7 @@ import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Outbound;
 import hearthcast.protocol.wire.ServerLink;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -234,6 +235,25 @@ class HomeTest {
         stage.runMs(500);
         assertThat(ending.ends).containsExactly("UNAVAILABLE");
         assertThat(stage.transport.transfers).hasSizeLessThanOrEqualTo(4);
+    }
+
+    /** The gateway asks twice, and answers within two seconds. */
+    @Test
+    void aPassForAnotherOriginIsAwaitedOnlyOnce() {
+        stage.shard(SHARD_A);
+        stage.origin(50_000_000, List.of(Stage.ORIGIN, Stage.ORIGIN + 1));
+        stage.runMs(2_000);
+        stage.transport.originLacks = _ -> true;
+        Home viewer = stage.viewer(50);
+        Ending first = Ending.request(viewer);
+        stage.runMs(400);
+        assertThat(first.ends).isEmpty();
+        stage.runMs(400);
+        assertThat(first.ends).containsExactly("UNAVAILABLE");
+
+        Ending second = Ending.request(viewer);
+        stage.runMs(400);
+        assertThat(second.ends).containsExactly("UNAVAILABLE");
     }
 
     @ParameterizedTest

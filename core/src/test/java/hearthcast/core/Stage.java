@@ -199,7 +199,12 @@ final class Stage implements Directory {
     }
 
     Origin origin(long capBytesPerS) {
-        topology = new Topology(topology.regions(), List.of(ORIGIN), topology.ledgerGroups(), true);
+        return origin(capBytesPerS, List.of(ORIGIN));
+    }
+
+    /** Of those listed, only {@link #ORIGIN} runs. */
+    Origin origin(long capBytesPerS, List<Long> listed) {
+        topology = new Topology(topology.regions(), listed, topology.ledgerGroups(), true);
         Origin origin =
                 start(ORIGIN, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
         sources.put(HomeId.ORIGIN, origin);

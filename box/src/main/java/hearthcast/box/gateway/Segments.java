@@ -87,10 +87,11 @@ final class Segments {
                 if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
                     onShortage();
                 }
-                boolean lacking = refused.reason() == Refusal.UNAVAILABLE && !isShortage();
-                Duration pause = lacking
-                        ? SECOND_OPINION
-                        : Duration.ofMillis(Math.max(LEAST_PAUSE.toMillis(), refused.retryAfterMs()));
+                boolean lacking = refused.reason() == Refusal.UNAVAILABLE;
+                Duration advised = lacking
+                        ? SECOND_OPINION.minusNanos(System.nanoTime() - startNs)
+                        : Duration.ofMillis(refused.retryAfterMs());
+                Duration pause = Collections.max(List.of(LEAST_PAUSE, advised));
                 left = patience.remaining().minus(pause);
                 if (left.compareTo(LEAST_ATTEMPT) < 0 || (lacking && wasLacking) || FINAL.contains(refused.reason())) {
                     throw Unavailable.of(refused);

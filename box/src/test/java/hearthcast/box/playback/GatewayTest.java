@@ -280,6 +280,20 @@ class GatewayTest {
     }
 
     @Test
+    void aSegmentThatNobodyHasIsAskedForOnlyTwiceInAShortageToo() throws Exception {
+        AtomicInteger tries = new AtomicInteger();
+        cluster.retryAfterMs = 10;
+        cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK && tries.incrementAndGet() == 1;
+        assertThat(cluster.text("show/one.ts")).isEqualTo("first");
+
+        tries.set(0);
+        cluster.refusal = Refusal.UNAVAILABLE;
+        cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK && tries.incrementAndGet() > 0;
+        assertThat(cluster.get("show/all.mp4").statusCode()).isEqualTo(503);
+        assertThat(tries).hasValue(2);
+    }
+
+    @Test
     void aLastingRefusalIsA503WithItsTimeToRetry() throws Exception {
         cluster.retryAfterMs = 11_500;
         cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK;

@@ -29,8 +29,8 @@ public abstract class Download {
     /** After so many origins have said so, a segment that no box has does not exist. */
     private static final int MOST_MISSING = 3;
 
-    /** An origin that lacks it is asked again only if no pass for another has come in this time. */
-    private static final long OTHER_PASS_US = 700_000;
+    /** A pass for another origin is awaited this long. Origins ask each other, so a player waits only once. */
+    private static final long OTHER_PASS_US = 500_000;
 
     /** Readings of a speed are rough, so a source keeps its tail up to this far past the horizon, if so much time is spare. */
     private static final double TOLERANCE = 1.3;
@@ -345,7 +345,9 @@ public abstract class Download {
                     + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
             originMisses++;
             // Another origin may have it, and a pass for that one has to be asked for.
-            if (!pool.reel.isLive() && home.origins.hasChoice()) {
+            if (!pool.reel.isLive()
+                    && home.origins.hasChoice()
+                    && (home.forCopy || (originMisses == 1 && home.origins.onMissing(segment)))) {
                 missedAt = Objects.requireNonNull(range.access).place();
                 originRestsUntilUs = nowUs + OTHER_PASS_US;
             }

@@ -31,6 +31,7 @@ public final class Origins {
     private int serial;
     private int refusals;
     private int failedPlace = -1;
+    private long missing = -1;
     private double spareBytesPerS;
     private long restsUntilUs;
     private long failedUs = Times.LONG_AGO;
@@ -112,6 +113,13 @@ public final class Origins {
     boolean onFailed(Access used) {
         failedPlace = used.place;
         return hasChoice();
+    }
+
+    /** An origin lacks this segment. Returns whether that is news, as it is not when the player has asked again. */
+    boolean onMissing(long segment) {
+        boolean isNews = missing != segment;
+        missing = segment;
+        return isNews;
     }
 
     boolean hasChoice() {

@@ -18,7 +18,7 @@ public interface Dialer {
         /** The next bytes of the signed manifest, then of the chunks. The buffer is valid only during the call. */
         void onBytes(ByteBuffer body);
 
-        /** The source will send nothing. It is {@code missing} the segment, or else just busy. */
+        /** The source will send nothing more. It is {@code missing} the segment, or else just busy. */
         void onTurnedAway(boolean missing);
 
         /** The connection failed or closed, perhaps after everything had arrived. */

@@ -168,7 +168,7 @@ public final class OriginDialer implements Dialer {
                 return;
             }
             current.mayRetry = false;
-            if (frame.capacity() <= 1 && current.position == 0) {
+            if (frame.capacity() <= 1) {
                 keep(current);
                 listening.onTurnedAway(frame.capacity() == 1);
                 return;

@@ -30,6 +30,7 @@ final class Response extends Flow implements UploadBytes.Listener {
     private int level;
     private long readyBytes;
     private boolean offered;
+    private boolean restIsMissing;
     private boolean over;
 
     /** The frame of the batch's first slice, if only part of that is paid for. */
@@ -84,7 +85,10 @@ final class Response extends Flow implements UploadBytes.Listener {
 
     @Override
     public void onFailed() {
-        abort();
+        restIsMissing = true;
+        if (!offered) {
+            onMissing();
+        }
     }
 
     @Override
@@ -135,6 +139,9 @@ final class Response extends Flow implements UploadBytes.Listener {
             holder.onAnswered();
         } else {
             onMore();
+            if (restIsMissing && !offered) {
+                onMissing();
+            }
         }
     }
 

@@ -118,6 +118,18 @@ class OriginPathTest {
     }
 
     @Test
+    void whatComesBeforeADamagedChunkIsSentAndTheRestIsMissing() {
+        try (OriginRig rig = OriginRig.atRate(true, 10_000_000)) {
+            rig.segments.put(KEY, segment(KEY, 1_000_000));
+            rig.damagedChunk = 20;
+            OriginRig.Fetch fetch = rig.fetch(KEY, 0, 32);
+            assertThat(fetch.end()).isEqualTo(End.MISSING);
+            assertThat(fetch.transfer().verifiedChunks()).isEqualTo(20);
+            assertThat(rig.fetch(KEY, 0, 20).end()).isEqualTo(End.COMPLETE);
+        }
+    }
+
+    @Test
     void refusalsCutOffsAndClosedPortsEachEndTheTransfer() throws Exception {
         try (OriginRig rig = serving(true, SLOW)) {
             OriginRig.Fetch cut = rig.fetch(KEY, 0, 32);

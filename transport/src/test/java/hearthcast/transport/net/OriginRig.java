@@ -27,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -56,6 +57,7 @@ final class OriginRig implements Source, SegmentStore, AutoCloseable {
     final Endpoint endpoint;
     final OriginDialer dialer;
     volatile boolean admits = true;
+    volatile int damagedChunk = Integer.MAX_VALUE;
     volatile Backlog backlog = Backlog.NONE;
 
     OriginRig(boolean epoll, int senders, int maxConnections, long capBytesPerS, LongConsumer meter) {
@@ -98,6 +100,19 @@ final class OriginRig implements Source, SegmentStore, AutoCloseable {
     @Override
     public void read(long key, Consumer<Segment> done) {
         done.accept(segments.get(key));
+    }
+
+    @Override
+    public Reader reader(long key, int first, int end) {
+        Reader sound = SegmentStore.super.reader(key, first, Math.min(end, damagedChunk));
+        AtomicBoolean begun = new AtomicBoolean();
+        return done -> {
+            if (begun.getAndSet(true)) {
+                done.accept(null);
+            } else {
+                sound.next(done);
+            }
+        };
     }
 
     @Override
