@@ -167,6 +167,19 @@ public final class Origin implements Node, Source {
         return isSigned(presented) ? new Secret(mac.secret(presented.seal()), 0) : null;
     }
 
+    /** A ticket does not say which stripe it is for, so a live one gets the benefit of the doubt. */
+    @Override
+    public int level(Ticket presented) {
+        Reel reel = Reel.of(directory.catalog(), presented.segment());
+        int level = 0;
+        for (int stripe = 0; reel != null && stripe < (reel.isLive() ? Reel.STRIPES : 1); stripe++) {
+            int first = stripe * Chunks.COUNT / Reel.STRIPES;
+            level = Math.max(
+                    level, precedence.of(presented, reel, first, env.nowUs()).ordinal());
+        }
+        return level;
+    }
+
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         long now = env.nowUs();

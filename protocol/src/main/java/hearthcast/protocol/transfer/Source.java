@@ -36,6 +36,11 @@ public interface Source {
         return null;
     }
 
+    /** The {@link Upload#level} that the ticket would get if it were genuine. Cheap, and changes nothing. */
+    default int level(Ticket presented) {
+        return 0;
+    }
+
     /**
      * Checks the lease and takes a slot, or returns null to turn the holder away.
      *

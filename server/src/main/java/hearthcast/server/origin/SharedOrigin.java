@@ -40,6 +40,11 @@ final class SharedOrigin implements Node, Source {
     }
 
     @Override
+    public synchronized int level(Ticket presented) {
+        return core.level(presented);
+    }
+
+    @Override
     public synchronized @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
         Upload upload = core.open(ticket, first, end, cutOff);
         if (upload == null || upload.equals(Upload.MISSING)) {

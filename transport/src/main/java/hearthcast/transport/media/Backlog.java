@@ -11,6 +11,6 @@ public record Backlog(int waiting, long waitedUs, double eachUs) {
 
     /** Averages {@code eachUs} over a few dozen. A pause counts for little, since it says nothing of the next. */
     public static double usualUs(double soFarUs, double tookUs) {
-        return soFarUs + (Math.min(tookUs, 8 * soFarUs + 100) - soFarUs) / 16;
+        return soFarUs + (Math.min(tookUs, 8 * soFarUs + 100) - soFarUs) / 32;
     }
 }

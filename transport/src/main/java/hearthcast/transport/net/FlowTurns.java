@@ -10,7 +10,8 @@ import java.util.Map;
  * is seen, and not unread in the kernel. The loop's thread owns it.
  *
  * <p>A flow that is offered waits for the thread, then for the {@link Pacer}, then for its piece to leave the socket,
- * and so on until it has nothing ready.
+ * and so on until it has nothing ready. Levels decide who is let in, and then the thread serves by age: a low level that
+ * waited behind every newcomer would make the queue look late for all.
  */
 final class FlowTurns {
     private static final long TURN_US = 2_000;
@@ -19,11 +20,17 @@ final class FlowTurns {
     final Loop loop;
     final Map<Flow, Long> drainingSinceUs = new LinkedHashMap<>();
     private final Pacer pacer;
-    private final Triage ready = new Triage();
+    private final Triage ready = new Triage(Triage.BY_AGE);
     private boolean turning;
     private boolean polling;
 
+    /** Flows that are ready and have sent nothing yet. */
+    private int fresh;
+
+    /** The usual time from one of those to the next, with all else that the thread does between: reading, refusing, later pieces. */
     private double eachUs;
+
+    private long freshLeftUs;
     private volatile long lateSinceUs = Long.MAX_VALUE;
 
     FlowTurns(Loop loop, Pacer pacer) {
@@ -32,7 +39,7 @@ final class FlowTurns {
     }
 
     long lateUs() {
-        return ready.lateUs(Loop.nowUs(), eachUs);
+        return ready.lateUs(Loop.nowUs(), fresh * eachUs);
     }
 
     /** The same from any thread, as of the last turn. It goes on rising while the loop stands still. */
@@ -46,7 +53,11 @@ final class FlowTurns {
             send(flow, pacer.take(flow, flow.readyBytes()));
             return;
         }
-        ready.add(flow, Loop.nowUs());
+        long nowUs = Loop.nowUs();
+        ready.add(flow, nowUs);
+        if (!flow.begun && fresh++ == 0) {
+            freshLeftUs = nowUs;
+        }
         if (!turning) {
             turning = true;
             loop.execute(this::turn);
@@ -67,7 +78,7 @@ final class FlowTurns {
 
     /** The flow is over, and nothing of it is left in a socket. */
     void remove(Flow flow) {
-        ready.remove(flow);
+        leave(flow);
         drainingSinceUs.remove(flow);
         pacer.remove(flow);
     }
@@ -75,12 +86,13 @@ final class FlowTurns {
     private void turn() {
         long nowUs = Loop.nowUs();
         for (long endUs = nowUs + TURN_US; !ready.isEmpty() && nowUs < endUs; ) {
-            long startUs = nowUs;
             Flow flow = ready.first();
-            ready.remove(flow);
+            if (leave(flow)) {
+                eachUs = Backlog.usualUs(eachUs, (double) (nowUs - freshLeftUs));
+                freshLeftUs = nowUs;
+            }
             send(flow, pacer.take(flow, flow.readyBytes()));
             nowUs = Loop.nowUs();
-            eachUs = Backlog.usualUs(eachUs, (double) (nowUs - startUs));
         }
         long lateUs = lateUs();
         lateSinceUs = lateUs == 0 ? Long.MAX_VALUE : nowUs - lateUs;
@@ -89,6 +101,13 @@ final class FlowTurns {
             // A task would run before the sockets are read, and a timer runs after.
             loop.at(nowUs, this::turn);
         }
+    }
+
+    /** Returns whether a fresh flow has left the queue. */
+    private boolean leave(Flow flow) {
+        boolean wasFresh = ready.remove(flow) && !flow.begun;
+        fresh -= wasFresh ? 1 : 0;
+        return wasFresh;
     }
 
     private void send(Flow flow, int bytes) {

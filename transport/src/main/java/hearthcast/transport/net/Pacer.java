@@ -20,7 +20,7 @@ public final class Pacer {
     private final Loop clock;
     private final EgressLimiter limiter;
     private final LongConsumer meter;
-    private final Triage waiting = new Triage();
+    private final Triage waiting = new Triage(Triage.BY_LEVEL);
     private long heldBytes;
 
     /** The part of that which sockets have taken and not sent. */

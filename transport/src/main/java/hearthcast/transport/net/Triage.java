@@ -12,15 +12,19 @@ import java.util.TreeSet;
  * for the cap. What the cap itself cannot carry in time is refused by {@link hearthcast.core.origin.Origin#open}.
  */
 final class Triage {
-    /** Within a level, old transfers are finished before new ones, so that a backlog makes a few late and not all. */
-    private static final Comparator<Flow> ORDER =
-            Comparator.comparingInt((Flow flow) -> -flow.level()).thenComparingLong(flow -> flow.arrival);
+    /** Old transfers are finished before new ones, so that a backlog makes a few late and not all. */
+    static final Comparator<Flow> BY_AGE = Comparator.comparingLong(flow -> flow.arrival);
 
-    /** At three times overload the last one let in waits three times this, well short of a viewer's patience. */
+    static final Comparator<Flow> BY_LEVEL =
+            Comparator.comparingInt((Flow flow) -> -flow.level()).thenComparing(BY_AGE);
+
+    /**
+     * The lowest level is let into a queue this long, and each higher one into a longer, all well short of a viewer's
+     * patience. The queue settles at the length of the lowest level that still fits, which shuts out those below it.
+     */
     private static final long MOST_LATE_US = 100_000;
 
-    /** In a burst or a worse overload the oldest is still young when the queue is too long, so its length counts too. */
-    private static final int EXPECTED_WAIT_PER_LATE = 3;
+    private static final long PER_LEVEL_US = 20_000;
 
     /** Ticks that are each a little late add up, unknown to the core, and a viewer waits only a second. */
     private static final long MOST_EXCUSED_US = 700_000;
@@ -28,25 +32,33 @@ final class Triage {
     /** A shorter queue is soon served, and only waits because the thread or the disk has stood still. */
     private static final int LEAST_QUEUE = 32;
 
-    private final NavigableSet<Flow> inOrder = new TreeSet<>(ORDER);
+    private final Comparator<Flow> order;
+    private final NavigableSet<Flow> inOrder;
     private final SequencedMap<Flow, Long> sinceUs = new LinkedHashMap<>();
 
-    /** Asked of each request before anything is spent on it, even on authenticating it. */
-    static boolean turnsAway(long lateUs) {
-        return lateUs > MOST_LATE_US;
+    Triage(Comparator<Flow> order) {
+        this.order = order;
+        inOrder = new TreeSet<>(order);
     }
 
+    /** Asked of each request before anything is spent on it, even on authenticating it. */
+    static boolean turnsAway(long lateUs, int level) {
+        return lateUs > MOST_LATE_US + level * PER_LEVEL_US;
+    }
+
+    /** In a burst or an overload the oldest is still young when the queue is too long, so its length counts too. */
     static long lateUs(Backlog queue) {
         return queue.waiting() < LEAST_QUEUE
                 ? 0
-                : Math.max(queue.waitedUs(), (long) (queue.waiting() * queue.eachUs() / EXPECTED_WAIT_PER_LATE));
+                : Math.max(queue.waitedUs(), (long) (queue.waiting() * queue.eachUs()));
     }
 
-    long lateUs(long nowUs, double eachUs) {
+    /** @param expectedUs how long a newcomer would wait */
+    long lateUs(long nowUs, double expectedUs) {
+        int waiting = sinceUs.size();
         return isEmpty()
                 ? 0
-                : lateUs(
-                        new Backlog(sinceUs.size(), nowUs - sinceUs.firstEntry().getValue(), eachUs));
+                : lateUs(new Backlog(waiting, nowUs - sinceUs.firstEntry().getValue(), expectedUs / waiting));
     }
 
     /** For the cap's queue, in which so much of the oldest one's wait was the cap's own doing. A low level may wait long. */
@@ -67,10 +79,9 @@ final class Triage {
         }
     }
 
-    void remove(Flow flow) {
-        if (sinceUs.remove(flow) != null) {
-            inOrder.remove(flow);
-        }
+    /** Returns whether it was here. */
+    boolean remove(Flow flow) {
+        return sinceUs.remove(flow) != null && inOrder.remove(flow);
     }
 
     boolean isEmpty() {
@@ -86,6 +97,6 @@ final class Triage {
     }
 
     boolean wouldBeFirst(Flow flow) {
-        return isEmpty() || ORDER.compare(flow, first()) < 0;
+        return isEmpty() || order.compare(flow, first()) < 0;
     }
 }

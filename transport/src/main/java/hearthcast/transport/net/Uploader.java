@@ -1,6 +1,7 @@
 package hearthcast.transport.net;
 
 import hearthcast.transport.media.Backlog;
+import hearthcast.transport.seal.PacketKind;
 import hearthcast.transport.seal.Packet;
 import hearthcast.transport.seal.SourceEnd;
 import io.netty.channel.Channel;
@@ -106,18 +107,18 @@ final class Uploader {
             if (answer != null) {
                 turns.poll(answer);
             }
-            if (answer != null && !answer.isOver()) {
+            Packet packet = Packet.read(frame, frame.capacity());
+            if (packet == null || packet.kind() != PacketKind.OPEN || (answer != null && !answer.isOver())) {
                 drop();
-            } else if (all.turnsAway(turns)) {
+            } else if (all.turnsAway(turns, packet)) {
                 turnAway(false);
             } else {
-                serve(frame);
+                serve(packet);
             }
         }
 
-        private void serve(DirectBuffer frame) {
-            Packet packet = Packet.read(frame, frame.capacity());
-            SourceEnd keys = packet == null ? null : SourceEnd.accept(packet, all.source);
+        private void serve(Packet packet) {
+            SourceEnd keys = SourceEnd.accept(packet, all.source);
             if (keys == null) {
                 drop();
                 return;

@@ -2,6 +2,7 @@ package hearthcast.transport.net;
 
 import hearthcast.protocol.transfer.Source;
 import hearthcast.transport.media.SegmentStore;
+import hearthcast.transport.seal.Packet;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -48,7 +49,7 @@ public final class Uploaders {
     void accept(Channel channel) {
         next = (next + 1) % uploaders.size();
         Uploader uploader = uploaders.get(next);
-        if (turnsAway(uploader.arrivalsLateUs())) {
+        if (turnsAway(uploader.arrivalsLateUs(), 0)) {
             // Its request could not even be read in time.
             channel.unsafe().closeForcibly();
         } else {
@@ -56,12 +57,14 @@ public final class Uploaders {
         }
     }
 
-    boolean turnsAway(FlowTurns turns) {
-        return turnsAway(Math.max(turns.lateUs(), sharedLateUs()));
+    /** A forged ticket that claims a high level gains nothing by it, since it is then authenticated. */
+    boolean turnsAway(FlowTurns turns, Packet open) {
+        long lateUs = Math.max(turns.lateUs(), sharedLateUs());
+        return Triage.turnsAway(lateUs, 0) && turnsAway(lateUs, source.level(open.ticket()));
     }
 
-    private boolean turnsAway(long lateUs) {
-        boolean away = Triage.turnsAway(lateUs);
+    private boolean turnsAway(long lateUs, int level) {
+        boolean away = Triage.turnsAway(lateUs, level);
         if (away) {
             turnedAway.increment();
         }

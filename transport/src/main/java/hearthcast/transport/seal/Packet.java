@@ -89,7 +89,7 @@ public final class Packet {
     }
 
     /** Only of an {@link PacketKind#OPEN}. */
-    Ticket ticket() {
+    public Ticket ticket() {
         return Ticket.fromBytes(Arrays.copyOfRange(bytes.array(), HEADER_BYTES, HEADER_BYTES + Ticket.BYTES));
     }
 

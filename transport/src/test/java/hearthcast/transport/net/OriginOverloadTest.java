@@ -44,6 +44,26 @@ class OriginOverloadTest {
         }
     }
 
+    /** Each level alone asks for half as much again as the origin can send. */
+    @Test
+    void anOriginShortOfCpuKeepsTheHigherLevel() {
+        long transferNs = 2_000_000;
+        try (OriginRig rig = new OriginRig(true, 1, 1_000, CAP, bytes -> work(bytes > SEGMENT_BYTES ? transferNs : 0))) {
+            rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
+            rig.segments.put(OriginRig.URGENT, segment(OriginRig.URGENT, SEGMENT_BYTES));
+            List<OriginRig.Fetch> low = new ArrayList<>();
+            List<OriginRig.Fetch> high = new ArrayList<>();
+            long startNs = System.nanoTime();
+            for (int pair = 0; pair < 2_000; pair++) {
+                low.add(rig.fetch(KEY, 0, 32));
+                high.add(rig.fetch(OriginRig.URGENT, 0, 32));
+                work(startNs + pair * transferNs * 2 / 3 - System.nanoTime());
+            }
+
+            assertThat(completedInLatterHalf(high)).isPositive().isGreaterThan(10 * completedInLatterHalf(low));
+        }
+    }
+
     @Test
     void anOriginWhoseDiskIsBehindTurnsRequestsAwayUnread() {
         try (OriginRig rig = OriginRig.atRate(true, CAP)) {
@@ -53,6 +73,11 @@ class OriginOverloadTest {
             rig.backlog = new Backlog(500, 1_000, 2_000);
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
             assertThat(rig.cutOffs).isEmpty();
+
+            rig.segments.put(OriginRig.URGENT, segment(OriginRig.URGENT, SEGMENT_BYTES));
+            rig.backlog = new Backlog(500, 150_000, 100);
+            assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
+            assertThat(rig.fetch(OriginRig.URGENT, 0, 32).end()).isEqualTo(End.COMPLETE);
 
             rig.backlog = new Backlog(2, 300_000, 100);
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.COMPLETE);
@@ -124,7 +149,7 @@ class OriginOverloadTest {
             sent += sending;
             long lateUs = queued * 1_000_000 / able;
             lent = capacity.onReading(reading * Capacity.EVERY_US, sent, lateUs, CAP);
-            assertThat(reading > 60 && Triage.turnsAway(lateUs)).isFalse();
+            assertThat(reading > 60 && Triage.turnsAway(lateUs, 0)).isFalse();
         }
         assertThat(sent).isGreaterThan(29 * able);
 
@@ -139,6 +164,13 @@ class OriginOverloadTest {
         Capacity capacity = new Capacity();
         assertThat(capacity.onReading(5_000_000, 0, 4_900_000, CAP)).isEqualTo(Capacity.UNLIMITED);
         assertThat(capacity.onReading(5_100_000, 1_000, 0, CAP)).isEqualTo(Capacity.UNLIMITED);
+    }
+
+    private static long completedInLatterHalf(List<OriginRig.Fetch> fetches) {
+        return fetches.stream()
+                .skip(fetches.size() / 2)
+                .filter(fetch -> fetch.end() == End.COMPLETE)
+                .count();
     }
 
     private static void work(long forNs) {

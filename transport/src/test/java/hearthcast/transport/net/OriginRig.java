@@ -41,6 +41,9 @@ final class OriginRig implements Source, SegmentStore, AutoCloseable {
     /** The core itself knows that there is no such segment. */
     static final long UNPUBLISHED = 404;
 
+    /** The core gives this segment's tickets a rescue's level, and all others the lowest. */
+    static final long URGENT = 911;
+
     record Fetch(Assembly assembly, Transfer transfer, CompletableFuture<Transfer.End> ended) {
         Transfer.End end() {
             return ended.orTimeout(PATIENCE_S, TimeUnit.SECONDS).join();
@@ -84,6 +87,11 @@ final class OriginRig implements Source, SegmentStore, AutoCloseable {
     @Override
     public Secret secret(Ticket presented) {
         return TestSegments.secret(presented);
+    }
+
+    @Override
+    public int level(Ticket presented) {
+        return presented.segment() == URGENT ? 7 : 0;
     }
 
     @Override
