@@ -203,7 +203,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         if (writer.waiting(segment) != null || !has(segment)) {
             return SegmentStore.super.reader(segment, first, end);
         }
-        Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end, buffers::take);
+        Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end, buffers);
         return new Reader() {
             @Override
             public void next(Consumer<@Nullable Stretch> done) {

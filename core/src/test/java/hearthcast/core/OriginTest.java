@@ -98,6 +98,14 @@ class OriginTest {
                 .allMatch(bid -> bid.isLeased() && !bid.cutOff);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aTicketsLevelIsKnownBeforeItIsTakenUp(Need need) {
+        Ticket ticket = (need.forCopy ? box : viewer()).centralTicket(need.segment, need.rank, 0);
+        int foretold = origin.level(ticket);
+        assertThat(origin.open(ticket, 0, 1, () -> {}).level()).isEqualTo(foretold);
+    }
+
     @Test
     void aHomeThatCallsEveryFetchUrgentIsSoonNotBelievedWhateverPassItUsesAndLaterIsAgain() {
         Puppet liar = new Puppet(stage, 50);

@@ -40,30 +40,42 @@ public final class SegmentFiles {
 
     private final Path root;
     private final Verifier verifier;
+    private final Supplier<List<byte[]>> keys;
 
+    /** Checks everything in full each time. */
     public SegmentFiles(Path root, Verifier verifier) throws IOException {
-        this.root = Files.createDirectories(root);
-        this.verifier = verifier;
+        this(root, verifier, List::of);
     }
 
+    /** @param keys those that the verifier accepts now; unless there are none, a cursor relies on {@link Checksums} */
+    public SegmentFiles(Path root, Verifier verifier, Supplier<List<byte[]>> keys) throws IOException {
+        this.root = Files.createDirectories(root);
+        this.verifier = verifier;
+        this.keys = keys;
+    }
+
+    /** The caller has checked the content against the manifest. */
     public void write(long key, Segment segment) throws IOException {
         DurableFiles.write(path(key), segment.manifest(), segment.content());
+        List<byte[]> accepted = keys.get();
+        if (!accepted.isEmpty() && verifier.verify(segment.manifest(), key) != null) {
+            Checksums.of(accepted, segment.manifest(), segment.content()).keepWith(path(key));
+        }
     }
 
     /** The segment, or null if its file is missing, unreadable or anything but what the publisher signed. */
     public @Nullable Segment read(long key) {
-        Stretch whole = new Cursor(key, 0, Chunks.COUNT, Manifest.MAX_SEGMENT_BYTES, byte[]::new).get();
+        List<byte[]> accepted = keys.get();
+        Stretch whole = new Cursor(key, 0, Chunks.COUNT, Manifest.MAX_SEGMENT_BYTES, byte[]::new, List::of).get();
+        if (whole != null && !accepted.isEmpty()) {
+            Checksums.of(accepted, whole.manifest(), whole.bytes()).keepWith(path(key));
+        }
         return whole == null ? null : new Segment(whole.manifest(), whole.bytes());
     }
 
-    /** Gives the range a stretch at a time, checked in the same way. */
-    public Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
-        return cursor(key, first, end, byte[]::new);
-    }
-
-    /** The same, into arrays of at least the lengths asked for. */
-    public Supplier<@Nullable Stretch> cursor(long key, int first, int end, IntFunction<byte[]> arrays) {
-        return new Cursor(key, first, end, READ_BYTES, arrays);
+    /** Gives the range a stretch at a time, each checked, and of the size of the buffers that it is read into. */
+    public Supplier<@Nullable Stretch> cursor(long key, int first, int end, ReadBuffers buffers) {
+        return new Cursor(key, first, end, buffers.bytes(), buffers::take, keys);
     }
 
     public boolean has(long key) {
@@ -205,11 +217,20 @@ public final class SegmentFiles {
         private final int stretchBytes;
         private final IntFunction<byte[]> arrays;
         private final byte[] signed = new byte[Manifest.BYTES];
+        private final Supplier<List<byte[]>> trustedKeys;
         private @Nullable Manifest manifest;
+        private @Nullable Checksums checksums;
         private int next;
 
-        Cursor(long key, int first, int end, int stretchBytes, IntFunction<byte[]> arrays) {
+        Cursor(
+                long key,
+                int first,
+                int end,
+                int stretchBytes,
+                IntFunction<byte[]> arrays,
+                Supplier<List<byte[]>> trustedKeys) {
             this.arrays = arrays;
+            this.trustedKeys = trustedKeys;
             this.key = key;
             this.next = first;
             this.end = end;
@@ -221,7 +242,7 @@ public final class SegmentFiles {
             try (InputStream in = Files.newInputStream(path(key))) {
                 if (manifest == null) {
                     in.readNBytes(signed, 0, signed.length);
-                    manifest = verifier.verify(signed, key);
+                    manifest = checkManifest();
                 } else {
                     in.skipNBytes(signed.length);
                 }
@@ -238,6 +259,17 @@ public final class SegmentFiles {
             return null;
         }
 
+        private @Nullable Manifest checkManifest() {
+            List<byte[]> accepted = trustedKeys.get();
+            Checksums kept = accepted.isEmpty() ? null : Checksums.read(path(key));
+            Manifest vouched = kept != null && kept.vouchFor(accepted, signed) ? Manifest.parse(signed) : null;
+            if (vouched == null || vouched.segment() != key) {
+                return verifier.verify(signed, key);
+            }
+            checksums = kept;
+            return vouched;
+        }
+
         private @Nullable Stretch readChunks(InputStream in, Manifest known) throws IOException {
             int from = known.offset(next);
             int until = next + 1;
@@ -248,10 +280,16 @@ public final class SegmentFiles {
             byte[] bytes = arrays.apply(length);
             in.skipNBytes(from);
             for (int at = 0; at < length; at += READ_BYTES) {
-                in.readNBytes(bytes, at, Math.min(READ_BYTES, length - at));
+                int wanted = Math.min(READ_BYTES, length - at);
+                // The array may still hold these very bytes from an earlier read.
+                if (in.readNBytes(bytes, at, wanted) < wanted) {
+                    return null;
+                }
             }
             for (; next < until; next++) {
-                if (!known.matchesChunk(next, bytes, known.offset(next) - from)) {
+                int at = known.offset(next) - from;
+                boolean unchanged = checksums != null && checksums.matchChunk(known, next, bytes, at);
+                if (!unchanged && !known.matchesChunk(next, bytes, at)) {
                     return null;
                 }
             }

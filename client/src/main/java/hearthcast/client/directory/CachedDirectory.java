@@ -108,6 +108,13 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
         };
     }
 
+    /** The keys that the {@link #verifier} accepts now. */
+    public List<byte[]> manifestKeys() {
+        return trust.now().accepted(KeyKind.MANIFEST).stream()
+                .map(Trust.Numbered::bytes)
+                .toList();
+    }
+
     /** Runs the listener now and after every change, one call at a time. Updates wait for it. */
     public synchronized void onChange(Runnable listener) {
         listeners.add(listener);

@@ -103,11 +103,12 @@ public final class OriginProcess implements AutoCloseable {
         loop = resources.add(new Loop("origin"));
         directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
         Verifier verifier = directory.verifier();
-        store = resources.add(new OriginStore(dataDir.resolve("segments"), verifier, directory::isPurged));
+        store = resources.add(
+                new OriginStore(dataDir.resolve("segments"), verifier, directory::manifestKeys, directory::isPurged));
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
         OtherOrigins peers = new OtherOrigins(watch);
         repair = new Repair(store, directory::listing, peers, this::onStored);
-        cache = new SourceCache(dataDir.resolve("cache"), verifier, cacheBytes);
+        cache = new SourceCache(dataDir.resolve("cache"), verifier, directory::manifestKeys, cacheBytes);
         sources = new Sources(store, peers, directory::listing);
         reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair));
         janitor = new Janitor(store, cache);

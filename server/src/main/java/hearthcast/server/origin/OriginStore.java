@@ -7,6 +7,7 @@ import hearthcast.daemon.SegmentFiles;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.ReadBuffers;
 import hearthcast.transport.media.SegmentCodec;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
@@ -79,8 +80,9 @@ final class OriginStore implements AutoCloseable {
     /** By rendition, the sequence number below which a live track was trimmed, so that no repair undoes that. */
     private final Map<Integer, Integer> floors = new ConcurrentHashMap<>();
 
-    OriginStore(Path folder, Verifier verifier, IntPredicate purgedByControl) throws IOException {
-        this.files = new SegmentFiles(folder, verifier);
+    OriginStore(Path folder, Verifier verifier, Supplier<List<byte[]>> keys, IntPredicate purgedByControl)
+            throws IOException {
+        this.files = new SegmentFiles(folder, verifier, keys);
         this.unverified = new SegmentFiles(folder, (signed, _) -> Manifest.parse(signed));
         this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
@@ -250,8 +252,8 @@ final class OriginStore implements AutoCloseable {
     }
 
     /** See {@link SegmentFiles#cursor}. */
-    Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
-        return files.cursor(key, first, end);
+    Supplier<@Nullable Stretch> cursor(long key, int first, int end, ReadBuffers buffers) {
+        return files.cursor(key, first, end, buffers);
     }
 
     List<Integer> titles() throws IOException {

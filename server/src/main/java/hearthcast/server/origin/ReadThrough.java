@@ -6,6 +6,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.daemon.DiskThreads;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.Backlog;
+import hearthcast.transport.media.ReadBuffers;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
@@ -36,6 +37,9 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     /** They check what they read, which takes cores, and they wait for the disk, which takes none. */
     private static final int READERS = Math.max(8, Runtime.getRuntime().availableProcessors());
 
+    /** A segment of the lowest rung is read in one go. */
+    private static final int STRETCH_BYTES = 256 << 10;
+
     private static final int MAX_QUEUED_READS = 8_192;
     private static final int MAX_SEARCHES = 128;
 
@@ -55,6 +59,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private final Repair repair;
     private final DiskThreads readers = new DiskThreads("origin-disk", READERS, MAX_QUEUED_READS);
     private final Map<Long, CompletableFuture<Optional<Segment>>> searches = new ConcurrentHashMap<>();
+    private final ReadBuffers buffers = new ReadBuffers(STRETCH_BYTES, 8 * READERS);
     private final Semaphore room = new Semaphore(MAX_SEARCHES);
     private final LongAdder failedReads = new LongAdder();
 
@@ -86,15 +91,26 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     @Override
     public Reader reader(long key, int first, int end) {
-        Supplier<@Nullable Stretch> cached = cache.cursor(key, first, end);
-        Supplier<@Nullable Stretch> cursor = cached != null ? cached : store.cursor(key, first, end);
+        Supplier<@Nullable Stretch> cached = cache.cursor(key, first, end, buffers);
+        Supplier<@Nullable Stretch> cursor = cached != null ? cached : store.cursor(key, first, end, buffers);
         return new Reader() {
             private volatile int next = first;
+
+            // What a search has found is shared, and is no buffer.
+            private volatile boolean searched;
+
+            @Override
+            public void release(Stretch stretch) {
+                if (!searched) {
+                    buffers.giveBack(stretch.bytes());
+                }
+            }
 
             @Override
             public void next(Consumer<@Nullable Stretch> done) {
                 readers.<Stretch>read(cursor, stretch -> {
                     if (stretch == null) {
+                        searched = true;
                         lookElsewhere(key, whole -> done.accept(whole == null ? null : Stretch.of(whole, next, end)));
                     } else {
                         next = stretch.end();

@@ -3,6 +3,7 @@ package hearthcast.server.origin;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.daemon.SegmentFiles;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.ReadBuffers;
 import hearthcast.transport.media.SegmentCodec;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
@@ -38,8 +39,8 @@ final class SourceCache {
     private final Set<Long> writing = new HashSet<>();
     private long usedBytes;
 
-    SourceCache(Path folder, Verifier verifier, long capacityBytes) throws IOException {
-        this.files = new SegmentFiles(folder, verifier);
+    SourceCache(Path folder, Verifier verifier, Supplier<List<byte[]>> keys, long capacityBytes) throws IOException {
+        this.files = new SegmentFiles(folder, verifier, keys);
         this.capacityBytes = capacityBytes;
         files.takeStock((key, bytes) -> sizes.put(key, onDisk(bytes)));
         usedBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
@@ -52,8 +53,8 @@ final class SourceCache {
 
     /** Null unless the segment is cached. It does not block; see {@link SegmentFiles#cursor}. */
     @Nullable
-    Supplier<@Nullable Stretch> cursor(long key, int first, int end) {
-        return touch(key) ? files.cursor(key, first, end) : null;
+    Supplier<@Nullable Stretch> cursor(long key, int first, int end, ReadBuffers buffers) {
+        return touch(key) ? files.cursor(key, first, end, buffers) : null;
     }
 
     @Nullable

@@ -21,6 +21,7 @@ class HotStretchesTest implements SegmentStore {
     private final HotStretches hot = new HotStretches(this, 1 << 20);
     private Segment stored = TestSegments.segment(KEY, SIZE);
     private int reads;
+    private int released;
 
     @Test
     void everyRangeIsRightWhateverWasKeptBefore() {
@@ -34,11 +35,14 @@ class HotStretchesTest implements SegmentStore {
     }
 
     @Test
-    void aSegmentIsReadOnceUntilItIsStoredAgain() {
+    void aSegmentIsReadTwiceUntilItIsStoredAgain() {
         served(0, Chunks.COUNT);
         int once = reads;
-        served(0, Chunks.COUNT);
-        assertThat(reads).isEqualTo(once);
+        for (int again = 0; again < 3; again++) {
+            assertThat(served(0, Chunks.COUNT)).isEqualTo(stored.content());
+        }
+        assertThat(reads).isEqualTo(2 * once);
+        assertThat(released).isEqualTo(reads);
 
         stored = TestSegments.SIGNER.sign(KEY, TestSegments.bytes(SIZE, 1));
         hot.forget(KEY);
@@ -53,11 +57,21 @@ class HotStretchesTest implements SegmentStore {
     @Override
     public Reader reader(long segment, int first, int end) {
         int[] next = {first};
-        return done -> {
-            reads++;
-            Stretch stretch = Stretch.of(stored, next[0], Math.min(end, next[0] + 5));
-            next[0] = stretch.end();
-            done.accept(stretch);
+        return new Reader() {
+            @Override
+            public void next(Consumer<Stretch> done) {
+                reads++;
+                Stretch stretch =
+                        Stretch.of(stored, next[0], Math.min(end, next[0] + 5)).copy();
+                next[0] = stretch.end();
+                done.accept(stretch);
+            }
+
+            @Override
+            public void release(Stretch stretch) {
+                released++;
+                Arrays.fill(stretch.bytes(), (byte) 0);
+            }
         };
     }
 
@@ -69,6 +83,7 @@ class HotStretchesTest implements SegmentStore {
         }
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         stretches.forEach(stretch -> bytes.write(stretch.bytes(), stretch.offset(), stretch.length()));
+        stretches.forEach(reader::release);
         return bytes.toByteArray();
     }
 }

@@ -4,11 +4,15 @@ import static hearthcast.transport.media.TestSegments.VERIFIER;
 import static hearthcast.transport.media.TestSegments.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
+import hearthcast.transport.media.ReadBuffers;
+import hearthcast.transport.media.Stretch;
+import hearthcast.transport.media.Verifier;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,7 +20,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +33,7 @@ class OriginStoreTest {
 
     @Test
     void aPurgeFreesTheSegmentsEvenIfItsTombstoneCannotBeWrittenAndIsFinishedLater() throws Exception {
-        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             store.put(List.of(segment(SegmentKey.of(1, 0, 0), 100)));
             Path obstacle = Files.createFile(folder.resolve("purged"));
             assertThatThrownBy(() -> store.purge(_ -> true)).isInstanceOf(IOException.class);
@@ -40,11 +47,11 @@ class OriginStoreTest {
     @Test
     void aPurgedTitlesIdIsNeverStoredAgainEvenAfterARestart() throws Exception {
         long key = SegmentKey.of(1, 0, 0);
-        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             store.put(List.of(segment(key, 100)));
             store.purge(title -> title == 1);
         }
-        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             assertThatThrownBy(() -> store.put(List.of(segment(key, 200)))).hasMessageContaining("has been purged");
             assertThat(store.newest(1)).isEmpty();
             store.put(List.of(segment(SegmentKey.of(2, 0, 0), 200)));
@@ -59,7 +66,7 @@ class OriginStoreTest {
                 new SourceLink(segment(key, 100).manifest(), new Location(URI.create("http://store.example/a.ts"), 7));
         Links sent = new Links(1, new Links.Permit(SourceAccess.NONE, 1), List.of(link));
         Path file = folder.resolve("1/links/2-1");
-        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             store.put(sent);
             byte[] sound = Files.readAllBytes(file);
             for (int at = 0; at < sound.length; at += 7) {
@@ -78,10 +85,49 @@ class OriginStoreTest {
     }
 
     @Test
+    void checksumsSpareTheSignatureUntilTheKeysChangeAndHideNoDamage() throws Exception {
+        long key = SegmentKey.of(1, 0, 0);
+        Path file = folder.resolve(SegmentKey.format(key));
+        AtomicInteger checks = new AtomicInteger();
+        Verifier counting = (signed, segment) -> {
+            checks.incrementAndGet();
+            return VERIFIER.verify(signed, segment);
+        };
+        byte[] accepted = {1};
+        ReadBuffers buffers = new ReadBuffers(1_024, 1);
+        try (OriginStore store = new OriginStore(folder, counting, () -> List.of(accepted), _ -> false)) {
+            Supplier<Stretch> serve = () -> store.cursor(key, 0, 32, buffers).get();
+            store.put(List.of(segment(key, 1_000)));
+            byte[] sound = Files.readAllBytes(file);
+            int before = checks.get();
+            buffers.giveBack(serve.get().bytes());
+            assumeTrue(Files.getFileStore(folder).supportsFileAttributeView("user"));
+            assertThat(checks).hasValue(before);
+
+            Files.write(file, Arrays.copyOf(sound, sound.length - 1));
+            assertThat(serve.get()).as("cut short").isNull();
+            for (int at = 0; at < sound.length; at += 31) {
+                byte[] rotten = sound.clone();
+                rotten[at] ^= 4;
+                Files.write(file, rotten);
+                assertThat(serve.get()).as("byte %d", at).isNull();
+            }
+            Files.write(file, sound);
+
+            accepted[0]++;
+            before = checks.get();
+            assertThat(serve.get()).isNotNull();
+            assertThat(store.read(key)).isNotNull();
+            assertThat(serve.get()).isNotNull();
+            assertThat(checks).hasValue(before + 2);
+        }
+    }
+
+    @Test
     void aStartDeletesAbandonedDraftsAndNoneThatMayBeInUse() throws Exception {
         long first = SegmentKey.of(1, 0, 0);
         long last = SegmentKey.of(2, 0, 0);
-        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             store.put(List.of(segment(first, 100), segment(last, 100)));
         }
         Path inUse = Files.writeString(folder.resolve("1/0/.draft-1"), "half");
@@ -90,7 +136,7 @@ class OriginStoreTest {
         Files.setLastModifiedTime(abandoned, longAgo);
         Files.setLastModifiedTime(folder.resolve(SegmentKey.format(first)), longAgo);
 
-        try (OriginStore store = new OriginStore(folder, VERIFIER, _ -> false)) {
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             TestCluster.eventually("the abandoned draft is deleted", () -> !Files.exists(abandoned));
             assertThat(inUse).exists();
             assertThat(store.newest(1)).containsExactly(first);

@@ -344,11 +344,13 @@ class OriginsTest {
         int stray = cluster.control.allocateTitles(1);
         int listed = publish("film", 1, false);
         Listing listing = cluster.control.listing();
-        try (OriginStore store = new OriginStore(disk.resolve("segments"), TestSegments.VERIFIER, _ -> false)) {
+        try (OriginStore store =
+                new OriginStore(disk.resolve("segments"), TestSegments.VERIFIER, List::of, _ -> false)) {
             for (int title : List.of(stray, listed, listed + 1)) {
                 store.put(List.of(TestSegments.segment(SegmentKey.of(title, 0, 0), 100)));
             }
-            Janitor janitor = new Janitor(store, new SourceCache(disk.resolve("cache"), TestSegments.VERIFIER, 0));
+            Janitor janitor =
+                    new Janitor(store, new SourceCache(disk.resolve("cache"), TestSegments.VERIFIER, List::of, 0));
             janitor.sweep(listing, 0);
             janitor.sweep(listing, Janitor.STRAYS_KEPT.toNanos() - 1);
             assertThat(store.titles()).contains(stray);

@@ -2,6 +2,7 @@ package hearthcast.transport.media;
 
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Segment;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -22,6 +23,11 @@ public record Stretch(byte[] manifest, int segmentBytes, int end, byte[] bytes, 
     public Stretch upTo(int chunk) {
         int cut = Chunks.offset(segmentBytes, end) - Chunks.offset(segmentBytes, chunk);
         return chunk >= end ? this : new Stretch(manifest, segmentBytes, chunk, bytes, offset, length - cut);
+    }
+
+    /** In an array of its own. */
+    public Stretch copy() {
+        return new Stretch(manifest, segmentBytes, end, Arrays.copyOfRange(bytes, offset, offset + length), 0, length);
     }
 
     /** From a relayed part: a verified manifest, and the content from chunk {@code partFirst} on. */

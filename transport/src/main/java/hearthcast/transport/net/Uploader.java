@@ -1,8 +1,8 @@
 package hearthcast.transport.net;
 
 import hearthcast.transport.media.Backlog;
-import hearthcast.transport.seal.PacketKind;
 import hearthcast.transport.seal.Packet;
+import hearthcast.transport.seal.PacketKind;
 import hearthcast.transport.seal.SourceEnd;
 import io.netty.channel.Channel;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package hearthcast.transport.seal;
 
+import hearthcast.transport.media.Slice;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
@@ -29,6 +30,17 @@ final class Gcm {
         try {
             begin(Cipher.ENCRYPT_MODE, key, number, into, at, clearBytes);
             return clearBytes + cipher.doFinal(into, at + clearBytes, bodyBytes, into, at + clearBytes);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The same, for a body that goes on with the slice's bytes, which are encrypted from where they lie. */
+    int seal(SecretKey key, int number, byte[] into, int at, int clearBytes, int bodyBytes, Slice rest) {
+        try {
+            begin(Cipher.ENCRYPT_MODE, key, number, into, at, clearBytes);
+            int done = clearBytes + cipher.update(into, at + clearBytes, bodyBytes, into, at + clearBytes);
+            return done + cipher.doFinal(rest.bytes(), rest.offset(), rest.length(), into, at + done);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

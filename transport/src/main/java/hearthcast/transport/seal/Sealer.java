@@ -1,6 +1,7 @@
 package hearthcast.transport.seal;
 
 import hearthcast.protocol.auth.Ticket;
+import hearthcast.transport.media.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
@@ -54,14 +55,28 @@ final class Sealer {
     /** The whole buffer is the packet, valid until the thread seals another. */
     DirectBuffer seal(PacketKind kind, long saltOrToken, Consumer<ByteBuffer> body) {
         Scratch scratch = SCRATCH.get();
-        scratch.view.wrap(scratch.bytes, 0, seal(kind, saltOrToken, body, scratch.bytes, 0));
+        int number = takeNumber();
+        ByteBuffer packet = clearPart(kind, number, saltOrToken, scratch.bytes, 0);
+        int bodyAt = packet.position();
+        body.accept(packet);
+        int length = scratch.gcm.seal(key, number, scratch.bytes, 0, bodyAt, packet.position() - bodyAt);
+        scratch.view.wrap(scratch.bytes, 0, length);
         return scratch.view;
     }
 
-    /** Puts the packet at {@code at}, and returns its length. */
-    int seal(PacketKind kind, long saltOrToken, Consumer<ByteBuffer> body, byte[] into, int at) {
-        int number = next;
+    /** Puts a source's packet of data at {@code at}, and returns its length. */
+    int seal(PacketKind kind, Slice slice, byte[] into, int at) {
+        int number = takeNumber();
+        clearPart(kind, number, salt, into, at).putInt(slice.position());
+        return SCRATCH.get().gcm.seal(key, number, into, at, Packet.HEADER_BYTES, Integer.BYTES, slice);
+    }
+
+    private int takeNumber() {
         next = Math.incrementExact(next);
+        return next - 1;
+    }
+
+    private ByteBuffer clearPart(PacketKind kind, int number, long saltOrToken, byte[] into, int at) {
         ByteBuffer packet = ByteBuffer.wrap(into)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .position(at)
@@ -70,11 +85,6 @@ final class Sealer {
                 .put((byte) (Packet.FIRST_CODE + kind.ordinal()))
                 .putInt(number)
                 .putLong(saltOrToken);
-        if (kind == PacketKind.OPEN) {
-            packet.put(ticket.toBytes());
-        }
-        int bodyAt = packet.position();
-        body.accept(packet);
-        return SCRATCH.get().gcm.seal(key, number, into, at, bodyAt - at, packet.position() - bodyAt);
+        return kind == PacketKind.OPEN ? packet.put(ticket.toBytes()) : packet;
     }
 }

@@ -74,8 +74,7 @@ public final class SourceEnd {
 
     /** Puts the packet at {@code at}, and returns its length. */
     public int data(Slice slice, boolean isLast, byte[] into, int at) {
-        return sealer.seal(
-                isLast ? PacketKind.LAST_DATA : PacketKind.DATA, sealer.salt(), body -> put(slice, body), into, at);
+        return sealer.seal(isLast ? PacketKind.LAST_DATA : PacketKind.DATA, slice, into, at);
     }
 
     private static void put(Slice slice, ByteBuffer body) {

@@ -48,7 +48,8 @@ class OriginOverloadTest {
     @Test
     void anOriginShortOfCpuKeepsTheHigherLevel() {
         long transferNs = 2_000_000;
-        try (OriginRig rig = new OriginRig(true, 1, 1_000, CAP, bytes -> work(bytes > SEGMENT_BYTES ? transferNs : 0))) {
+        try (OriginRig rig =
+                new OriginRig(true, 1, 1_000, CAP, bytes -> work(bytes > SEGMENT_BYTES ? transferNs : 0))) {
             rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
             rig.segments.put(OriginRig.URGENT, segment(OriginRig.URGENT, SEGMENT_BYTES));
             List<OriginRig.Fetch> low = new ArrayList<>();

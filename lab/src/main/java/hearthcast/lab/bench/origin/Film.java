@@ -3,8 +3,10 @@ package hearthcast.lab.bench.origin;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.daemon.SegmentFiles;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.Signer;
+import hearthcast.transport.media.Verifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -46,10 +48,12 @@ final class Film {
         return new Title(0, "bench", List.of(track), false, 1, 0);
     }
 
-    /** In an origin's layout, but not durably. */
+    /** As an origin stores them, with their checksums, but not durably. */
     void write(Path segments, Signer signer) throws IOException {
         Files.createDirectories(Objects.requireNonNull(
                 segments.resolve(SegmentKey.format(key(0))).getParent()));
+        SegmentFiles stored =
+                new SegmentFiles(segments, Verifier.of(signer.publicKey()), () -> List.of(signer.publicKey()));
         IntStream.range(0, manifests.length).parallel().forEach(file -> {
             byte[] content = Arrays.copyOfRange(noise, file, file + segmentBytes);
             manifests[file] = signer.sign(key(file), content).manifest();
@@ -60,6 +64,7 @@ final class Film {
                                 .put(manifests[file])
                                 .put(content)
                                 .array());
+                Objects.requireNonNull(stored.read(key(file)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

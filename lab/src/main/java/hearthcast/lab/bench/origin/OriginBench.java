@@ -13,15 +13,20 @@ import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Measures an origin with default settings: what a transfer costs beside nginx, or how it bears overload. */
 public final class OriginBench {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final double STEP = 1.15;
+    private static final double HELD_SHARE = 0.95;
+    private static final int SPELLS = 4;
+    private static final int COLD_TURNS = 4;
 
     /** Above any machine's rate, and yet near enough for the shards to be told within a second. */
     private static final long NO_CAP_BYTES_PER_S = 50_000_000_000L;
@@ -82,6 +87,7 @@ public final class OriginBench {
         try (Resources resources = new Resources()) {
             OriginBench bench = new OriginBench(resources, under, settings, progress);
             bench.ofOrigin("just started", bench.drawn(settings.perS, settings.seconds));
+            bench.ofOrigin("each file twice", bench.inTurn(2));
             bench.ofOrigin("warming up", bench.drawn(settings.perS, settings.seconds));
             if (settings.overload == 0) {
                 bench.compare();
@@ -99,63 +105,107 @@ public final class OriginBench {
         if (program == null) {
             progress.accept("nginx is not installed, so there is nothing to compare with");
             report("", ofOrigin("origin", drawn(settings.perS, settings.seconds)));
+            report("cold_", ofOrigin("each file once", cold(0, 1)));
         } else {
-            alternate(program);
+            beside(program);
         }
         OriginTrial full =
                 ofOrigin("at the cap", drawn((double) settings.capBytesPerS / film.fileBytes(), settings.seconds));
         result.put("at_cap_mbps", full.inTimePerS() * film.fileBytes() / 125_000);
-        OriginTrial cold = ofOrigin(
-                "each file once",
-                new OriginTrial(settings.perS / 2.0, film.drawn(), request -> film.drawn() + request));
-        result.put("cold_transfers_per_cpu_s", cold.perCpuS());
     }
 
-    /** They take turns of a second, so that other work on the machine weighs on both alike. */
-    private void alternate(Path program) throws IOException {
+    private void beside(Path program) throws IOException {
         cores.moveToServers();
         try (NginxRival nginx =
                 new NginxRival(program, film, segments.resolveSibling("nginx"), segments, settings.cores)) {
             cores.moveToLoad();
             local.await("nginx to listen", PATIENCE, nginx::isListening);
             nginx.connect(settings.homes);
+            note("nginx, each file once", nginx.offer(inTurn(1)).await(nginx::cpuTime));
             note(
                     "nginx warming up",
                     nginx.offer(drawn(settings.perS, settings.seconds)).await(nginx::cpuTime));
-            OriginTrial ours = drawn(settings.perS, 0);
-            OriginTrial theirs = drawn(settings.perS, 0);
-            for (int turn = 0; turn < settings.seconds; turn++) {
-                ours.add(homes.offer(drawn(settings.perS, 1)).await(this::cpuTime));
-                theirs.add(nginx.offer(drawn(settings.perS, 1)).await(nginx::cpuTime));
-            }
-            report("", note("origin", ours));
-            report("nginx_", note("nginx", theirs));
+            alternate("", nginx, settings.seconds, _ -> drawn(settings.perS, 1));
+            alternate("cold_", nginx, COLD_TURNS, turn -> cold(turn, COLD_TURNS));
         }
+    }
+
+    /** They take short turns, so that other work on the machine weighs on both alike. */
+    private void alternate(String prefix, NginxRival nginx, int turns, IntFunction<OriginTrial> trials) {
+        OriginTrial ours = drawn(settings.perS, 0);
+        OriginTrial theirs = drawn(settings.perS, 0);
+        for (int turn = 0; turn < turns; turn++) {
+            ours.add(homes.offer(trials.apply(turn)).await(this::cpuTime));
+            theirs.add(nginx.offer(trials.apply(turn)).await(nginx::cpuTime));
+        }
+        report(prefix, note(prefix + "origin", ours));
+        report(prefix + "nginx_", note(prefix + "nginx", theirs));
+        result.put(prefix + "times_nginx", ratio(ours.perCpuS(), theirs.perCpuS()));
+    }
+
+    /** All the files that are drawn, so many times over, which fills a server's caches. */
+    private OriginTrial inTurn(int times) {
+        return new OriginTrial(settings.perS / 2.0, times * film.drawn(), request -> request % film.drawn());
+    }
+
+    /** One of so many parts of the files that are never drawn, each file once. */
+    private OriginTrial cold(int part, int parts) {
+        int files = film.drawn() / parts;
+        return new OriginTrial(settings.perS, files, request -> film.drawn() + part * files + request);
     }
 
     private Duration cpuTime() {
         return local.cpuTime(Role.ORIGIN);
     }
 
-    /** The best rate is the most that was finished in time at any rate offered, up to two in a row that it could not hold. */
+    /**
+     * A machine's speed drifts by a third within a minute if it is shared. So each spell of overload follows a search
+     * for the best rate of the moment, which starts from the last one.
+     */
     private void overload() {
         homes.readUnwoken();
-        long best = 1;
-        double perS = settings.perS;
-        for (int misses = 0; misses < 2; perS *= STEP) {
-            OriginTrial trial = ofOrigin("searching", drawn(perS, Math.ceilDiv(settings.seconds, 3)));
-            best = Math.max(best, trial.inTimePerS());
-            misses = (double) trial.inTimePerS() * STEP < perS ? misses + 1 : 0;
+        OriginTrial over = drawn(1, 0);
+        List<Double> shares = new ArrayList<>();
+        long best = bestFrom(settings.perS);
+        long bests = 0;
+        long finished = 0;
+        long lent = 0;
+        for (int spell = 0; spell < SPELLS; spell++) {
+            best = bestFrom((double) best);
+            OriginTrial trial =
+                    ofOrigin("overloaded", drawn((double) best * settings.overload, Math.ceilDiv(settings.seconds, 2)));
+            shares.add(ratio(trial.inTimePerS(), best));
+            bests += best;
+            finished += trial.inTimePerS();
+            lent += lentPerS;
+            over.add(trial);
         }
-        progress.accept("the best rate was %,d a second".formatted(best));
-        OriginTrial over = ofOrigin("overloaded", drawn((double) best * settings.overload, settings.seconds));
-        result.put("best_transfers_per_s", best);
-        result.put("offered_per_s", Math.round(over.perS));
         report("", over);
-        result.put("share_of_best", Math.round(100.0 * (double) over.inTimePerS() / (double) best) / 100.0);
+        result.put("transfers_per_s", finished / SPELLS);
+        result.put("best_transfers_per_s", bests / SPELLS);
+        result.put("offered_per_s", bests * settings.overload / SPELLS);
+        result.put("share_of_best", ratio(finished, bests));
+        result.put("share_by_spell", shares);
         result.put("refused", over.refusedUs.getTotalCount());
         result.put("refused_p99_ms", OriginTrial.ms(over.refusedUs, 99));
-        result.put("lent_transfers_per_s", lentPerS);
+        result.put("lent_transfers_per_s", lent / SPELLS);
+    }
+
+    /** The most that is finished in time at any rate offered, from this one up to the first that it falls well short of. */
+    private long bestFrom(double firstPerS) {
+        long best = 1;
+        for (double perS = firstPerS; ; perS *= STEP) {
+            long finished = ofOrigin("searching", drawn(perS, Math.ceilDiv(settings.seconds, 5)))
+                    .inTimePerS();
+            best = Math.max(best, finished);
+            if ((double) finished < HELD_SHARE * perS) {
+                return best;
+            }
+        }
+    }
+
+    private static double ratio(long part, long whole) {
+        return Math.round(100.0 * (double) part / (double) Math.max(1, whole)) / 100.0;
     }
 
     private OriginTrial drawn(double perS, int seconds) {
