@@ -25,6 +25,7 @@ import hearthcast.transport.media.Signer;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Runs the product's scheduler or origin in the scenario's world: on a drifting clock, behind a {@link ServerWire}.
  */
 public final class HostedServer implements Wiring {
+    private static final int REFUSAL_BYTES = 3;
+
     private final Rig rig;
     private final World world;
     private final ClusterDir cluster;
@@ -99,11 +102,19 @@ public final class HostedServer implements Wiring {
                 me,
                 cluster.dataDir(me),
                 new OriginProcess.Hooks(
-                        this, _ -> store, bytes -> recorder.egress(rig.nowUs(), bytes), world.shrink()));
+                        this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
         for (LiveTitle title : world.programme().liveTitles()) {
             Thread.ofVirtual().start(() -> encode(title, origin));
         }
         return origin;
+    }
+
+    /** The origin calls this on one thread at a time, so it is equally slow on any machine. */
+    private void beforeEgress(Recorder recorder, long bytes) {
+        recorder.egress(rig.nowUs(), bytes);
+        if (bytes > REFUSAL_BYTES) {
+            LockSupport.parkNanos(world.scenario().originWriteUs() * 1_000L);
+        }
     }
 
     /** Stands for the encoder. After a restart it carries on from the newest segment. */

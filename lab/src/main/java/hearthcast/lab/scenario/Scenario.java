@@ -11,6 +11,7 @@ public record Scenario(
         long durationUs,
         long warmupUs,
         long capBytesPerS,
+        int originWriteUs,
         Library catalog,
         Audience viewers,
         Network network,
@@ -41,7 +42,7 @@ public record Scenario(
 
     public Scenario withSeed(long other) {
         return new Scenario(
-                name, other, durationUs, warmupUs, capBytesPerS, catalog, viewers, network, regions, classes, events);
+                name, other, durationUs, warmupUs, capBytesPerS, originWriteUs, catalog, viewers, network, regions, classes, events);
     }
 
     /**
