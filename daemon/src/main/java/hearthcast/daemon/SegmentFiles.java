@@ -78,6 +78,18 @@ public final class SegmentFiles {
         return new Cursor(key, first, end, buffers.bytes(), buffers::take, keys);
     }
 
+    /** The segment's size if its {@link Checksums} vouch for all of it, and otherwise -1. */
+    public int sizeIfUnchanged(long key, ReadBuffers buffers) {
+        Cursor cursor = new Cursor(key, 0, Chunks.COUNT, buffers.bytes(), buffers::take, keys);
+        for (Stretch stretch = cursor.get(); stretch != null && cursor.checksums != null; stretch = cursor.get()) {
+            buffers.giveBack(stretch.bytes());
+            if (stretch.end() == Chunks.COUNT) {
+                return stretch.segmentBytes();
+            }
+        }
+        return -1;
+    }
+
     public boolean has(long key) {
         return Files.exists(path(key));
     }

@@ -251,6 +251,11 @@ final class OriginStore implements AutoCloseable {
         }
     }
 
+    /** A quick look, after which -1 calls for a {@link #read}. */
+    int sizeIfUnchanged(long key, ReadBuffers buffers) {
+        return damaged.contains(key) ? -1 : files.sizeIfUnchanged(key, buffers);
+    }
+
     /** See {@link SegmentFiles#cursor}. */
     Supplier<@Nullable Stretch> cursor(long key, int first, int end, ReadBuffers buffers) {
         return files.cursor(key, first, end, buffers);

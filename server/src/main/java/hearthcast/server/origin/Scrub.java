@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.transport.media.ReadBuffers;
 import java.util.function.Supplier;
 
 /** Reads every stored segment over and over, slowly, so that rot is found while another origin still has a copy. */
@@ -21,6 +24,10 @@ final class Scrub implements Chores.Round {
     private static final int BYTES_PER_LINK = 2 << 10;
     private static final Duration REST = Duration.ofMinutes(1);
 
+    /** Checksums find nearly all rot, for a fraction of the CPU. So many of the files get the full check regardless. */
+    private static final int FULL_ONE_IN = 16;
+
+    private final ReadBuffers buffers = new ReadBuffers();
     private final OriginStore store;
     private final Supplier<Catalog> catalog;
     private final Repair repair;
@@ -38,16 +45,25 @@ final class Scrub implements Chores.Round {
         Collections.shuffle(titles);
         for (Title title : titles) {
             for (long key : store.files(title.id())) {
-                Segment segment = store.read(key);
-                if (segment == null) {
-                    repair.suspect(title.id());
-                }
-                pay(segment == null ? 0 : segment.content().length);
+                pay(check(key));
             }
             pay((long) store.allLinks(title.id()).size() * BYTES_PER_LINK);
             repair.suspect(title.id());
         }
         return REST;
+    }
+
+    /** Returns the bytes read. */
+    private int check(long key) {
+        int size = ThreadLocalRandom.current().nextInt(FULL_ONE_IN) == 0 ? -1 : store.sizeIfUnchanged(key, buffers);
+        if (size >= 0) {
+            return size;
+        }
+        Segment segment = store.read(key);
+        if (segment == null) {
+            repair.suspect(SegmentKey.title(key));
+        }
+        return segment == null ? 0 : segment.content().length;
     }
 
     private static void pay(long readBytes) throws InterruptedException {

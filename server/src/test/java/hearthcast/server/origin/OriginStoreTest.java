@@ -111,6 +111,7 @@ class OriginStoreTest {
                 rotten[at] ^= 4;
                 Files.write(file, rotten);
                 assertThat(serve.get()).as("byte %d", at).isNull();
+                assertThat(store.sizeIfUnchanged(key, buffers)).isNegative();
             }
             Files.write(file, sound);
 
@@ -120,6 +121,7 @@ class OriginStoreTest {
             assertThat(store.read(key)).isNotNull();
             assertThat(serve.get()).isNotNull();
             assertThat(checks).hasValue(before + 2);
+            assertThat(store.sizeIfUnchanged(key, buffers)).isEqualTo(1_000);
         }
     }
 
