@@ -101,8 +101,7 @@ public final class HostedServer implements Wiring {
                 cluster,
                 me,
                 cluster.dataDir(me),
-                new OriginProcess.Hooks(
-                        this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
+                new OriginProcess.Hooks(this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
         for (LiveTitle title : world.programme().liveTitles()) {
             Thread.ofVirtual().start(() -> encode(title, origin));
         }

@@ -42,7 +42,18 @@ public record Scenario(
 
     public Scenario withSeed(long other) {
         return new Scenario(
-                name, other, durationUs, warmupUs, capBytesPerS, originWriteUs, catalog, viewers, network, regions, classes, events);
+                name,
+                other,
+                durationUs,
+                warmupUs,
+                capBytesPerS,
+                originWriteUs,
+                catalog,
+                viewers,
+                network,
+                regions,
+                classes,
+                events);
     }
 
     /**

@@ -64,7 +64,7 @@ final class ScenarioReader {
                 durationUs,
                 warmupUs,
                 root.table("central").allowing("cap_mbps write_ms").mbps("cap_mbps", 0),
-delayUs(root.table("central"), "write_ms"),
+                delayUs(root.table("central"), "write_ms"),
                 library,
                 audience(root.table("viewers")),
                 network(root.table("network")),

@@ -80,7 +80,7 @@ final class RandomScenario {
                 DURATION_US,
                 0,
                 Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)),
-0,
+                0,
                 library,
                 new Audience(
                         oneOf(3_000_000, 4_000_000, 4_000_000, 6_000_000),

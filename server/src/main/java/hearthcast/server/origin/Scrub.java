@@ -1,16 +1,16 @@
 package hearthcast.server.origin;
 
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.ReadBuffers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.transport.media.ReadBuffers;
 import java.util.function.Supplier;
 
 /** Reads every stored segment over and over, slowly, so that rot is found while another origin still has a copy. */
