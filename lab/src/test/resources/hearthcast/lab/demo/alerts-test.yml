@@ -1,5 +1,5 @@
 # For `promtool test rules`: the alerts that page fire on their failure, and not on the harmless one next to it.
-rule_files: [../../../../../../packaging/prometheus/alerts.yml]
+rule_files: [../../../../../../../packaging/prometheus/alerts.yml]
 evaluation_interval: 30s
 
 tests:
