@@ -36,6 +36,9 @@ final class Guest {
     int sequence;
     int leases;
 
+    /** The grant's end, unless the box has brought that forward. */
+    long lastUs;
+
     private final HomeLink link;
     private long address;
     private long alternate;
@@ -57,6 +60,7 @@ final class Guest {
     Guest(HomeLink link, Grant grant, Key key, Reel reel) {
         this.link = link;
         this.grant = grant;
+        this.lastUs = grant.endUs();
         this.key = key;
         this.reel = reel;
     }
@@ -80,7 +84,7 @@ final class Guest {
     /** When the box may forget it: never before its time to start, so that no grant is admitted twice. */
     long overUs() {
         long startedUs = grant.startByUs() + 1;
-        return stage == Stage.LEFT ? startedUs : greeted ? grant.endUs() : startedUs + Sizes.GRANT_START_US;
+        return stage == Stage.LEFT ? startedUs : greeted ? lastUs : startedUs + Sizes.GRANT_START_US;
     }
 
     /** Starts punching. These few small datagrams are all that an address gets before it has sent anything. */

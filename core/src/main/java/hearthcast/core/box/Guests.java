@@ -157,10 +157,20 @@ final class Guests {
     /** Its last lease may still be running, and that lease's proof comes later yet. */
     private void end(Guest guest) {
         open.remove(guest);
+        if (guest.lastUs < guest.grant.endUs() && guest.isProven() && guest.stage != Stage.LEFT) {
+            guest.tell(null, 0);
+        }
         outbox.mayLease(
                 guest.grant.term(),
                 guest.grant.number(),
                 link.nowUs() + link.tuning().maxLeaseUs());
+    }
+
+    private void shortenIfInTheWay(Guest guest, Guest other) {
+        if (Outbox.holdsBack(guest.grant, other.grant)) {
+            guest.lastUs = Math.min(guest.lastUs, link.nowUs() + Outbox.MOST_HELD_BACK_US);
+            wakeUs = Math.min(wakeUs, guest.lastUs);
+        }
     }
 
     private boolean admit(Guest guest) {
@@ -173,7 +183,11 @@ final class Guests {
                         grant.number(),
                         grant.endUs() + link.tuning().maxLeaseUs());
         if (admitted) {
-            open.forEach(guest::shareAllowanceOf);
+            for (Guest other : open) {
+                guest.shareAllowanceOf(other);
+                shortenIfInTheWay(other, guest);
+                shortenIfInTheWay(guest, other);
+            }
             open.add(guest);
             link.counters().increment(HomeCounter.RUNS);
         }

@@ -1,7 +1,9 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -14,8 +16,8 @@ import java.util.function.Predicate;
  * <p>A shard numbers a term's grants one by one, so a number that was skipped is a run too: its holder may yet call.
  */
 final class OpenRuns {
-    /** No grant lasts longer, and a skipped one is older than the one that skipped it. */
-    static final long UNHEARD_US = 100_000_000;
+    /** A grant that is not heard of so soon is void, and a skipped one is older than the one that skipped it. */
+    static final long UNHEARD_US = Sizes.GRANT_START_US;
 
     private record Id(long term, int grant) implements Comparable<Id> {
         static Id of(Receipt receipt) {
@@ -24,6 +26,12 @@ final class OpenRuns {
 
         boolean isOfSameStart(Id other) {
             return TermIds.start(term) == TermIds.start(other.term);
+        }
+
+        /** Whether the ledger would forget this run on crediting the other. */
+        boolean holdsBack(Id other) {
+            return isOfSameStart(other)
+                    && (term == other.term ? other.grant - grant >= Depth.grants(Depth.most(term)) : term < other.term);
         }
 
         @Override
@@ -100,8 +108,11 @@ final class OpenRuns {
 
     boolean holdBack(Receipt receipt) {
         Id id = Id.of(receipt);
-        Id oldest = oldestUpTo(id);
-        return oldest.term < id.term || id.grant - oldest.grant >= Depth.grants(Depth.most(id.term));
+        return oldestUpTo(id).holdsBack(id);
+    }
+
+    static boolean holdsBack(Grant one, Grant other) {
+        return new Id(one.term(), one.number()).holdsBack(new Id(other.term(), other.number()));
     }
 
     /** Notes a batch that is about to leave, and returns the depth for it. */

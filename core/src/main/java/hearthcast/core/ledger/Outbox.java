@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Directory;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Witness;
 import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.message.RecalledDecoder;
@@ -31,6 +32,9 @@ public final class Outbox {
 
     /** How long a receipt is kept back in case an earlier lease's is still to come. */
     public static final long RIPE_US = UnansweredReceipts.RIPE_US;
+
+    /** A grant that {@link #holdsBack} another must end so soon. With its last lease and proof, no receipt waits 100 s. */
+    public static final long MOST_HELD_BACK_US = 80_000_000;
 
     private static final int ROOM_FOR_OPEN_UPLOADS = 512;
     private static final long RESTART_SPREAD_US = 10_000_000;
@@ -83,6 +87,11 @@ public final class Outbox {
      */
     public boolean mayLease(long term, int grant, long untilUs) {
         return runs.expect(term, grant, untilUs, env.nowUs());
+    }
+
+    /** Whether the other's receipts have to wait for the end of the one, as for any of an earlier term. */
+    public static boolean holdsBack(Grant one, Grant other) {
+        return OpenRuns.holdsBack(one, other);
     }
 
     /** Says that a run will have no more leases, and that its last has ended. */

@@ -9,6 +9,7 @@ import hearthcast.core.ledger.LedgerWorld.Box;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.Verdict;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -99,7 +100,7 @@ class RunCreditTest {
     @Test
     void aRunThatIsHeardOfTooLateIsNotLeasedAndAProofThatComesTooLateIsNotAcknowledged() {
         box.outbox.mayLease(1, Credited.GRANTS, 220 * SECOND);
-        world.run(OpenRuns.UNHEARD_US);
+        world.run(100 * SECOND);
         box.outbox.add(ofRun(1, Credited.GRANTS, 1, 16, false));
         world.run(30 * SECOND);
         assertThat(box.outbox.mayLease(1, 0, 300 * SECOND)).isFalse();
@@ -171,13 +172,17 @@ class RunCreditTest {
         assertThat(world.count(FrontCounter.KEYS_BEHIND)).isPositive();
     }
 
-    /** A grant of 100 s whose notice may be lost, and whose holder calls at any times or never. */
+    /** A grant of 100 s whose notice may be lost, and whose holder greets in time and then calls at any times, or never. */
     private static void playPooled(LedgerWorld world, Outbox outbox, long term, int grant, List<Receipt> earned) {
         long untilUs = world.nowUs + 100 * SECOND;
+        int leases = world.random.nextInt(100) == 0 ? Run.MAX_LEASES : Math.max(0, world.random.nextInt(-4, 5));
         if (world.random.nextInt(4) > 0) {
             assertThat(outbox.mayLease(term, grant, untilUs)).isTrue();
+        } else if (leases > 0) {
+            world.after(
+                    world.random.nextLong(Sizes.GRANT_START_US),
+                    () -> assertThat(outbox.mayLease(term, grant, untilUs)).isTrue());
         }
-        int leases = world.random.nextInt(100) == 0 ? Run.MAX_LEASES : Math.max(0, world.random.nextInt(-4, 5));
         long[] atUs = world.random.longs(leases, 0, 100 * SECOND).sorted().toArray();
         for (int index = 0; index < leases; index++) {
             Receipt receipt = ofRun(term, grant, index, Run.MAX_LEASES, false);
