@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
@@ -78,6 +79,24 @@ class AdviceTest {
             stage.runMs(4_000);
         }
         assertThat(missing.subList(5, 9)).containsExactly(-1, -1, 11, 11);
+    }
+
+    @Test
+    void aRunThatHasBeenReadAheadIsNotAskedForAgainWhenItsGrantsEnd() {
+        Stage two = new Stage(SHARD_A, Stage.SHARD_B);
+        two.catalog = Stage.ladder(SEGMENTS);
+        two.shard(SHARD_A);
+        two.shard(Stage.SHARD_B);
+        two.lend(40, 1);
+        two.transport.script = Scripted::flow;
+        Home watcher = two.viewer(50);
+        watcher.readAhead(24_000_000);
+        for (int sequence = 0; sequence < SEGMENTS; sequence++) {
+            watcher.request(SEGMENT + sequence, 4_000_000, sequence == 0, true, new Ending());
+            two.runMs(4_000);
+        }
+
+        assertThat(two.asks).isEqualTo(Math.ceilDiv(SEGMENTS, Shelf.RUN));
     }
 
     @Test

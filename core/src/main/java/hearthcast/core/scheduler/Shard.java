@@ -36,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One scheduler thread's state. It keeps nothing on disk and takes over from nobody: it introduces viewers to whichever
@@ -43,6 +44,7 @@ import org.agrona.collections.LongHashSet;
  */
 public final class Shard implements Node {
     private static final long TICK_US = 25_000;
+    private static final int TITLES_PER_TICK = 256;
 
     /** For this long after a roll call, every run looks thin. And viewers count as watching for this long after an ask. */
     private static final long SETTLING_US = 10_000_000;
@@ -93,6 +95,7 @@ public final class Shard implements Node {
     private final LongHashSet otherVersions = new LongHashSet();
     private final long startedUs;
     private BitSet playedTitles = new BitSet();
+    private ShelfPlan.@Nullable Draft draft;
     private int place;
     private long nowUs;
     private long tickedUs;
@@ -346,13 +349,20 @@ public final class Shard implements Node {
 
     private void replicate(long elapsedUs) {
         ShelfPlan plan = replicator.plan();
-        if (!plan.catalog.equals(directory.catalog()) || plan.shard != place || !plan.region.equals(ownRegion())) {
+        if (draft == null
+                && (!plan.catalog.equals(directory.catalog())
+                        || plan.shard != place
+                        || !plan.region.equals(ownRegion()))) {
+            draft = new ShelfPlan.Draft(directory.catalog(), ownRegion(), place);
+        }
+        if (draft != null && draft.advance(TITLES_PER_TICK)) {
             int regions = directory.topology().regions().size();
             replicator.follow(
-                    new ShelfPlan(directory.catalog(), ownRegion(), place),
+                    new ShelfPlan(draft),
                     shelf -> (Scatter.arc(shelf, regions) == region
                                     || ownRegion().inboundBytesPerS() == 0)
                             && ownRegion().choice(shelf, 0) == place);
+            draft = null;
         }
         boolean settled = !isArriving() && !placer.isCongested() && !census.isGrowing();
         replicator.onTick(elapsedUs, settled, runs.isCold(), nowUs - watchedUs < WATCHED_US, nowUs);

@@ -4,11 +4,13 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The shelves that one shard keeps, and how many copies each should have of its boxes' space: half alike, which gives every
@@ -35,35 +37,77 @@ final class ShelfPlan {
 
     private final double meanPopularity;
 
-    ShelfPlan(Catalog catalog, Region region, int shard) {
-        this.catalog = catalog;
-        this.region = region;
-        this.shard = shard;
-        Map<Integer, double[]> demandAndBytes = new TreeMap<>();
-        for (Title title : catalog.titles()) {
-            double[] sums = demandAndBytes.computeIfAbsent(Shelf.firstOf(title.id()), _ -> new double[2]);
-            sums[0] += title.live() ? 0 : title.popularity();
-            title.tracks().forEach(track -> sums[1] += (double) track.segmentBytes() * track.segments());
+    /** A plan in the making. That of a large catalogue takes a tenth of a second, so a shard makes it a little at a time. */
+    static final class Draft {
+        private final Catalog catalog;
+        private final Region region;
+        private final int shard;
+        private final List<Title> titles;
+        private final IntStream.Builder shelves = IntStream.builder();
+        private final IntStream.Builder cells = IntStream.builder();
+        private final LongStream.Builder bytes = LongStream.builder();
+        private final DoubleStream.Builder demands = DoubleStream.builder();
+        private final DoubleSummaryStatistics popularity = new DoubleSummaryStatistics();
+        private int next;
+
+        Draft(Catalog catalog, Region region, int shard) {
+            this.catalog = catalog;
+            this.region = region;
+            this.shard = shard;
+            titles = catalog.titles();
         }
-        shelves = demandAndBytes.keySet().stream()
-                .flatMapToInt(first -> IntStream.range(first, first + Shelf.STRIPES))
-                .filter(shelf -> region.keeps(shelf, shard) && Shelf.cells(shelf, catalog) != 0)
-                .toArray();
-        cells = Arrays.stream(shelves).map(shelf -> Shelf.cells(shelf, catalog)).toArray();
-        bytes = Arrays.stream(shelves)
-                .mapToLong(shelf -> Shelf.bytes(shelf, -1, catalog))
-                .toArray();
-        double[] demands = new double[shelves.length];
-        Arrays.setAll(demands, at -> {
-            double[] sums = Objects.requireNonNull(demandAndBytes.get(shelves[at] - shelves[at] % Shelf.STRIPES));
-            return sums[0] * (double) bytes[at] / Math.max(1, sums[1]);
-        });
+
+        /** Takes in about so many more titles, and returns whether those were the last. */
+        boolean advance(int count) {
+            for (int from = next; next < titles.size() && next - from < count; ) {
+                int first = Shelf.firstOf(titles.get(next).id());
+                double demand = 0;
+                double allBytes = 0;
+                for (; next < titles.size() && Shelf.firstOf(titles.get(next).id()) == first; next++) {
+                    Title title = titles.get(next);
+                    if (!title.live()) {
+                        demand += title.popularity();
+                        popularity.accept(title.popularity());
+                    }
+                    for (Track track : title.tracks()) {
+                        allBytes += (double) track.segmentBytes() * track.segments();
+                    }
+                }
+                addShelves(first, demand, allBytes);
+            }
+            return next == titles.size();
+        }
+
+        private void addShelves(int first, double demand, double allBytes) {
+            for (int shelf = first; shelf < first + Shelf.STRIPES; shelf++) {
+                int mask = region.keeps(shelf, shard) ? Shelf.cells(shelf, catalog) : 0;
+                if (mask != 0) {
+                    long size = Shelf.bytes(shelf, -1, catalog);
+                    shelves.add(shelf);
+                    cells.add(mask);
+                    bytes.add(size);
+                    demands.add(demand * (double) size / Math.max(1, allBytes));
+                }
+            }
+        }
+    }
+
+    ShelfPlan(Catalog catalog, Region region, int shard) {
+        this(new Draft(catalog, region, shard));
+    }
+
+    /** Finishes the draft, and uses it up. */
+    ShelfPlan(Draft draft) {
+        draft.advance(Integer.MAX_VALUE);
+        catalog = draft.catalog;
+        region = draft.region;
+        shard = draft.shard;
+        shelves = draft.shelves.build().toArray();
+        cells = draft.cells.build().toArray();
+        bytes = draft.bytes.build().toArray();
+        double[] demands = draft.demands.build().toArray();
         double meanDemand = Arrays.stream(demands).average().orElse(0);
-        meanPopularity = catalog.titles().stream()
-                .filter(title -> !title.live())
-                .mapToDouble(Title::popularity)
-                .average()
-                .orElse(0);
+        meanPopularity = draft.popularity.getAverage();
         weights = new double[shelves.length];
         Arrays.setAll(weights, at -> 1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? demands[at] / meanDemand : 1));
         double weighted = IntStream.range(0, shelves.length)

@@ -2,9 +2,15 @@ package hearthcast.core.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Shelf;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Counts a shard's {@link Steps}, which do not depend on the machine. */
@@ -24,6 +30,21 @@ class ShardWorkTest {
         }
         assertThat(city).allSatisfy((kind, steps) -> assertThat(steps).as(kind).isLessThan(MOST_STEPS));
         assertThat(city.get("new segment, at worst")).isLessThan(city.get("relays"));
+    }
+
+    @Test
+    void aLargeCataloguesPlanIsMadeALittleAtATime() {
+        Catalog catalog = Throng.catalog(1_000);
+        Region region = new Region("east", List.of(1L, 2L, 3L), 0);
+        ShelfPlan.Draft draft = new ShelfPlan.Draft(catalog, region, 0);
+
+        assertThat(Stream.generate(() -> draft.advance(256)).limit(4)).containsExactly(false, false, false, true);
+        ShelfPlan plan = new ShelfPlan(draft);
+        assertThat(plan.shelves)
+                .containsExactly(IntStream.range(Shelf.firstOf(0), Shelf.firstOf(1_000))
+                        .filter(shelf -> region.keeps(shelf, 0))
+                        .toArray());
+        assertThat(plan.weights).containsExactly(new ShelfPlan(catalog, region, 0).weights);
     }
 
     @SuppressWarnings("unchecked")

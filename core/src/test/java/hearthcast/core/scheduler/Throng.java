@@ -61,17 +61,7 @@ public final class Throng implements Env, Directory, Supplier<Map<String, Long>>
     private static final int BEAT_TICKS = Tuning.DEFAULT.beatUs() / TICK_US;
     private static final int SEGMENT_TICKS = 160;
 
-    private final Catalog catalog = Catalog.of(IntStream.rangeClosed(0, FILMS)
-            .mapToObj(id -> new Title(
-                    id,
-                    "title-" + id,
-                    List.of(
-                            new Track(4_000, 2_000_000, 4_000, 512, 1),
-                            new Track(400, 200_000, 4_000, 512, Track.NONE)),
-                    id == FILMS,
-                    1.0 / (1 + id),
-                    0))
-            .toList());
+    private final Catalog catalog = catalog(FILMS);
     private final Topology topology = new Topology(
             List.of(new Region("east", List.of(Address.of(1, 1)), Region.UNLIMITED)), List.of(), List.of(), true);
     private final SplittableRandom random = new SplittableRandom(1);
@@ -101,6 +91,21 @@ public final class Throng implements Env, Directory, Supplier<Map<String, Long>>
         this.meter = meter;
         remaining = boxes;
         shard = new Shard(this, 0, 0, this, () -> KEYS, Tuning.DEFAULT);
+    }
+
+    /** So many films, and then a match. */
+    static Catalog catalog(int films) {
+        return Catalog.of(IntStream.rangeClosed(0, films)
+                .mapToObj(id -> new Title(
+                        id,
+                        "title-" + id,
+                        List.of(
+                                new Track(4_000, 2_000_000, 4_000, 512, 1),
+                                new Track(400, 200_000, 4_000, 512, Track.NONE)),
+                        id == films,
+                        1.0 / (1 + id),
+                        0))
+                .toList());
     }
 
     /** Boxes join, the crowd comes, and then half the boxes fail. Returns the mean cost of each kind of work, and the worst. */
