@@ -36,6 +36,8 @@ final class BenchPlacementCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
 
+    private static final int GENERATED_PER_THREAD_S = 25_000;
+
     @Option(
             names = "--mix",
             paramLabel = "bare|full|homes",
@@ -152,8 +154,10 @@ final class BenchPlacementCommand implements Callable<Integer> {
     private BenchSettings settings() {
         int cores = Runtime.getRuntime().availableProcessors();
         int spare = cores - cores / 16 - threads;
+        // A thread that spins with nothing to do slows the one that shares its core, which may be a shard.
+        long needed = rate == null ? 4L * threads : (long) Math.ceil((double) rate * overload / GENERATED_PER_THREAD_S);
         // Hosts must agree on the number, whatever their sizes.
-        int usual = machines.hosts.isEmpty() ? Math.clamp(spare, 1, Math.max(1, 4 * threads)) : 2;
+        int usual = machines.hosts.isEmpty() ? Math.clamp(Math.min(needed, spare), 1, Math.max(1, 4 * threads)) : 2;
         int loaders = Objects.requireNonNullElse(generators, usual);
         checkRange("--threads", threads, 1, 64);
         checkRange("--schedulers", schedulers, 1, threads);
