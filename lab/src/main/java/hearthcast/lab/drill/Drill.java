@@ -154,17 +154,17 @@ public final class Drill {
             begin(() -> scene.operator().followProgramme(board));
         }
         watch.until(() -> false, untilTime(board, 0));
-        LoadMeter meter = new LoadMeter();
+        LoadMeter meter = new LoadMeter(scenario);
         long progressUs = PROGRESS_EVERY_US;
         do {
-            meter.sample(children.all());
+            meter.sample(children.all(), board.nowUs());
             watch.until(() -> board.nowUs() >= scenario.durationUs(), SAMPLE_EVERY);
             if (board.nowUs() >= progressUs) {
                 LOG.info("{} of {} s", board.nowUs() / 1_000_000, scenario.durationUs() / 1_000_000);
                 progressUs = board.nowUs() + PROGRESS_EVERY_US;
             }
         } while (board.nowUs() < scenario.durationUs());
-        meter.sample(children.all());
+        meter.sample(children.all(), board.nowUs());
         finishTasks(watch);
         return meter;
     }

@@ -3,6 +3,7 @@ package hearthcast.lab.drill;
 import hearthcast.common.process.Child;
 import hearthcast.lab.fleet.FleetStatus;
 import hearthcast.lab.fleet.Traffic;
+import hearthcast.lab.scenario.Scenario;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ final class LoadMeter {
     private static final double SATURATED_BUSY = 0.85;
 
     /**
-     * What this host's homes spent on each request of its viewers, copying and standing by included.
+     * What this host's homes spent on each request of its viewers after the warm-up, copying and standing by included.
      *
      * @param cpuMs in the fleets' processes, which is the product and the harness around it
      * @param peerPackets all that homes sent each other
@@ -76,14 +77,23 @@ final class LoadMeter {
 
     private record Reading(long pid, Duration cpu) {}
 
+    private final Scenario scenario;
     private final Map<String, Reading> last = new HashMap<>();
     private final Map<String, Duration> used = new TreeMap<>();
     private final DoubleSummaryStatistics busy = new DoubleSummaryStatistics();
     private long firstNs;
     private long lastNs;
+    private long sampledUs = Long.MIN_VALUE;
+    private long warmUs;
+    private double warmFleetMs;
+
+    LoadMeter(Scenario scenario) {
+        this.scenario = scenario;
+    }
 
     /** Call about once a second. The first call only sets the baseline. */
-    void sample(List<Child> children) {
+    void sample(List<Child> children, long nowUs) {
+        double fleetMs = fleetMs();
         double machine = HostCapacity.system().getCpuLoad();
         lastNs = System.nanoTime();
         if (last.isEmpty()) {
@@ -93,6 +103,15 @@ final class LoadMeter {
         }
         add("supervisor", new Reading(0, Duration.ofNanos(HostCapacity.system().getProcessCpuTime())));
         children.forEach(child -> add(child.name(), new Reading(child.pid(), child.cpuTime())));
+        if (sampledUs >= scenario.warmupUs()) {
+            warmFleetMs += fleetMs() - fleetMs;
+            warmUs += nowUs - sampledUs;
+        }
+        sampledUs = nowUs;
+    }
+
+    private double fleetMs() {
+        return sum(used, Watch.FLEET, cpu -> (double) cpu.toNanos() / 1e6);
     }
 
     Load result(List<FleetStatus> fleets, List<String> crashes) {
@@ -112,14 +131,18 @@ final class LoadMeter {
     }
 
     private @Nullable Cost cost(FleetStatus total) {
-        double requests = total.counters().getOrDefault("requests", 0L).doubleValue();
-        if (requests == 0) {
+        double requests = total.traffic().getOrDefault(Traffic.REQUESTS, 0L).doubleValue();
+        if (requests == 0 || warmUs == 0) {
             return null;
         }
         Map<String, Double> traffic = new TreeMap<>();
         total.traffic().forEach((kind, count) -> traffic.put(kind, rounded(count.doubleValue() / requests)));
+        traffic.remove(Traffic.REQUESTS);
         return new Cost(
-                rounded(sum(used, Watch.FLEET, cpu -> (double) cpu.toNanos() / 1e6) / requests),
+                rounded(warmFleetMs
+                        * (double) (scenario.durationUs() - scenario.warmupUs())
+                        / (double) warmUs
+                        / requests),
                 rounded(sum(traffic, Traffic.BETWEEN_HOMES, Double::doubleValue)),
                 traffic);
     }

@@ -126,7 +126,7 @@ final class FleetLane implements ViewerDriver.Stage {
         }
         at(SECOND_US / 2, () -> eachSecond(SECOND_US / 2));
         at(0, () -> probeLag(0));
-        at(0, () -> traffic.setCounting(true));
+        at(world.scenario().warmupUs(), () -> traffic.setCounting(true));
         at(world.scenario().durationUs(), () -> traffic.setCounting(false));
         timers.workInTurns(TURN_US);
     }
@@ -275,6 +275,7 @@ final class FleetLane implements ViewerDriver.Stage {
         if (driver.dueUs() != Long.MAX_VALUE) {
             // A request's clock runs from when it is due, and a real player does not queue behind other homes.
             urgentlyAt(driver.dueUs(), () -> {
+                traffic.count(Traffic.Other.REQUESTS);
                 driver.ask(session.core());
                 watch(driver, session);
             });

@@ -11,12 +11,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 
-/** Counts what one lane's homes send while viewers are asking, by kind. The lane's thread owns it. */
+/** Counts what one lane's homes send after the warm-up, by kind. The lane's thread owns it. */
 public final class Traffic {
     /** All that passes between homes has a name that begins so. */
     public static final String BETWEEN_HOMES = "peer_";
 
+    /** The name of the count that the others are to be divided by. */
+    public static final String REQUESTS = "requests";
+
     enum Other {
+        REQUESTS,
         PEER_PUNCH,
         PEER_GREET,
         PEER_HAVE,

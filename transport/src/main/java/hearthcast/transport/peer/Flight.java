@@ -71,8 +71,12 @@ final class Flight {
         return first;
     }
 
-    List<Slice> unacknowledged() {
-        return sent.stream().map(Sent::slice).toList();
+    /** A quiet packet that has had its round trip has arrived, or the holder would have said so. */
+    List<Slice> onTheWay(Route route, long nowUs) {
+        return sent.stream()
+                .filter(packet -> !packet.isQuiet || nowUs - packet.atUs <= route.timeoutUs())
+                .map(Sent::slice)
+                .toList();
     }
 
     boolean isUnused() {

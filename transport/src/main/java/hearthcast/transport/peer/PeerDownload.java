@@ -12,11 +12,13 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A holder's side of one transfer. It opens, pulls when asked to or on a gap, and closes; whenever the source is silent it repeats the step that
- * it is at, which also shows the source that it is still there, and where.
+ * A holder's side of one transfer. It opens, pulls when asked to or on a gap, and closes; whenever the source is silent it
+ * repeats the step that it is at, which also shows the source that it is still there, and where.
  */
 final class PeerDownload implements Dialer.Call {
-    private static final int FIRST_REPEAT_US = 120_000;
+    /** In mid-transfer the source mends losses by itself. All its quiet bursts, this far apart, fit in its idle time. */
+    private static final int PAUSE_US = 200_000;
+
     private static final int LONGEST_REPEAT_US = 300_000;
 
     /** A proof is worth repeating for longer than a source waits for it. */
@@ -26,10 +28,13 @@ final class PeerDownload implements Dialer.Call {
 
     private final Env env;
     private final HolderEnd keys;
+    private final RepeatDelay repeatDelay;
+    private final long openedUs;
     private final Reassembly reassembly = new Reassembly(this::pass);
     private long address;
     private long largestAtUs;
-    private int repeatUs = FIRST_REPEAT_US;
+    private boolean answered;
+    private int repeatUs;
     private long repeatAtUs;
     private long overAtUs = Long.MAX_VALUE;
 
@@ -41,11 +46,14 @@ final class PeerDownload implements Dialer.Call {
     /** Whether the source has ended the transfer, and the holder may yet prove what it got. */
     private boolean cutOff;
 
-    PeerDownload(Env env, long address, HolderEnd keys, Dialer.Receiver receiver) {
+    PeerDownload(Env env, RepeatDelay repeatDelay, long address, HolderEnd keys, Dialer.Receiver receiver) {
         this.env = env;
         this.address = address;
         this.keys = keys;
         this.receiver = receiver;
+        this.repeatDelay = repeatDelay;
+        openedUs = env.nowUs();
+        repeatUs = repeatDelay.us();
     }
 
     long transfer() {
@@ -76,7 +84,7 @@ final class PeerDownload implements Dialer.Call {
             return;
         }
         if (env.nowUs() >= repeatAtUs) {
-            repeatUs = Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2);
+            repeatUs = Math.max(repeatUs, Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2));
             ask();
         }
         env.wakeAt(repeatAtUs);
@@ -87,6 +95,10 @@ final class PeerDownload implements Dialer.Call {
         ByteBuffer body = isOver() ? null : keys.read(packet);
         if (body == null) {
             return;
+        }
+        if (!answered) {
+            answered = true;
+            repeatDelay.onAnswer(env.nowUs() - openedUs);
         }
         if (keys.largest() > largest) {
             largestAtUs = env.nowUs();
@@ -111,7 +123,7 @@ final class PeerDownload implements Dialer.Call {
             receiver = null;
             proof = new Proof(provenBytes, proven);
             overAtUs = env.nowUs() + (provenBytes > 0 ? PROOF_PATIENCE_US : BARE_CLOSE_PATIENCE_US);
-            repeatUs = FIRST_REPEAT_US;
+            repeatUs = repeatDelay.us();
             ask();
         }
     }
@@ -121,7 +133,7 @@ final class PeerDownload implements Dialer.Call {
         if (listening == null) {
             return;
         }
-        repeatUs = FIRST_REPEAT_US;
+        repeatUs = PAUSE_US;
         repeatAtUs = env.nowUs() + repeatUs;
         if (!reassembly.add(body.getInt(), body)) {
             close(0, 0);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerPath implements Node, Dialer {
 
     private final Env env;
-
+    private final RepeatDelay repeatDelay = new RepeatDelay();
     private final List<PeerDownload> downloads = new ArrayList<>(2);
     private @Nullable PeerUploads uploads;
 
@@ -39,7 +39,8 @@ public final class PeerPath implements Node, Dialer {
 
     @Override
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
-        PeerDownload download = new PeerDownload(env, address, new HolderEnd(ticket, first, end), receiver);
+        PeerDownload download =
+                new PeerDownload(env, repeatDelay, address, new HolderEnd(ticket, first, end), receiver);
         downloads.add(download);
         download.ask();
         return download;

@@ -150,7 +150,7 @@ final class PeerUpload implements UploadBytes.Listener {
         }
         if (!wasSpent && requireNonNull(bytes).isSpent() && flight.waiting().isEmpty()) {
             wasSpent = true;
-            parities = route.isLossy() ? Parity.over(flight.unacknowledged()) : parities;
+            parities = route.isLossy() ? Parity.over(flight.onTheWay(route, now)) : parities;
         }
     }
 

@@ -258,6 +258,33 @@ class PeerPathTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void aFarHolderSoonStopsRepeatingWhatIsOnlyOnItsWay() {
+        var far = street.viewer(300_000);
+        for (int lease = 0; lease < 4; lease++) {
+            tapped.clear();
+            far.fetch(far.ticket(BYTES), done -> done.transfer.close(BYTES, 7));
+            street.run(4 * SECOND);
+        }
+        assertThat(List.of(count(PacketKind.OPEN), count(PacketKind.CLOSE))).containsOnly(1L);
+    }
+
+    @Test
+    void underAVeryLowLimitEachOfTwoHoldersSeesSteadyProgress() {
+        int shrink = 1_024;
+        Street shrunk = new Street(20 * MBPS, 4 * MBPS / shrink, shrink);
+        var fetches = List.of(
+                shrunk.viewer(20_000).fetch(2_000), shrunk.viewer(20_000).fetch(2_000));
+        shrunk.run(SECOND / 10);
+        for (int tenth = 0; tenth < 50; tenth++) {
+            var before =
+                    fetches.stream().map(each -> each.transfer.receivedBytes()).toList();
+            shrunk.run(SECOND / 10);
+            assertThat(fetches.getFirst().transfer.receivedBytes()).isGreaterThan(before.getFirst());
+            assertThat(fetches.getLast().transfer.receivedBytes()).isGreaterThan(before.getLast());
+        }
+    }
+
     private long count(PacketKind kind) {
         return tapped.stream().filter(each -> kind(each) == kind).count();
     }

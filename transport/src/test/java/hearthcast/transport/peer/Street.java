@@ -73,8 +73,12 @@ final class Street implements Source {
     private long turnUs;
 
     Street(int lineBytesPerS, int limitBytesPerS) {
+        this(lineBytesPerS, limitBytesPerS, 1);
+    }
+
+    Street(int lineBytesPerS, int limitBytesPerS, int shrink) {
         uplink = new Line(lineBytesPerS);
-        box.path.serve(new Supply(this, new Disk(), new Rate(limitBytesPerS)), task -> after(0, task));
+        box.path.serve(new Supply(this, new Disk(), new Rate(limitBytesPerS), shrink), task -> after(0, task));
     }
 
     /** Its key is its size. The box lacks segment 0. */
