@@ -15,18 +15,18 @@ final class Sizing {
     static final int DEFAULT_BASE_PORT = 12_000;
 
     /** Both ends of one request, whatever its size: packets for as long as it lasts, and a signature. */
-    private static final double CORE_S_PER_REQUEST = 2e-3;
-    /** Making, hashing, encrypting, sending, receiving and hashing again. */
-    private static final double CORE_S_PER_BYTE = 10e-9;
+    private static final double CORE_S_PER_REQUEST = 2.5e-3;
+    /** Making, hashing, encrypting, sending, receiving and hashing again, with the boxes' copies. */
+    private static final double CORE_S_PER_BYTE = 45e-9;
     /** Timers stay punctual while fleets use about this much of a machine. */
     private static final double TARGET_LOAD = 0.3;
     /** Shrinking further frees too little to be worth the distortion of headers that do not shrink. */
     private static final double LEAST_LOAD_FOR_BYTES = 0.06;
 
-    /** A lane is half as fast on a busy machine, and one that falls behind makes its viewers hedge, which adds work. */
-    private static final double LANE_LOAD = 0.25;
+    /** A lane that falls behind makes its viewers hedge, which adds work. But twice the lanes make bundles a quarter the size. */
+    private static final double LANE_LOAD = 0.4;
 
-    private static final int LARGEST_SHRINK = 128;
+    private static final int LARGEST_SHRINK = 1_024;
     /** A transfer from the origin takes a descriptor, and a process has 20,000. */
     private static final int HOMES_PER_PROCESS = 12_000;
 
