@@ -91,7 +91,7 @@ public final class Origins {
 
     /** @param mostUs the longest rest */
     void onRefused(long mostUs) {
-        long restUs = Math.min(mostUs, FIRST_REST_US << Math.min(6, refusals++));
+        long restUs = Backoff.doubled(FIRST_REST_US, refusals++, mostUs);
         restsUntilUs = link.nowUs() + Backoff.spread(restUs, link.env().random());
     }
 

@@ -34,10 +34,4 @@ final class BenchCommand {
             throw new BadInput("the benchmark cannot go on: " + e, e);
         }
     }
-
-    static void checkRange(String option, long value, long least, long most) {
-        if (value < least || value > most) {
-            throw new BadInput(option + " must be from " + least + " to " + most + ", not " + value);
-        }
-    }
 }

@@ -1,12 +1,11 @@
 package hearthcast.lab.cli;
 
-import static hearthcast.lab.cli.BenchCommand.checkRange;
+import static hearthcast.daemon.cli.Options.requireWithin;
 
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.lab.bench.ledger.LedgerBench;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,10 +53,10 @@ final class BenchLedgerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        checkRange("--boxes", boxes, LEAST_BOXES, MOST_BOXES);
-        checkRange("--seconds", seconds, 1, Integer.MAX_VALUE);
-        checkRange("--threads", threads, 1, MOST_THREADS);
-        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, Integer.MAX_VALUE);
+        requireWithin("--boxes", boxes, LEAST_BOXES, MOST_BOXES);
+        requireWithin("--seconds", seconds, 1, Integer.MAX_VALUE);
+        requireWithin("--threads", threads, 1, MOST_THREADS);
+        requireWithin("--rate", rate, 1, Integer.MAX_VALUE);
         LedgerBench.Settings settings = new LedgerBench.Settings(boxes, Duration.ofSeconds(seconds), threads, rate);
         return BenchCommand.run(
                 command,

@@ -1,6 +1,6 @@
 package hearthcast.lab.cli;
 
-import static hearthcast.lab.cli.BenchCommand.checkRange;
+import static hearthcast.daemon.cli.Options.requireWithin;
 
 import hearthcast.lab.bench.origin.OriginBench;
 import java.nio.file.Path;
@@ -53,13 +53,13 @@ final class BenchOriginCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        checkRange("--rate", rate, 1, 1_000_000);
-        checkRange("--cores", cores, 1, Runtime.getRuntime().availableProcessors());
-        checkRange("--cap-mbps", capMbps, 1, 400_000);
-        checkRange("--segment-kb", segmentKb, 1, 32_000);
-        checkRange("--files", files, 1, Math.min(1_000_000, MOST_DISK_KB / segmentKb));
-        checkRange("--seconds", seconds, 1, 600);
-        checkRange("--overload", overload, 0, 10);
+        requireWithin("--rate", rate, 1, 1_000_000);
+        requireWithin("--cores", cores, 1, Runtime.getRuntime().availableProcessors());
+        requireWithin("--cap-mbps", capMbps, 1, 400_000);
+        requireWithin("--segment-kb", segmentKb, 1, 32_000);
+        requireWithin("--files", files, 1, Math.min(1_000_000, MOST_DISK_KB / segmentKb));
+        requireWithin("--seconds", seconds, 1, 600);
+        requireWithin("--overload", overload, 0, 10);
         var settings = new OriginBench.Settings(
                 cores, rate, capMbps * 125_000L, segmentKb * 1_000, files, HOMES, seconds, overload);
         return BenchCommand.run(command, dir, progress -> OriginBench.run(dir, settings, progress));

@@ -1,6 +1,6 @@
 package hearthcast.lab.cli;
 
-import static hearthcast.lab.cli.BenchCommand.checkRange;
+import static hearthcast.daemon.cli.Options.requireWithin;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Json;
@@ -144,10 +144,10 @@ final class BenchPlacementCommand implements Callable<Integer> {
         if (rate == null || mix == Mix.BARE) {
             throw new BadInput("--hosts needs the full or homes mix, and a --rate");
         }
-        checkRange("--regions", regions, 1, 200);
+        requireWithin("--regions", regions, 1, 200);
         int servers = Objects.requireNonNullElse(schedulerHosts, regions * schedulers);
-        checkRange("--scheduler-hosts", servers, 1, (long) regions * schedulers);
-        checkRange("--base-port", basePort, 1_024, 60_000);
+        requireWithin("--scheduler-hosts", servers, 1, (long) regions * schedulers);
+        requireWithin("--base-port", basePort, 1_024, 60_000);
         return new Spread(hosts, regions, servers, basePort, Math.round(machines.startAtS()));
     }
 
@@ -159,18 +159,18 @@ final class BenchPlacementCommand implements Callable<Integer> {
         // Hosts must agree on the number, whatever their sizes.
         int usual = machines.hosts.isEmpty() ? Math.clamp(Math.min(needed, spare), 1, Math.max(1, 4 * threads)) : 2;
         int loaders = Objects.requireNonNullElse(generators, usual);
-        checkRange("--threads", threads, 1, 64);
-        checkRange("--schedulers", schedulers, 1, threads);
-        checkRange("--generators", loaders, 1, 256);
-        checkRange("--rate", Objects.requireNonNullElse(rate, 1L), 1, 3_000_000L * Math.max(1, regions));
-        checkRange("--boxes", boxes, 1, 15_000_000);
-        checkRange("--titles", titles, 1, 100_000);
-        checkRange("--seconds", seconds, 1, mix == Mix.BARE ? 30 : 3_600);
+        requireWithin("--threads", threads, 1, 64);
+        requireWithin("--schedulers", schedulers, 1, threads);
+        requireWithin("--generators", loaders, 1, 256);
+        requireWithin("--rate", rate, 1, 3_000_000L * Math.max(1, regions));
+        requireWithin("--boxes", boxes, 1, 15_000_000);
+        requireWithin("--titles", titles, 1, 100_000);
+        requireWithin("--seconds", seconds, 1, mix == Mix.BARE ? 30 : 3_600);
         if (threads % schedulers != 0) {
             throw new BadInput("--threads must be a multiple of --schedulers");
         }
         if (killAfter != null) {
-            checkRange("--kill-after", killAfter, 0, seconds - 1);
+            requireWithin("--kill-after", killAfter, 0, seconds - 1);
             if (schedulers < 2 || rate == null || mix == Mix.BARE) {
                 throw new BadInput("--kill-after needs the full or homes mix, a --rate, and at least two --schedulers");
             }
