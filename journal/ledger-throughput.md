@@ -47,3 +47,23 @@ Overlapping the misses gains more than huge pages and needs no JVM flag. In the 
 A restart took up to 27 s after the heaviest runs, against a goal of 30. Rebuilding the accounts from a snapshot takes about 4 s of
 that. Snapshotting every 512 MiB of log instead of every 1 GiB would shorten the replay, but raises the disk's load at
 peak from about 75 to 120 MB/s. What limits the rate above 4M a second on one machine has not been profiled.
+
+## Fences in a flyweight
+
+One search found 2.5M a second where version 0.2.0 had found 5.9M. A search steps by 1.4 on one p99 each, so it magnifies noise. Holding
+4.2M for 25 s, in turn with 0.2.0 on an otherwise idle 32-core EPYC, showed a real but smaller loss:
+
+| Three runs each | Receipts per CPU-second, thousands | p50, ms |
+|---|---|---|
+| 0.2.0 | 340, 385, 391 | 345, 35, 26 |
+| With runs, copies and older marks | 327, 319, 349 | 2,372, 3,490, 332 |
+| 0.2.0 again, on another machine of the same kind | 348, 386, 397 | 55, 33, 26 |
+| After the changes below | 351, 391, 405 | 74, 26, 20 |
+
+The host took more CPU away in two of the slow runs, but the third was undisturbed and still 10% behind. Three things changed, and were not measured apart there:
+
+- `Account` and `Credited` were lasting flyweights, pointed anew six references a receipt. G1 fences such a store into an old object. They are now made for each use.
+- A snapshot's copies had moved into the crediting loop, where their cache misses cannot overlap, and the older marks were not touched ahead.
+- The ledger asks for huge pages. Applying batches alone, on a busy machine, only this stood out from the noise: about 340 ns a batch against 540.
+
+Checking a run's mint once for a whole batch was left out. The benchmark's batches are nearly all of one run, and would have flattered it: a pool spreads a viewer's segments over several boxes.

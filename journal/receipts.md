@@ -30,7 +30,18 @@ A pool leaves 5 to 30 grants open on a box, and 256 on a live relay, each for up
 | Only the grants that were used, or forget by the clock | Unbounded, or none | The ledger cannot tell an ended grant from a box that is switched off with its receipts. |
 | Each batch says how deep to remember | 4 bytes a box, and 16 plus one a grant past 27 | Chosen. The 27 stay where they were, so an old snapshot is a new one with no older marks. |
 
-A lost notice used to make a grant unleasable once 27 later ones had been sent. The box now counts a skipped number as open for 100 s.
+A lost notice used to make a grant unleasable once 27 later ones had been sent. The box now counts a skipped number as open until that grant would be void.
+
+## How long a receipt is held back
+
+In 3 of 10,000 random runs, receipts still waited when the simulator stopped. In the one traced, the box had begun a new term, and a grant of the
+old one ran its whole life: 103 s, then 4 s for a last lease, 10 for its proof and up to 5 until the next try.
+
+| Option | Result |
+|---|---|
+| Remember two terms of runs | Not built: four more words a box and a new format, and a third term waits all the same. |
+| End a term's grants with it | Not built: they are what carries viewers through a scheduler's failure. |
+| End a grant 80 s after it first stands in another's way | Chosen. It loses at most 23 s. The longest wait in those three runs fell to 99 s, from 119 in the one traced. |
 
 ## Calendars
 
