@@ -68,6 +68,21 @@ class DrillTest {
         assertThat(report.get("refused_per_100k").asDouble()).as("%s", output).isLessThanOrEqualTo(1_000);
     }
 
+    /** It is asked for several times what it can send. One that goes on admitting takes up 20 tickets for each segment played. */
+    @Test
+    @Timeout(600)
+    void anOriginThatIsShortOfCpuTakesUpOnlyWhatItCanFinish() throws IOException {
+        String collapse = Files.readString(Path.of("scenarios/drill/small-collapse.toml"));
+        scenario = Files.writeString(folder.resolve("slow.toml"), collapse.replace("[central]", "[central]\nwrite_ms = 7"))
+                .toString();
+        assertThat(drill("--shrink", "64")).as("%s (in %s)", output, folder).isZero();
+
+        JsonNode report = Json.MAPPER.readTree(folder.resolve("out/report.json"));
+        double played = report.get("requests").asInt() * (1 - report.get("refused_per_100k").asDouble() / 100_000);
+        assertThat(originCount("origin_leases_shed")).isPositive();
+        assertThat(originCount("origin_uploads")).as("%s", output).isLessThan(5 * played);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -93,6 +108,18 @@ class DrillTest {
 
         assertThat(drill()).isEqualTo(2);
         assertThat(notes).hasContent("mine");
+    }
+
+    private double originCount(String name) {
+        return Json.MAPPER
+                .readTree(folder.resolve("out/drill/logs/origin-0.json"))
+                .get("samples")
+                .valueStream()
+                .filter(sample -> sample.get("name").asString().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .get("value")
+                .asDouble();
     }
 
     private int drill(String... options) {
