@@ -73,12 +73,14 @@ class DrillTest {
     @Timeout(600)
     void anOriginThatIsShortOfCpuTakesUpOnlyWhatItCanFinish() throws IOException {
         String collapse = Files.readString(Path.of("scenarios/drill/small-collapse.toml"));
-        scenario = Files.writeString(folder.resolve("slow.toml"), collapse.replace("[central]", "[central]\nwrite_ms = 7"))
+        scenario = Files.writeString(
+                        folder.resolve("slow.toml"), collapse.replace("[central]", "[central]\nwrite_ms = 7"))
                 .toString();
         assertThat(drill("--shrink", "64")).as("%s (in %s)", output, folder).isZero();
 
         JsonNode report = Json.MAPPER.readTree(folder.resolve("out/report.json"));
-        double played = report.get("requests").asInt() * (1 - report.get("refused_per_100k").asDouble() / 100_000);
+        double played = report.get("requests").asInt()
+                * (1 - report.get("refused_per_100k").asDouble() / 100_000);
         assertThat(originCount("origin_leases_shed")).isPositive();
         assertThat(originCount("origin_uploads")).as("%s", output).isLessThan(5 * played);
     }
