@@ -81,6 +81,7 @@
       <choice name="thin" description="The asker has tried the region's shards, and has too few boxes.">4</choice>
       <choice name="crowd" description="The channel's anchor shard is full.">5</choice>
       <choice name="upper" description="The asker has enough boxes for the lowest rung, and wants only those with the one that it names.">6</choice>
+      <choice name="modest" description="Boxes have been plentiful, and the asker has time to ask again, so a few good ones will do.">7</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
       <choice name="more" description="The shard has further boxes to name.">0</choice>

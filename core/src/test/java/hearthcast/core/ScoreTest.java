@@ -12,6 +12,8 @@ import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.message.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which of two boxes a shard names, where they differ in one thing. */
 class ScoreTest {
@@ -76,6 +78,19 @@ class ScoreTest {
         }
         stage.runMs(100);
         assertThat((double) shard.explainBox(Stage.id(1)).trust()).isGreaterThanOrEqualTo(trust);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2500000, 5", "false, 2500000, 7", "true, 300000, 7"})
+    void aModestAskerGetsFewerBoxesIfTheyAreFast(boolean modest, int uplinkBytesPerS, int named) {
+        for (int serial = 1; serial <= 12; serial++) {
+            stage.box(serial, new Offer(2, uplinkBytesPerS, 1L << 40), MemoryCache.full(stage.catalog));
+        }
+        stage.runMs(13_000);
+
+        assertThat(new Puppet(stage, 50)
+                        .list(SEGMENT, ask -> ask.count((short) 7).flags().modest(modest)))
+                .hasSize(named);
     }
 
     /** Slowly enough that neither runs out of grants. */

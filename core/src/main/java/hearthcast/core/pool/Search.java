@@ -222,6 +222,7 @@ final class Search {
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
                 .thin(asks >= near && pool.isThin())
                 .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US)
+                .modest(asks == 0 && !urgent && count == LIST && home.isPlentiful())
                 .crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
         if (home.origins.failedPlace() >= 0) {

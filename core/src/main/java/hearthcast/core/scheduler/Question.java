@@ -29,6 +29,7 @@ final class Question {
     boolean thin;
     boolean crowd;
     boolean upper;
+    boolean modest;
 
     /** The most grants that the answer may have. It is no longer than the ask. */
     int room;
@@ -56,6 +57,7 @@ final class Question {
         thin = flags.thin();
         crowd = flags.crowd();
         upper = flags.upper();
+        modest = flags.modest();
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {

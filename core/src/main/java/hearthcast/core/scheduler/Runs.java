@@ -23,6 +23,14 @@ final class Runs {
 
     private static final int MOST_ORDERS = 4;
 
+    /**
+     * Notices are most of a shard's work. Below this load a modest asker gets so few boxes, if they can send its rung as many
+     * times over. In a busier fleet, that lowered rungs.
+     */
+    private static final double IDLE = 0.35;
+
+    private static final int FEW = THIN + 1;
+
     /** In a cold fleet this share of each cache is kept for lowest rungs. */
     private static final double LOWEST_SHARE = 0.5;
 
@@ -65,6 +73,9 @@ final class Runs {
             list.sample(crowd.carriers(-1).all, rung);
         }
         boolean more = list.endDraw() >= count;
+        if (ask.modest && census.load() < IDLE && !unsettled && !census.isOutage()) {
+            list.shorten(FEW, rung, FEW * reel.bytesPerS(rung));
+        }
         if (crowd != null && !ask.forCopy && ask.fresh) {
             crowd.onViewer(ask.nowUs);
             // Until the boxes have listed their shelves, nothing is known of them.

@@ -186,6 +186,16 @@ final class Shortlist {
         return size - from;
     }
 
+    /** Keeps the first of the draw, once so many of them have this rung on their shelves, and that much uplink. */
+    void shorten(int least, int rung, double bytesPerS) {
+        double sum = 0;
+        for (int at = 0, good = 0; at < size; at++) {
+            good += shelved[at] > rung ? 1 : 0;
+            sum += shelved[at] > rung ? box(at).bytesPerS : 0;
+            size = good >= least && sum >= bytesPerS ? at + 1 : size;
+        }
+    }
+
     /** Names a box that has just been ordered to copy, if the answer has room. */
     void add(Member box, int stripe) {
         if (size < ask.room && !isListed(box.index) && suits(box)) {

@@ -86,6 +86,7 @@ final class Asks {
                 .forCopy(forCopy)
                 .fresh(fresh)
                 .first(!viewer.topsUp)
+                .modest(sent.first && !viewer.urgent && !viewer.topsUp && !forCopy)
                 .crowd(viewer.crowd);
         HomeLine.of(fleet.mix(), viewer.id).write(ask.candidates());
         int known = viewer.topsUp ? viewer.grants : 0;
