@@ -58,10 +58,12 @@ final class Copier {
     void dial() {
         long now = home.nowUs();
         downloads.sort(Comparator.comparingLong(Copying::dueUs));
+        boolean strained = home.alarm.isStrained();
         int moving = 0;
         for (Copying download : downloads) {
             boolean live = download.pool.reel.isLive();
-            if (live || moving < MOST_MOVING || download.isMoving()) {
+            boolean hasTurn = (live || moving < MOST_MOVING) && (download.rung == 0 || !strained);
+            if (hasTurn || download.isMoving()) {
                 download.dial(now);
             }
             boolean supplied = download.isMoving() || download.holders() > 0;
@@ -69,7 +71,7 @@ final class Copier {
             long tickUs = supplied
                     ? (live ? LIVE_TICK_US : TICK_US)
                     : Math.clamp(download.originUs() - now, LIVE_TICK_US, IDLE_TICK_US);
-            home.alarm.wakeAt(now + tickUs);
+            home.alarm.wakeAt(now + (strained ? Math.max(tickUs, 2 * TICK_US) : tickUs));
         }
     }
 }

@@ -14,6 +14,8 @@ public final class Alarm {
     private static final double HALF_LIFE_US = 8_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
+    final Strain strain;
+
     private final Env env;
     private long dueUs = NEVER;
     private long peakUs;
@@ -21,6 +23,7 @@ public final class Alarm {
 
     public Alarm(Env env) {
         this.env = env;
+        strain = new Strain(env.random());
     }
 
     public void wakeAt(long atUs) {
@@ -28,8 +31,16 @@ public final class Alarm {
         env.wakeAt(atUs);
     }
 
+    /** Whether the processor is overloaded, so that each wake is dear. */
+    public boolean isStrained() {
+        return strain.isOn(env.nowUs());
+    }
+
     public void onWake() {
         long now = env.nowUs();
+        if (dueUs <= now) {
+            strain.onWake(now - dueUs, now);
+        }
         peakUs = lateUs(now);
         peakAtUs = now;
         dueUs = NEVER;

@@ -198,7 +198,7 @@ public abstract class Download {
     /** Finds sources for the chunks that are not on their way in good time. */
     public final void dial(long nowUs) {
         int free = uncovered(nowUs);
-        while (free != 0 && (ranges.isEmpty() || mayAddSource(nowUs))) {
+        while (free != 0 && nowUs >= home.alarm.strain.restsUntilUs() && (ranges.isEmpty() || mayAddSource(nowUs))) {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
@@ -468,6 +468,11 @@ public abstract class Download {
         ranges.remove(range);
         keep(range);
         int bytes = range.close();
+        if (bytes > 0) {
+            home.alarm.strain.onServed();
+        } else {
+            home.alarm.strain.onFailed(home.nowUs());
+        }
         centralBytes += range.link == null ? bytes : 0;
     }
 

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * or is long and stands, that is a jam: the home takes the lowest rung, and makes do with the boxes that it has.
  *
  * <p>Only replies are evidence. Boxes that have left answer nothing, and full ones say so at once; both need every hedge.
- * The values come from the runs in journal/backing-off.md.
+ * A {@link Strain} has the same effects. The values come from the runs in journal/backing-off.md.
  */
 public final class Jam {
     /** A pool in a jam makes do with so many, since each costs greetings. */
@@ -47,6 +47,7 @@ public final class Jam {
     private static final int PROMPT_RANGES = 2;
 
     private final RandomGenerator random;
+    private final Strain strain;
     private final Delay greetings = new Delay();
     private final Delay bids = new Delay();
     private int falseAlarms;
@@ -57,17 +58,23 @@ public final class Jam {
     private long beganUs;
     private long untilUs = Times.LONG_AGO;
 
-    Jam(RandomGenerator random) {
+    Jam(RandomGenerator random, Strain strain) {
         this.random = random;
+        this.strain = strain;
     }
 
     public boolean isOn(long nowUs) {
-        return nowUs < untilUs;
+        return nowUs < untilUs || strain.isOn(nowUs);
     }
 
     /** Whether the queue still stands. Once it has drained, a source that is silent has failed, and is left at once again. */
     public boolean delays(long nowUs) {
-        return isOn(nowUs) && promptRanges < PROMPT_RANGES;
+        return (nowUs < untilUs && promptRanges < PROMPT_RANGES) || strain.isOn(nowUs);
+    }
+
+    /** How many segments may be read ahead beyond the least. */
+    public long moreAhead(long nowUs) {
+        return isOn(nowUs) ? 0 : strain.regainedSegments(nowUs);
     }
 
     /** What to add to any wait for a reply. */
@@ -156,7 +163,7 @@ public final class Jam {
 
     private void hold(long nowUs) {
         promptRanges = 0;
-        if (!isOn(nowUs)) {
+        if (nowUs >= untilUs) {
             holdUs = isWary(nowUs) ? 2 * holdUs : LEAST_HOLD_US;
             beganUs = nowUs;
         }

@@ -57,8 +57,8 @@ public final class Pools {
         this.forCopy = ownShard != null;
         this.ownShard = ownShard != null ? ownShard : () -> 0;
         origins = new Origins(link);
-        jam = new Jam(link.env().random());
         alarm = new Alarm(link.env());
+        jam = new Jam(link.env().random(), alarm.strain);
     }
 
     /** A new pool, for these chunks of the reel's segments. It first asks at the next {@link #review}. */

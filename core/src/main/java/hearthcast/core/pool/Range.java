@@ -62,6 +62,7 @@ final class Range implements Transfer.Listener {
         sampledUs = dialledUs;
         progressUs = dialledUs;
         home.line.onOpened(dialledUs);
+        home.alarm.strain.onBid(dialledUs);
         if (link != null) {
             link.inUse = true;
             home.link.witness().leaseSought(ticket, expiresUs());

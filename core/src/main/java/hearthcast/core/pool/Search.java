@@ -171,6 +171,7 @@ final class Search {
                             : home.random().nextLong((pool.neededUs() - nowUs) / 2));
         }
         long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(dire));
+        dueUs = Math.max(dueUs, home.alarm.strain.restsUntilUs());
         if (nowUs < dueUs) {
             return dueUs;
         }
@@ -269,6 +270,7 @@ final class Search {
     /** A channel's second shard has no relays, so one lost datagram is no reason to go there. */
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
+        home.alarm.strain.onFailed(nowUs);
         congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > 1 || !pool.reel.isLive() || crowd) {

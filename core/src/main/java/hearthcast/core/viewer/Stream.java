@@ -192,7 +192,11 @@ final class Stream {
         int open = 0;
         for (Want want : List.copyOf(wants)) {
             if (want.best == null && mayBegin(want, open, now)) {
-                want.take(choose(want, queuedBytes, open == 0 && want.equals(wants.getLast())));
+                int rung = choose(want, queuedBytes, open == 0 && want.equals(wants.getLast()));
+                // A player that names its rung may never come down to this one.
+                if (!pinned || rung >= ownRung || want.sequence - position <= CHANGING_AHEAD) {
+                    want.take(rung);
+                }
             }
             Fetch best = want.best;
             if (best != null && !pinned && !want.fixed && best.rung > 0 && !best.isDone()) {
@@ -323,7 +327,7 @@ final class Stream {
         if (nowUs < turnUs) {
             home.alarm.wakeAt(turnUs);
             return false;
-        } else if (home.jam.isOn(nowUs) && want.sequence - position > CHANGING_AHEAD) {
+        } else if (want.sequence - position > CHANGING_AHEAD + home.jam.moreAhead(nowUs)) {
             // Reading further would add to the queue, and fill the buffer with the lowest rung.
             return false;
         } else if (deviations > 0) {

@@ -122,6 +122,7 @@ final class Turns {
             reserved |= needsLine(fetch, now);
         }
         if (tickUs != Times.NEVER) {
+            tickUs = home.alarm.isStrained() ? CALM_TICK_US : tickUs;
             home.alarm.wakeAt(Math.max(line.sampledUs() + tickUs, now + tickUs / 2));
         }
     }

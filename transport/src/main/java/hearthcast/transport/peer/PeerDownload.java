@@ -84,7 +84,9 @@ final class PeerDownload implements Dialer.Call {
             return;
         }
         if (env.nowUs() >= repeatAtUs) {
-            repeatUs = Math.max(repeatUs, Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2));
+            // An open or a close that has gone unanswered this long has more likely met an overload than bad luck.
+            boolean backsOff = repeatUs >= LONGEST_REPEAT_US && (receiver == null || keys.largest() < 0);
+            repeatUs = backsOff ? 2 * repeatUs : Math.max(repeatUs, Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2));
             ask();
         }
         env.wakeAt(repeatAtUs);

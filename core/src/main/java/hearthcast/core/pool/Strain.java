@@ -1,0 +1,103 @@
+package hearthcast.core.pool;
+
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Times;
+import java.util.random.RandomGenerator;
+
+/**
+ * Whether the home's own processor is overloaded. No other source can help then, and every new try adds to the load, so each
+ * that fails is followed by a longer rest. Homes that are being served go on at the least cost, and others wait their turn.
+ *
+ * <p>The sign is timers that ring late without a break, as CoDel tells a standing queue from a burst. One pause is no sign.
+ * The values come from the drills in journal/full-hosts.md.
+ */
+final class Strain {
+    private static final long LATE_US = 25_000;
+    private static final long STANDING_US = 500_000;
+    private static final int LATE_WAKES = 3;
+
+    /** It ends about this long after its last sign. One that has lasted, or soon follows another, is held longer. */
+    private static final long LEAST_HOLD_US = 3_000_000;
+
+    private static final long MOST_HOLD_US = 24_000_000;
+    private static final long WARY_US = 40_000_000;
+
+    /** Once the hold is at its longest, this much lateness is a sign. By the time of the usual one the host is past saving. */
+    private static final long WARY_LATE_US = 8_000;
+
+    /** Afterwards, the buffer grows by so many segments in the length of a hold. */
+    private static final int REGAINED_SEGMENTS = 3;
+
+    private static final long FIRST_REST_US = 250_000;
+    private static final long LONGEST_REST_US = 8_000_000;
+
+    private final RandomGenerator random;
+    private int lateWakes;
+    private long lateSinceUs;
+    private long holdUs = LEAST_HOLD_US;
+    private long beganUs;
+    private long untilUs = Times.LONG_AGO;
+    private int rests;
+    private long restsUntilUs = Times.LONG_AGO;
+
+    Strain(RandomGenerator random) {
+        this.random = random;
+    }
+
+    boolean isOn(long nowUs) {
+        return nowUs < untilUs;
+    }
+
+    /** By how many segments the buffer may have grown since it ended. Refilling it at once would bring the load back. */
+    long regainedSegments(long nowUs) {
+        return (nowUs - untilUs) / (holdUs / REGAINED_SEGMENTS);
+    }
+
+    /** Nothing new is tried until then. */
+    long restsUntilUs() {
+        return restsUntilUs;
+    }
+
+    void onWake(long lateUs, long nowUs) {
+        boolean wary = nowUs - untilUs < WARY_US;
+        lateSinceUs = lateWakes == 0 ? nowUs : lateSinceUs;
+        lateWakes = lateUs < (wary && holdUs == MOST_HOLD_US ? WARY_LATE_US : LATE_US) ? 0 : lateWakes + 1;
+        if (lateWakes >= LATE_WAKES && nowUs - lateSinceUs >= STANDING_US) {
+            lateWakes = 0;
+            if (!isOn(nowUs)) {
+                holdUs = wary ? 2 * holdUs : LEAST_HOLD_US;
+                beganUs = nowUs;
+            }
+            holdUs = Math.min(MOST_HOLD_US, Math.max(holdUs, nowUs - beganUs));
+            // At a time of the home's own, so that homes on one host do not return in step.
+            untilUs = nowUs + Backoff.spread(holdUs, random);
+        }
+    }
+
+    /** An ask or a bid has brought nothing. */
+    void onFailed(long nowUs) {
+        if (rests == 0) {
+            rest(nowUs);
+        }
+    }
+
+    /** After a failure, one bid at a time finds out whether things are better. */
+    void onBid(long nowUs) {
+        if (rests > 0) {
+            rest(nowUs);
+        }
+    }
+
+    void onServed() {
+        rests = 0;
+        restsUntilUs = Times.LONG_AGO;
+    }
+
+    private void rest(long nowUs) {
+        if (isOn(nowUs)) {
+            restsUntilUs = nowUs + Backoff.spread(Backoff.doubled(FIRST_REST_US, rests++, LONGEST_REST_US), random);
+        } else {
+            rests = 0;
+        }
+    }
+}
