@@ -56,6 +56,29 @@ Twice nginx is out of reach here: half of the origin's CPU is the kernel's `send
 **Not measured:** readers on slow lines. Loopback takes a whole segment in one write. A thousand homes that each hold a piece get about 5 KB at a time
 at 8 Gbps, since all unsent bytes must fit the burst, and each is polled every 2 ms.
 
+## Ranks, cold files, and why the share varies
+
+**Ranks.** Judged by age, the queue for a core let everyone in until it was late and then nobody, so a limit for each rank would have done little.
+Now its length counts in full, at the rate at which it really moves, refusals included. Each level has its own limit, and the queue is served by age.
+Serving by level was dropped: a low level starves, and its wait then turns all away.
+
+**Cold files** cost three times nginx's, for a signature, SHA-256, fresh arrays and a place in memory. Checksums in an extended attribute, reused arrays and
+keeping only what is read twice took 200 KB from 1,163 a CPU-second to 3,571, beside nginx's 3,488. A trailer would have changed the stored format, and
+checking only after a viewer's complaint needs a new message. The scrub took 9% to 13% of the origin's CPU at 2,500 a second, and now uses the checksums too.
+G1 with huge pages was no cheaper than ZGC, and paused for up to 329 ms. At 20 KB the origin is slower than nginx; it makes new keys for each transfer, but that was not profiled.
+
+**The share of the best rate** still varies: 0.81, 0.74, 0.64, 0.94, 0.72 and 0.88, though the best rate is now found anew before each of four spells.
+Single spells gave 0.38 to 1.36, and one build's best rate 2,582 to 4,726 a second. The core is busy throughout, and nothing is lost; what moves is a
+transfer's cost. The kernel's zeroing of socket pages took from 7% to 34% of the profile. The first spell is usually the worst, and is when homes open more connections.
+We guessed that prompt readers hand the pages back warm. Reading every 10 ms in place of every one gave 0.85, with spells of 0.69 to 1.09, so that was not kept.
+The mean is near the mark, so a quiet host would not be enough: a refusal has to get cheaper.
+
+**The small collapse did not catch the fault.** With turning away and the figure for shards both switched off, it refused nothing, since its origin keeps up.
+With `write_ms = 7` the origin took up 2,896 tickets for 1,578 scored segments played; switched off, 21,239 for 960. That drill is now a test too.
+
+**A segment that no origin has** got its 503 after 5.8 to 7.0 s, and now after 1.3. The viewer waited for another origin's pass after every miss, the gateway
+went on asking in a shortage, and an origin that met a damaged chunk dropped the connection, which looks like being busy.
+
 ## A request's cost in a drill
 
 A fleet's profile is flat: the kernel 19%, the JVM itself 10 to 23%, the harness 9 to 19%, the cores 5 to 12%, the peer path 8 to 10%, ciphers and
