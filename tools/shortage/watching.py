@@ -24,7 +24,7 @@ PAGES = {
 PLAYERS = [*PAGES, "gstreamer"]
 CHROMIUM = """--headless --disable-gpu --no-first-run --disable-background-networking --disable-component-update --disable-sync
     --mute-audio --autoplay-policy=no-user-gesture-required --no-proxy-server""".split()
-CHROMIUM += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]  # Some players call outside time servers.
+CHROMIUM += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"]  # Some players call outside time servers.
 
 
 def in_background(work, *arguments):
@@ -52,7 +52,7 @@ class SiteHandler(http.server.BaseHTTPRequestHandler):
         if path in (page.get("script") for page in PAGES.values()):
             self.reply("text/javascript", (self.server.modules / path).read_bytes())
         elif found := re.fullmatch(r"cdn/(v\d/\w+\.\w+)", path):
-            run = urllib.parse.parse_qs(urllib.parse.urlsplit(self.path).query)["run"][0]
+            run = urllib.parse.parse_qs(urllib.parse.urlsplit(self.headers["Referer"]).query)["run"][0]
             self.server.runs[run].from_cdn += found[1].endswith(".m4s")
             self.reply("application/octet-stream", (self.server.film / found[1]).read_bytes())
         else:
@@ -85,7 +85,7 @@ class Run:
         self.listener = socket.create_server(("127.0.0.1", 0))
         in_background(self.accept)
         site.runs[name] = self
-        url = f"http://127.0.0.1:{self.listener.getsockname()[1]}/{path}?run={name}"
+        url = f"http://127.0.0.1:{self.listener.getsockname()[1]}/{path}"
         if player in PAGES:
             query = urllib.parse.urlencode({"run": name, "url": url, **PAGES[player]})
             command = [os.environ.get("CHROMIUM", "chromium"), *CHROMIUM, f"--user-data-dir={out / 'profiles' / name}"]
@@ -103,7 +103,11 @@ class Run:
     def accept(self):
         while True:
             player, _ = self.listener.accept()
-            gateway = socket.create_connection((self.gateway.hostname, self.gateway.port))
+            try:
+                gateway = socket.create_connection((self.gateway.hostname, self.gateway.port))
+            except ConnectionRefusedError:
+                player.close()
+                continue
             asked = []
             in_background(self.relay, player, gateway, asked, self.on_request)
             in_background(self.relay, gateway, player, asked, self.on_answer)

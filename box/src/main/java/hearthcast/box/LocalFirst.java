@@ -52,8 +52,8 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     }
 
     @Override
-    public CompletableFuture<Integer> firstMissing(long segment) {
-        return network.firstMissing(segment);
+    public void followsSlowly(long segment) {
+        network.followsSlowly(segment);
     }
 
     @Override

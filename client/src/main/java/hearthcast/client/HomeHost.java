@@ -176,10 +176,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Integer> firstMissing(long segment) {
-        Pending<Integer> pending = track();
-        loop.execute(() -> pending.complete(home().firstMissing(segment)));
-        return pending.result;
+    public void followsSlowly(long segment) {
+        loop.execute(() -> home().followsSlowly(segment));
     }
 
     @Override

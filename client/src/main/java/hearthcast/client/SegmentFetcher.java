@@ -24,10 +24,8 @@ public interface SegmentFetcher {
         return CompletableFuture.completedFuture(SegmentKey.track(segment));
     }
 
-    /** See {@link hearthcast.core.viewer.Viewer#firstMissing}. */
-    default CompletableFuture<Integer> firstMissing(long segment) {
-        return CompletableFuture.completedFuture(-1);
-    }
+    /** See {@link hearthcast.core.viewer.Viewer#followsSlowly}. */
+    default void followsSlowly(long segment) {}
 
     /** Lets the viewer fetch and hold this much of what follows the last request in a title. It starts with none. */
     default void readAhead(Duration duration) {}

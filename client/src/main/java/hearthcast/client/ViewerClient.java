@@ -57,8 +57,8 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Integer> firstMissing(long segment) {
-        return host.firstMissing(segment);
+    public void followsSlowly(long segment) {
+        host.followsSlowly(segment);
     }
 
     @Override

@@ -129,8 +129,8 @@ public final class Home implements Node, Viewer, Source {
     }
 
     @Override
-    public int firstMissing(long segment) {
-        return fetcher.firstMissing(segment);
+    public void followsSlowly(long segment) {
+        fetcher.followsSlowly(segment);
     }
 
     @Override

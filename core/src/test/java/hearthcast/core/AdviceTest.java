@@ -67,18 +67,15 @@ class AdviceTest {
     }
 
     @Test
-    void theFirstMissingSegmentShowsThatReadingAheadHasStoppedWhileTheNextIsStillInHand() {
-        viewer.readAhead(20_000_000);
-        List<Integer> missing = new ArrayList<>();
-        for (int sequence = 0; sequence < 9; sequence++) {
-            if (sequence == 6) {
-                stage.transport.script = _ -> {};
-            }
-            viewer.request(SEGMENT + sequence, 4_000_000, sequence == 0, false, new Ending());
-            missing.add(viewer.firstMissing(SEGMENT + sequence));
-            stage.runMs(4_000);
-        }
-        assertThat(missing.subList(5, 9)).containsExactly(-1, -1, 11, 11);
+    void aRequestThatThePlayerHasLeftForALowerRungEndsAtOnce() {
+        play(0, (_, advised) -> advised);
+        stage.transport.script = _ -> {};
+        Ending left = new Ending();
+        viewer.request(SEGMENT + 5, 20_000_000, false, false, left);
+        stage.runMs(2_000);
+        viewer.request(SegmentKey.of(0, 1, 5), 20_000_000, false, false, new Ending());
+        stage.runMs(10);
+        assertThat(left.ends).hasSize(1);
     }
 
     @Test

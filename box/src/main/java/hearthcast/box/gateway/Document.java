@@ -43,6 +43,10 @@ final class Document {
         return text;
     }
 
+    boolean isXml() {
+        return isXml;
+    }
+
     String contentType() {
         return isXml ? "application/dash+xml" : "application/vnd.apple.mpegurl";
     }

@@ -34,6 +34,9 @@ final class FileSender {
     /** A paced segment goes in at least this many slices, so that the player sees a steady rate. */
     private static final int LEAST_SLICES = 32;
 
+    /** Between two slices, when the pace has slowed in mid-segment. */
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(1);
+
     /** Each review waits for the viewer's thread, so one for every slice would hold the answer far past its time. */
     private static final Duration REVIEW = Duration.ofNanos(Guide.REVIEW_US * 1_000L);
 
@@ -143,20 +146,26 @@ final class FileSender {
         int sliceBytes = pace.time().isPositive()
                 ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES)
                 : Reply.SLICE_BYTES;
+        long askedNs = request.patience().startNs() - request.target().waited().toNanos();
         long waitedNs = 0;
         long reviewNs = System.nanoTime() + REVIEW.toNanos();
         for (int at = first; at < end; ) {
             int length = Math.min(end - at, sliceBytes);
-            if (at > first && paced != null) {
-                // A shortage may end in mid-segment, and the sooner the player sees that, the sooner it climbs.
-                if (pace.isShort() && System.nanoTime() - reviewNs >= 0) {
+            if (paced != null && pace.time().isPositive()) {
+                // A shortage may begin or end in mid-segment, and the sooner the player sees that, the sooner it
+                // follows.
+                if (System.nanoTime() - reviewNs >= 0) {
                     pace = pace(paced, end - first);
                     reviewNs = System.nanoTime() + REVIEW.toNanos();
                 }
-                long leftNs = request.patience().startNs()
-                        + pace.time().minus(request.target().waited()).toNanos()
-                        - System.nanoTime();
-                TimeUnit.NANOSECONDS.sleep((long) ((double) leftNs * length / (end - at)));
+                double byteNs = (double) pace.time().toNanos() / (end - first);
+                long aheadNs = askedNs + (long) (byteNs * (at + length - first)) - System.nanoTime();
+                if (aheadNs < 0) {
+                    // What is overdue goes together. Shaka ignores a small first part, and with it the wait for it.
+                    length = (int) Math.min(Math.min(end - at, Reply.SLICE_BYTES), length - aheadNs / byteNs);
+                } else if (at > first) {
+                    TimeUnit.NANOSECONDS.sleep(Math.min(aheadNs, LONGEST_GAP.toNanos()));
+                }
             }
             reply.write(content, at, length);
             counters.accept(GatewayCounter.BYTES_SENT, length);

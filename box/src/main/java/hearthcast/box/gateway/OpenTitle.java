@@ -37,6 +37,7 @@ final class OpenTitle {
     private final SegmentFetcher fetcher;
     private final IndexSource source;
     private final Playback playback;
+    private final EdgeLag lag;
 
     private final ReentrantLock refreshing = new ReentrantLock();
 
@@ -61,6 +62,7 @@ final class OpenTitle {
         this.fetcher = fetcher;
         this.source = source;
         this.playback = playback;
+        lag = new EdgeLag(segmentNs / 1_000);
     }
 
     Playback playback() {
@@ -78,24 +80,29 @@ final class OpenTitle {
         return isLive && isStale() ? null : index;
     }
 
-    /** The newest index that can be had. Requests that queued behind a failure share it. */
-    Contents currentIndex(Patience patience) throws Unavailable, InterruptedException {
+    /**
+     * The newest index that can be had. Requests that queued behind a failure share it.
+     *
+     * @param mayLag whether it is for an HLS playlist. Whatever else a player names has to be found at once.
+     */
+    Contents currentIndex(Patience patience, boolean mayLag) throws Unavailable, InterruptedException {
         if (!refreshing.tryLock(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
             throw Patience.exhausted();
         }
         try {
-            return refreshUnlessJustFailed(patience);
+            return refreshUnlessJustFailed(patience, mayLag);
         } finally {
             refreshing.unlock();
         }
     }
 
-    private Contents refreshUnlessJustFailed(Patience patience) throws Unavailable, InterruptedException {
+    private Contents refreshUnlessJustFailed(Patience patience, boolean mayLag)
+            throws Unavailable, InterruptedException {
         if (failure != null && System.nanoTime() - failedNs < FRESH_NS) {
             throw failure;
         }
         try {
-            return refresh(patience);
+            return refresh(patience, mayLag);
         } catch (Unavailable e) {
             failure = e;
             failedNs = System.nanoTime();
@@ -107,7 +114,7 @@ final class OpenTitle {
         return System.nanoTime() - confirmedNs > STALE_NS;
     }
 
-    private Contents refresh(Patience patience) throws Unavailable, InterruptedException {
+    private Contents refresh(Patience patience, boolean mayLag) throws Unavailable, InterruptedException {
         Contents known = index;
         doubtIfStill(known);
         if (known == null) {
@@ -117,7 +124,8 @@ final class OpenTitle {
             return known;
         }
         try {
-            int edge = probe(patience);
+            int newest = probe(patience);
+            int edge = mayLag ? lag.shown(newest, playback.surplusUs(), System.nanoTime() / 1_000) : newest;
             if (edge > indexSequence) {
                 return load(edge, patience.within(INDEX_DEADLINE));
             }

@@ -55,7 +55,8 @@ final class OpenTitles {
         OpenTitle opened = open(title);
         Contents contents = opened.knownIndex();
         if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
-            contents = opened.currentIndex(request.patience());
+            Document listed = contents == null ? null : contents.document(target.path());
+            contents = opened.currentIndex(request.patience(), listed != null && !listed.isXml());
             trim();
         }
         Document document = contents.document(target.path());

@@ -11,7 +11,6 @@ import hearthcast.core.gateway.Guide;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -64,13 +63,17 @@ final class Playback {
         }
         Guide guide =
                 guides.computeIfAbsent(title.top(piece.track()), top -> new Guide(top, this::outlook, Playback::nowUs));
+        if (player.isBrowser()) {
+            fetcher.followsSlowly(segment);
+        }
         boolean isAwaited = guide.moveTo(title, piece.sequence());
         Duration attempt = Duration.ofMillis(Math.max(LEAST_ATTEMPT.toMillis(), track.segmentMs()));
         Runnable requested = () -> guide.onRequested(title, piece.track(), piece.sequence());
         OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
-        if (trialUs.isPresent() && !isAwaited && player.takesRefusal() && segments.isShortage()) {
+        if (trialUs.isPresent() && player.takesRefusal() && segments.isShortage()) {
             Duration trial = Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(trialUs.getAsLong()));
-            return new Verified(segments.tryOnce(segment, patience.within(trial), room, requested), false);
+            return new Verified(
+                    segments.tryOnce(segment, patience.within(trial), isAwaited, room, requested), isAwaited);
         }
         return new Verified(segments.fetch(segment, attempt, patience, isAwaited, room, requested), isAwaited);
     }
@@ -83,28 +86,33 @@ final class Playback {
         if (title == null || guide == null) {
             return Pace.NONE;
         }
-        if (isBrowser && title.rungsBelow(title.top(track)) > 0) {
-            guide.onReadAhead(title, track, answer(fetcher.firstMissing(key(piece)), -1));
-        }
         Guide.Pace whole = guide.pace(title, track, piece.sequence(), piece.length(), isBrowser);
         return new Pace(
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(whole.timeUs() * bytes / piece.length())),
                 whole.isShort());
     }
 
+    /** What all of the player's ladders have to play beyond the usual, if there is a shortage for that to help in. */
+    long surplusUs() {
+        Title title = fetcher.catalog().title(id);
+        return title == null || !segments.isShortage()
+                ? 0
+                : guides.values().stream()
+                        .mapToLong(guide -> guide.surplusUs(title))
+                        .min()
+                        .orElse(0);
+    }
+
     private int outlook(long segment) {
         int top = SegmentKey.track(segment);
-        int track = answer(fetcher.outlook(segment), top);
+        int track = fetcher.outlook(segment)
+                .exceptionally(_ -> top)
+                .completeOnTimeout(top, OUTLOOK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         if (track != top) {
             segments.onShortage();
         }
         return track;
-    }
-
-    private static int answer(CompletableFuture<Integer> asked, int ifNone) {
-        return asked.exceptionally(_ -> ifNone)
-                .completeOnTimeout(ifNone, OUTLOOK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
     }
 
     private static long nowUs() {

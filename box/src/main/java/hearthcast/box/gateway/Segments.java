@@ -103,9 +103,9 @@ final class Segments {
     }
 
     /** One attempt, which ends with the request, for a player that will then turn to another rung. */
-    Fetched tryOnce(long segment, Patience patience, Memory.Share room, Runnable requested)
+    Fetched tryOnce(long segment, Patience patience, boolean startup, Memory.Share room, Runnable requested)
             throws Unavailable, InterruptedException {
-        CompletableFuture<Fetched> begun = room.keepFor(start(segment, patience.left(), false));
+        CompletableFuture<Fetched> begun = room.keepFor(start(segment, patience.left(), startup));
         requested.run();
         if (!patience.outlasts(begun)) {
             throw Patience.exhausted();

@@ -47,7 +47,7 @@ class SegmentsTest implements SegmentFetcher {
     @Test
     void aTrialDoesNotOutlastItsRequestEvenInAShortage() {
         segments.onShortage();
-        assertThatThrownBy(() -> segments.tryOnce(REFUSED, new Patience().within(ATTEMPT), room, () -> {}))
+        assertThatThrownBy(() -> segments.tryOnce(REFUSED, new Patience().within(ATTEMPT), false, room, () -> {}))
                 .isInstanceOf(Unavailable.class);
         assertThat(deadlines).singleElement().matches(deadline -> deadline.compareTo(ATTEMPT) <= 0);
     }

@@ -20,13 +20,19 @@ public final class Guide {
     /** A player that changes rung may repeat or pass a segment or two. Anything further is a seek. */
     private static final int MOST_STEP = 2;
 
-    private static final long SHORT_BUFFER_US = 20_000_000;
+    /** With this much, a player can take its time over stepping down. */
+    private static final long LONG_BUFFER_US = 60_000_000;
+
+    /** So many segments of a buffer, with the one being sent, are not spent on the top rung. */
+    private static final int KEPT_ON_TOP = 4;
 
     /** One segment may use one part in this many of what a buffer has beyond two segments. */
     private static final int SPARE_PARTS = 4;
 
     /** An upper live rung may use one part in this many of the buffer. The rest is for a lower one. */
     private static final int TRIAL_PARTS = 3;
+
+    private static final int USUAL_LIVE_SEGMENTS = 3;
 
     /** For a player still on the top rung. Advice flickers, and one fast segment undoes what three slow ones taught it. */
     private static final long WARNING_LASTS_US = 8_000_000;
@@ -42,7 +48,6 @@ public final class Guide {
     private final int top;
     private final LongToIntFunction outlook;
     private final LongSupplier clockUs;
-    private final Drain drain = new Drain();
     private volatile Reading latest = NONE;
     private Reading warning = NONE;
     private volatile int advised = Track.NONE;
@@ -74,11 +79,9 @@ public final class Guide {
         long nowUs = clockUs.getAsLong();
         long segmentUs = segmentUs(title, top);
         boolean isAwaited = position < 0 || Math.abs((long) sequence - position) > MOST_STEP;
-        bufferUs =
-                isAwaited ? segmentUs : Math.max(0, bufferUs - (nowUs - askedUs)) + (sequence - position) * segmentUs;
-        if (isAwaited) {
-            drain.observe(-1, segmentUs, nowUs);
-        }
+        // A player that had run dry asks for more as soon as it has the last segment, and so still has all of that.
+        long leftUs = Math.max(sequence > position ? segmentUs : 0, bufferUs - (nowUs - askedUs));
+        bufferUs = isAwaited ? segmentUs : leftUs + (sequence - position) * segmentUs;
         position = sequence;
         askedUs = nowUs;
         latest = NONE;
@@ -87,14 +90,15 @@ public final class Guide {
 
     /**
      * How long this request is worth trying in a shortage, if the player would then be better off with a refusal. A live buffer is
-     * shorter than a player's patience, so that holds for one that is known to change rung, and has a lower one.
+     * shorter than a player's patience, so that holds for one that is known to change rung, or is only starting, and has a lower one.
      * If it asks for the same again, it waits like any other. To be called once for a request, after {@link #moveTo}.
      */
     public synchronized OptionalLong trialUs(Title title, int track, int sequence) {
         boolean isRetry = track == asked.track && sequence == asked.sequence;
-        isAdaptive |= asked.track != Track.NONE && track != asked.track;
+        boolean isFirst = asked.track == Track.NONE;
+        isAdaptive |= !isFirst && track != asked.track;
         asked = new Reading(sequence, track, askedUs);
-        if (!title.live() || !isAdaptive || isRetry || title.rungsBelow(track) == 0) {
+        if (!title.live() || !(isAdaptive || isFirst) || isRetry || title.rungsBelow(track) == 0) {
             return OptionalLong.empty();
         }
         long segmentUs = segmentUs(title, track);
@@ -106,21 +110,14 @@ public final class Guide {
         advised = advise(title, track, sequence + 1);
     }
 
+    /** How much more the player has to play than a live player usually has. May be negative. */
+    public long surplusUs(Title title) {
+        return bufferUs - USUAL_LIVE_SEGMENTS * segmentUs(title, top);
+    }
+
     /** The track that a player which followed at once would ask on now: as advised at its last request, or at its start. */
     public int advised() {
         return advised;
-    }
-
-    /**
-     * For a player that averages its throughput over time. The advice is the top for as long as the next segment is in
-     * hand, and such a player needs several more to step down, so it is warned once reading ahead keeps falling behind.
-     *
-     * @param firstMissing the viewer's {@link hearthcast.core.viewer.Viewer#firstMissing} for the segment being sent
-     */
-    public void onReadAhead(Title title, int track, int firstMissing) {
-        if (track == top && !title.live()) {
-            drain.observe(firstMissing, segmentUs(title, top), clockUs.getAsLong());
-        }
     }
 
     /** How long after the request this segment's last byte is due, for the player to take the advised rung by itself. */
@@ -129,16 +126,14 @@ public final class Guide {
             return new Pace(0, false);
         }
         int next = advise(title, track, sequence + 1);
-        while (isBrowser && drain.isDraining(clockUs.getAsLong()) && title.rungsBelow(next) > 0) {
-            next = title.tracks().get(next).lower();
-        }
-        boolean isBufferShort = bufferUs < SHORT_BUFFER_US;
+        // The viewer's word on a film does not flicker for a browser, which follows slowly.
+        Reading reading = latest;
+        next = isBrowser && !title.live() && reading.track != Track.NONE ? reading.track : next;
+        long segmentUs = segmentUs(title, track);
         // Top segments are in hand and cost no supply, so a short buffer is kept for the rungs on the way down.
-        long spareUs = !isBrowser || (isBufferShort && track == top)
-                ? 0
-                : Math.max(0, bufferUs - 2 * segmentUs(title, track)) / SPARE_PARTS;
-        long timeUs = HandOver.delayUs(title, track, next, bytes, spareUs);
-        if (isBrowser && isBufferShort) {
+        long spareUs = track == top ? bufferUs - KEPT_ON_TOP * segmentUs : (bufferUs - 2 * segmentUs) / SPARE_PARTS;
+        long timeUs = HandOver.delayUs(title, track, next, bytes, isBrowser ? Math.max(0, spareUs) : 0);
+        if (isBrowser && bufferUs < LONG_BUFFER_US) {
             timeUs = Math.max(timeUs, HandOver.briskUs(title.tracks().get(top).kbps(), bytes));
         }
         return new Pace(timeUs, next != top);

@@ -6,24 +6,19 @@ import hearthcast.core.catalog.Track;
 /**
  * The pace at which a verified segment goes to a player, so that the player chooses the advised rung by itself.
  *
- * <p>Players choose by the throughput that they measure. They keep a rung at up
- * to 95% and climb to one at up to 85%, so the pace is just too slow for the rung above the advised one. No lower pace is used, because players also remember it,
+ * <p>Players choose by the throughput that they measure. They take a rung at up to 95% of it, so the pace is the rate of the rung above the advised one, which is just too slow.
+ * No lower pace is used, because players also remember it,
  * and would be slower to climb back. Rungs count at their mean rates, the least that any player takes them for.
  */
 final class HandOver {
     /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */
     private static final double MOST_OF_PLAYING_TIME = 0.99;
 
-    /** For a player that is not above the advised rung, the pace is this many times the rate of the next one up. */
-    private static final double SHORT_OF_CLIMBING = 1.15;
+    /** For a player that is above the advised rung, the pace is this share of the next one up, so far as time allows. */
+    private static final double TO_LEAVE = 0.5;
 
-    /** Live, that leaves no margin: a rung that no relay carries may not come at all. */
-    private static final double SHORT_OF_CLIMBING_LIVE = 1;
-
-    /** And for one that is above it, so far as the playing time allows. */
-    private static final double TO_LEAVE = 0.75;
-
-    private static final int BRISK_TIMES_TOP = 10;
+    /** hls.js forgets this much in two playing times. It still allows for playing at double speed. */
+    private static final int BRISK_TIMES_TOP = 4;
 
     private HandOver() {}
 
@@ -40,9 +35,8 @@ final class HandOver {
         if (above == Track.NONE) {
             return 0;
         }
-        double toStay = title.live() ? SHORT_OF_CLIMBING_LIVE : SHORT_OF_CLIMBING;
-        double kbps = title.tracks().get(above).kbps()
-                * (title.rungsBelow(track) > title.rungsBelow(advised) ? TO_LEAVE : toStay);
+        double kbps =
+                title.tracks().get(above).kbps() * (title.rungsBelow(track) > title.rungsBelow(advised) ? TO_LEAVE : 1);
         double pacedUs = bytes * 8_000.0 / Math.max(1, kbps);
         double playingUs = title.tracks().get(track).segmentMs() * 1_000.0;
         double mostUs = MOST_OF_PLAYING_TIME * playingUs + Math.min((double) spareUs, playingUs);
@@ -50,7 +44,7 @@ final class HandOver {
     }
 
     /**
-     * The least time for a player that averages its throughput over time, and has a short buffer. Having measured a
+     * The least time for a player that averages its throughput over time. Having measured a
      * gigabit, it would need more time to believe in a shortage than its buffer and the segments in hand last.
      */
     static int briskUs(int topKbps, int bytes) {

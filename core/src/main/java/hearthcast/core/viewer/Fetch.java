@@ -34,6 +34,9 @@ final class Fetch extends Download {
 
     boolean hurried;
 
+    /** Whether boxes have been full for so long that it does not wait for them before it asks an origin. */
+    boolean eager;
+
     /** Whether it has had time to spare throughout, so that it put up with slow boxes. */
     boolean leisurely = true;
 
@@ -53,6 +56,8 @@ final class Fetch extends Download {
 
     int stuck;
 
+    final long begunUs;
+
     private final Steering steering;
     private final Turns turns;
 
@@ -60,6 +65,7 @@ final class Fetch extends Download {
         super(home, pool, rung, sequence, dueUs);
         this.steering = steering;
         this.turns = turns;
+        begunUs = home.nowUs();
     }
 
     void dueAt(long atUs) {
@@ -68,6 +74,11 @@ final class Fetch extends Download {
 
     double bytes() {
         return heldBytes() + missingBytes();
+    }
+
+    /** How often a box or an origin had no room for it. */
+    int turnedAway() {
+        return busy + originRefusals();
     }
 
     boolean isUrgent(long nowUs) {
@@ -162,7 +173,7 @@ final class Fetch extends Download {
         } else if (pool.isConnecting()) {
             return must && waitedUs > leftUs / 4;
         }
-        return late || waitedUs > leftUs / 3 || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
+        return late || eager || waitedUs > leftUs / 3 || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
     }
 
     @Override

@@ -89,14 +89,11 @@ public final class Fetcher implements Viewer {
     }
 
     @Override
-    public int firstMissing(long segment) {
+    public void followsSlowly(long segment) {
         Reel reel = Reel.of(link.directory().catalog(), segment);
-        for (Stream stream : streams) {
-            if (reel != null && stream.carries(reel)) {
-                return stream.firstMissing(reel.rung(segment), SegmentKey.sequence(segment));
-            }
+        if (reel != null) {
+            stream(reel).followsSlowly();
         }
-        return -1;
     }
 
     @Override

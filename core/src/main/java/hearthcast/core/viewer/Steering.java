@@ -56,6 +56,7 @@ final class Steering {
     private long pricedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
     private long allowedUs = 4_000_000;
+    private long roomyUs = Times.LONG_AGO;
 
     Steering(Pools home) {
         this.home = home;
@@ -73,6 +74,11 @@ final class Steering {
 
     boolean isTroubled() {
         return home.nowUs() - troubledUs < CALM_US;
+    }
+
+    /** When a fetch that could have waited was last served without being turned away, and not by a slow origin. */
+    long roomyUs() {
+        return roomyUs;
     }
 
     void onTrouble() {
@@ -172,6 +178,10 @@ final class Steering {
         learnedUs = home.nowUs();
         double got = fetch.heldBytes() * 1e6 / (double) Math.max(20_000, fetch.activeUs - home.roundTripUs());
         if (fetch.isDone()) {
+            boolean couldWait = fetch.dueUs() - learnedUs > 2 * Fetch.URGENT_US;
+            boolean couldClimb =
+                    fetch.centralBytes() == 0 || got > reel.bytesPerS(Math.min(reel.top(), fetch.rung + 1));
+            roomyUs = couldWait && couldClimb && !fetch.eager && fetch.turnedAway() == 0 ? learnedUs : roomyUs;
             home.line.onCarried(0.95e6 * fetch.heldBytes() / (double) Math.max(1_000, fetch.activeUs));
         }
         boolean planned =

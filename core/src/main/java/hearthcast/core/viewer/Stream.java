@@ -42,6 +42,7 @@ final class Stream {
     private final List<Want> wants = new ArrayList<>(2);
     private final List<Pool> pools = new ArrayList<>(2);
     private final double turn;
+    private final Descent descent;
     private Reel reel;
     private int aheadUs;
     private int position = -1;
@@ -56,6 +57,7 @@ final class Stream {
     private boolean pinned;
 
     private boolean steered;
+    private boolean slow;
     private int promisedSequence = -1;
     private int promisedRung;
     private int ownRung;
@@ -70,6 +72,7 @@ final class Stream {
         this.turns = turns;
         this.reel = reel;
         turn = home.random().nextDouble(0.25, 1);
+        descent = new Descent(steering, wants);
         top = reel.top();
         positionUs = home.nowUs();
     }
@@ -92,14 +95,9 @@ final class Stream {
                 .sum();
     }
 
-    /** See {@link Viewer#firstMissing}. The furthest segment has only just been listed, and does not count. */
-    int firstMissing(int rung, int sequence) {
-        int missing = position + 1;
-        for (Want want : wants) {
-            Fetch held = want.playable(false);
-            missing += want.sequence == missing && held != null && held.rung >= rung ? 1 : 0;
-        }
-        return sequence == position && missing < position + segmentsAhead() ? missing : -1;
+    /** See {@link Viewer#followsSlowly}. A live window is too short to plan in. */
+    void followsSlowly() {
+        slow = !reel.isLive();
     }
 
     void readAhead(int durationUs) {
@@ -128,9 +126,14 @@ final class Stream {
         for (Want other : List.copyOf(wants)) {
             if (other.requester == null && (other.sequence < sequence || other.sequence > sequence + segmentsAhead())) {
                 drop(other);
+            } else if (steered && pinned && other.isLeftFor(rung, sequence)) {
+                other.deadline = new Deadline(0, now);
             }
         }
         Want want = want(sequence);
+        if (descent.isOn() && want.low != null && want.low.rung < rung) {
+            wants.add(wants.indexOf(want) + 1, want.split());
+        }
         want.requester = requester;
         want.deadline = deadline;
         want.dueAt(now + allowedUs);
@@ -142,6 +145,7 @@ final class Stream {
         Fetch fetch = Objects.requireNonNull(want.best);
         fetch.hurried = startup && !fetch.isDone();
         fetch.requested = true;
+        descent.onRequest(fetch.isDone(), now);
         if (sequential || steered) {
             plan();
         } else {
@@ -151,10 +155,12 @@ final class Stream {
 
     /** The rung that the player should ask for this segment on. For the next one it is a promise, and stands. */
     int advise(Reel at, int most, int sequence) {
-        if (sequence == promisedSequence) {
+        boolean isNext = sequence == position + 1 && !resting;
+        if (slow) {
+            return head(at, most, isNext);
+        } else if (sequence == promisedSequence) {
             return Math.min(most, promisedRung);
         }
-        boolean isNext = sequence == position + 1 && !resting;
         if (!isNext || sequence >= reel.titleEnd()) {
             int rung = steering.safest(at, null, steering.carried(at, most), sequence, 0, steering.allowedUs());
             // Only a start or a seek is followed by a request for this very segment.
@@ -183,6 +189,19 @@ final class Stream {
         }
         home.soon();
         return promise(sequence, want.fix(safeRung(want, queuedBytes)).rung);
+    }
+
+    /** A player that follows slowly is promised nothing. It is read ahead for on its own rung, and steered by how that goes. */
+    private int head(Reel at, int most, boolean isNext) {
+        if (isNext) {
+            steered = true;
+            top = most;
+            descent.review(reel, position, ownRung, aim(), home.nowUs());
+            deviations = descent.isOn() ? CHOSEN : deviations;
+            plan();
+            home.soon();
+        }
+        return Math.min(steering.carried(at, most), descent.isOn() ? descent.heading() : most);
     }
 
     /** Chooses rungs, and ends the requests that are whole or out of time. Returns whether the stream is still needed. */
@@ -241,6 +260,7 @@ final class Stream {
             }
         }
         resting = true;
+        descent.end();
         closePools(0, -1);
     }
 
@@ -253,6 +273,7 @@ final class Stream {
         } else if (steered || !wasAdvised) {
             deviations = !steered ? CHOSEN : rung == ownRung ? deviations + 1 : 1;
         }
+        deviations = descent.isOn() ? CHOSEN : deviations;
         ownRung = rung;
     }
 
@@ -273,6 +294,9 @@ final class Stream {
         for (int nth = 1; nth <= count; nth++) {
             Want want = want(position + nth);
             want.dueAt(positionUs + allowedUs + nth * reel.periodUs());
+            if (descent.isOn()) {
+                continue;
+            }
             // Only the rung that a player is really on is of any use to it.
             if (deviations > 0
                     && want.best != null
@@ -288,6 +312,9 @@ final class Stream {
             if (deviations > 0 && nth == 1) {
                 want.fix(ownRung);
             }
+        }
+        if (descent.isOn()) {
+            descent.prepare(position, ownRung);
         }
         arrange(reel.isLive() ? 0 : Math.max(1, count) + (int) Math.ceilDiv(LEAD_US, reel.periodUs()));
     }
@@ -349,7 +376,7 @@ final class Stream {
     /** @param isLast whether the line has nothing else to do, so that a try costs nothing */
     private int choose(Want want, double queuedBytes, boolean isLast) {
         if (deviations > 0) {
-            return ownRung;
+            return descent.rung(want, ownRung);
         }
         int rung = aim();
         long timeUs = want.dueUs - spareUs(want) - home.nowUs();

@@ -28,12 +28,10 @@ public interface Viewer {
     }
 
     /**
-     * The first segment after this one, the last that was requested, that is not in hand on its track or a better one.
-     * It is -1 if reading ahead is keeping up, or is not being done. Asking changes nothing.
+     * Says that this segment's player averages its speed over time, and so needs several segments to change rung. In a
+     * shortage its {@link #outlook} is then the rung that it should be heading for, whatever is in hand.
      */
-    default int firstMissing(long segment) {
-        return -1;
-    }
+    default void followsSlowly(long segment) {}
 
     /** The bytes received by reading ahead that are still held. */
     default long unplayedBytes() {

@@ -90,10 +90,38 @@ final class Want {
         upgraded = true;
     }
 
+    /** Fetches a lower rung as well as the one that it holds, since the player may be on either by then. */
+    Fetch spare(int rung) {
+        if (low == null) {
+            low = turns.start(pool, rung, sequence, dueUs - 1);
+        }
+        return low;
+    }
+
+    /** Gives its spare a want of its own. A player that steps down in mid-segment asks for the same one again. */
+    Want split() {
+        Want other = new Want(home, steering, turns, pool, sequence);
+        other.best = low;
+        other.dueAt(dueUs + pool.reel.periodUs());
+        low = null;
+        return other;
+    }
+
+    /** Whether this is a request that the player has given up, now that it asks for the same segment on this rung. */
+    boolean isLeftFor(int rung, int other) {
+        return requester != null && sequence == other && best != null && best.rung > rung;
+    }
+
     /** The better rung was tried, and will not come. */
     void giveUp(Fetch fetch) {
         steering.learn(fetch);
         steering.onTrouble();
+    }
+
+    /** Whether it has this very rung whole. */
+    boolean holds(int rung) {
+        return (best != null && best.rung == rung && best.isDone())
+                || (low != null && low.rung == rung && low.isDone());
     }
 
     /** The fetch that would be played now, if any. */

@@ -12,8 +12,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class HandOverTest {
     private static final int TOP = 0;
@@ -38,18 +36,14 @@ class HandOverTest {
 
     @Test
     void thePaceIsJustTooSlowForTheRungAboveTheAdvisedOne() {
-        assertThat(delayUs(LOWEST, LOWEST)).isBetween(1_701_000, 1_800_000);
-        assertThat(delayUs(LOWEST, MIDDLE)).isBetween(851_000, 900_000);
+        assertThat(delayUs(LOWEST, LOWEST)).isEqualTo(2_000_000);
+        assertThat(delayUs(LOWEST, MIDDLE)).isEqualTo(1_000_000);
     }
 
     @Test
-    void aLivePlayerMeasuresNoMoreThanTheRungAboveTheAdvisedOne() {
-        assertThat(HandOver.delayUs(CHANNEL, LOWEST, LOWEST, 500_000, 0)).isEqualTo(2_000_000);
-    }
-
-    @Test
-    void onlyALivePlayerThatChangesRungIsRefusedEarlyAndOnlyOnceOnAnUpperRung() {
+    void onlyALivePlayerThatStartsOrChangesRungIsRefusedEarlyAndOnlyOnceOnAnUpperRung() {
         Guide live = new Guide(TOP, _ -> LOWEST, () -> 0);
+        assertThat(ask(live, CHANNEL, TOP, 0)).hasValue(4_000_000);
         assertThat(ask(live, CHANNEL, TOP, 0)).isEmpty();
         assertThat(ask(live, CHANNEL, TOP, 1)).isEmpty();
         assertThat(ask(live, CHANNEL, MIDDLE, 2)).hasValue(4_000_000);
@@ -64,22 +58,16 @@ class HandOverTest {
         assertThat(ask(onDemand, FILM, MIDDLE, 1)).isEmpty();
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 1, true", "1, 3, true", "1, 1, false", "3, 3, false"})
-    void aBrowserIsWarnedWhileSegmentsAreInHandIfReadingAheadFallsBehind(int gained, int every, boolean isWarned) {
-        long[] nowUs = {0};
-        Guide guide = new Guide(TOP, _ -> TOP, () -> nowUs[0]);
-        boolean wasWarned = false;
-        for (int sequence = 0; sequence < 6; sequence++, nowUs[0] += 4_000_000) {
+    @Test
+    void aBrowserLeavesTheTopOnItsBufferOnlyIfThatIsLongerThanShakas() {
+        Guide guide = new Guide(TOP, _ -> MIDDLE, () -> 0);
+        List<Long> seconds = new ArrayList<>();
+        for (int sequence = 0; sequence < 6; sequence++) {
             ask(guide, FILM, TOP, sequence);
-            guide.onReadAhead(FILM, TOP, 7 + sequence / every * gained);
-            wasWarned |= guide.pace(FILM, TOP, sequence, 2_000_000, true).isShort();
+            seconds.add(
+                    Math.round(guide.pace(FILM, TOP, sequence, 2_000_000, true).timeUs() / 1e6));
         }
-        assertThat(wasWarned).isEqualTo(isWarned);
-        guide.onReadAhead(FILM, MIDDLE, -1);
-        assertThat(guide.pace(FILM, MIDDLE, 5, 1_000_000, true).isShort()).isEqualTo(isWarned);
-        guide.onReadAhead(FILM, TOP, -1);
-        assertThat(guide.pace(FILM, TOP, 5, 2_000_000, true).isShort()).isFalse();
+        assertThat(seconds).containsExactly(4L, 4L, 4L, 4L, 8L, 8L);
     }
 
     @Test
