@@ -36,9 +36,11 @@ final class PeerUpload implements UploadBytes.Listener {
     private List<Parity> parities = List.of();
     private Source.@Nullable Upload slot;
     private long address;
-    private Route route;
     private long heardUs;
     private int limit = Reassembly.WINDOW_BYTES;
+
+    /** Null unless it was admitted. A new route pauses the uplink, which a ticket that is turned away must not. */
+    private @Nullable Route route;
 
     /** Null while the transfer is open. */
     private @Nullable PacketKind lastWord;
@@ -50,7 +52,6 @@ final class PeerUpload implements UploadBytes.Listener {
         this.keys = keys;
         this.address = address;
         this.thread = thread;
-        route = uplink.route(keys.ask().ticket().holder(), address);
         heardUs = env.nowUs();
     }
 
@@ -61,6 +62,7 @@ final class PeerUpload implements UploadBytes.Listener {
         if (slot == null) {
             end(PacketKind.REFUSED, Proof.NONE);
         } else if (isOpen()) {
+            moveTo(address);
             SegmentStore.Reader reader = supply.store().reader(ask.ticket().segment(), ask.first(), ask.end());
             bytes = new UploadBytes(reader, ask.end(), thread, this);
             uplink.add(this);
@@ -73,7 +75,7 @@ final class PeerUpload implements UploadBytes.Listener {
     }
 
     Route route() {
-        return route;
+        return requireNonNull(route);
     }
 
     boolean isOpen() {
@@ -90,21 +92,23 @@ final class PeerUpload implements UploadBytes.Listener {
 
     void moveTo(long proven) {
         address = proven;
-        route = uplink.route(keys.ask().ticket().holder(), proven);
+        if (isOpen()) {
+            route = uplink.route(keys.ask().ticket().holder(), proven);
+        }
     }
 
     void onPull(Pull pull) {
         long now = env.nowUs();
         limit = Math.max(limit, pull.limit());
-        Flight.Arrival arrival = flight.onPull(pull, route, now);
+        Flight.Arrival arrival = flight.onPull(pull, route(), now);
         requireNonNull(bytes).releaseBefore(flight.firstNeeded());
         Flight.Sent newest = arrival.newest();
         if (newest != null) {
             long roundTripUs = now - newest.atUs();
             long heldUs = Math.clamp(pull.heldUs(), 0, roundTripUs);
-            uplink.onSample(route, roundTripUs - heldUs, pull.receivedUs() - newest.atUs());
+            uplink.onSample(route(), roundTripUs - heldUs, pull.receivedUs() - newest.atUs());
         }
-        uplink.onAcknowledged(route, arrival.bytes());
+        uplink.onAcknowledged(route(), arrival.bytes());
     }
 
     boolean hasData() {
@@ -141,7 +145,7 @@ final class PeerUpload implements UploadBytes.Listener {
         parities = List.of();
         int burst = Math.min(burst(packets), flight.waiting().size());
         boolean goesOn = burst < flight.waiting().size() || mayTake();
-        boolean isQuiet = isCalm && goesOn && flight.mayBeQuiet(burst, route, now);
+        boolean isQuiet = isCalm && goesOn && flight.mayBeQuiet(burst, route(), now);
         flight.onBurst(burst, isQuiet);
         for (int left = burst; left > 0; left--) {
             Slice slice = flight.waiting().removeFirst();
@@ -150,7 +154,7 @@ final class PeerUpload implements UploadBytes.Listener {
         }
         if (!wasSpent && requireNonNull(bytes).isSpent() && flight.waiting().isEmpty()) {
             wasSpent = true;
-            parities = route.isLossy() ? Parity.over(flight.onTheWay(route, now)) : parities;
+            parities = route().isLossy() ? Parity.over(flight.onTheWay(route(), now)) : parities;
         }
     }
 
@@ -165,9 +169,9 @@ final class PeerUpload implements UploadBytes.Listener {
             lastWord = word;
             if (bytes != null) {
                 bytes.close();
+                flight.clear();
+                uplink.remove(this);
             }
-            flight.clear();
-            uplink.remove(this);
         }
         lastWord = word == PacketKind.CLOSED ? word : requireNonNull(lastWord);
         send(address, keys.lastWord(lastWord));

@@ -285,6 +285,21 @@ class PeerPathTest {
         }
     }
 
+    @Test
+    void holdersThatAreTurnedAwayCostAnUploadNoTime() {
+        Street alone = new Street(20 * MBPS, 20 * MBPS);
+        var undisturbed = alone.viewer(20_000).fetch(2_000_000);
+        alone.run(2 * SECOND);
+        var honest = viewer.fetch(2_000_000);
+        street.run(SECOND / 10);
+        street.admits = false;
+        for (int newcomer = 0; newcomer < 40; newcomer++) {
+            street.viewer(20_000).fetch(BYTES);
+            street.run(SECOND / 20);
+        }
+        assertThat(honest.tookUs).isBetween(1L, undisturbed.tookUs + 10_000);
+    }
+
     private long count(PacketKind kind) {
         return tapped.stream().filter(each -> kind(each) == kind).count();
     }
