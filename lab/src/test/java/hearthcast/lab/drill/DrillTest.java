@@ -51,6 +51,9 @@ class DrillTest {
         assertThat(rows("ledger")).hasSizeGreaterThan(500);
         assertThat(Json.MAPPER.readTree(folder.resolve("out/load.json")).get("crashes"))
                 .isEmpty();
+        var cost = Json.MAPPER.readTree(folder.resolve("out/load.json")).get("perRequest");
+        assertThat(cost.get("cpuMs").asDouble()).isPositive();
+        assertThat(cost.get("peerPackets").asDouble()).isGreaterThan(20);
         assertThat(ProcessHandle.current().descendants())
                 .noneMatch(process -> process.info().commandLine().orElse("").contains(folder.toString()));
     }
