@@ -1,8 +1,11 @@
-"""Upgrades a running cluster of an earlier release as docs/deployment.md says, then asks it for segments that no origin has."""
+"""Upgrades a running cluster of an earlier release as the changelog says, then asks it for segments that no origin has."""
+import hashlib
 import math
+import shutil
 from collections import Counter
 from time import sleep
 
+from channel import SEGMENT_S, Channel, live_content
 from cluster import LAUNCHER, Cluster
 from drill_rules import first, group
 from gateway_rules import ANSWER_S, EGRESS, UPLOADED, balances, during, finished, killed, other_bytes, served, show, source, undocumented
@@ -14,6 +17,7 @@ LOST, ROTTEN = "high/5.ts", "high/40.ts"
 ROTTEN_ON_ONE = ("high/20.ts", "high/21.ts")
 QUICK_S = 2  # What docs/origins.md allows even a source that hangs.
 FEW_TRIES = 50
+MOST_BEHIND = 3  # Segments of a channel, which is what a player has in hand.
 
 
 class Story:
@@ -22,6 +26,7 @@ class Story:
         self.boxes = [cluster.box(f"box-{n}", "--upload-mbps", 40, "--cache-gb", 1) for n in range(4)]
         self.homes = [cluster.box(f"home-{n}", "--slots", 0) for n in range(2)]
         self.viewers, self.off = Viewers(self.record, self.homes), []
+        self.tv, self.ended = Channel(cluster, "tv"), Channel(cluster, "ended")
 
     def publish(self, title, *options):
         playlist = write_package(self.cluster.out / title, EDITIONS[title])
@@ -43,6 +48,21 @@ class Story:
             cluster.settle(period, self.boxes)
             cluster.command("ledger", "close", period)
             cluster.export("before", period)
+            self.print_period("before", period)
+
+    def print_period(self, label, period):
+        self.record.add("csv", label=label, name=period, text=self.cluster.command("ledger", "export", "--period", period))
+
+    def go_live(self):
+        """One channel has ended before the upgrade. The other's publisher runs through it."""
+        cluster = self.cluster
+        cluster.repeat(SEGMENT_S, self.tv.encode)
+        for channel in (self.tv, self.ended):
+            channel.publish()
+            cluster.wait(f"{channel.title} on air", lambda: channel.shows(self.homes[0]))
+        self.ended.encode(end=True)
+        cluster.wait("the channel's end", lambda: self.ended.publisher.poll() is not None)
+        self.tv.watch("old", self.homes)
 
     def switch_off(self):
         """The two boxes with most unsettled receipts are off until the servers are upgraded. The others stay on."""
@@ -73,6 +93,8 @@ class Story:
         cluster, origins, schedulers = self.cluster, self.cluster.origins, self.cluster.schedulers
         on = [box for box in self.boxes if box not in self.off]
         homes = [node for pair in zip(on, self.homes) for node in pair]
+        cluster.command("ledger", "backup", cluster.out / "ledger.zip")
+        cluster.command("control", "backup", cluster.out / "control.json.gz")
         self.viewers.start(2)
         for node in [*cluster.ledger, origins[0], schedulers[0], *homes, origins[1], schedulers[1], *cluster.control]:
             with self.phase(f"upgrade {node.name}"):
@@ -85,18 +107,27 @@ class Story:
                 if node in on:
                     sleep(15)  # Until it lends.
                 cluster.wait(f"status after {node.name}", lambda: cluster.attempt("status", "status"))
+                self.tv.watch(f"after {node.name}", self.homes)
         self.viewers.stop()
         cluster.program = LAUNCHER
 
     def switch_on(self):
         cluster = self.cluster
+        cluster.command("set", "--peer-upload", "off")  # So that they earn nothing more.
         with self.phase("switch on"):
             for box in self.off:
+                shutil.copytree(box.data, box.copy)
                 self.replace(box)
-            sleep(15)
             cluster.settle("upgraded", self.boxes)
+            for box in self.off:
+                box.restart("old")
+            cluster.wait_ready(*self.off)
+            cluster.settle("replayed", self.boxes)
+        cluster.command("set", "--peer-upload", "on")
+        sleep(15)
         for period in PERIODS:
             cluster.export("after", period)
+            self.print_period("after", period)
 
     def play_from_caches(self):
         cluster = self.cluster
@@ -120,6 +151,15 @@ class Story:
         cluster.export("closed")
         for period in (*PERIODS, "third"):
             cluster.export("end", period)
+
+    def change_publisher(self):
+        cluster, homes = self.cluster, [*self.homes, *self.viewers.homes]
+        self.tv.watch("old publisher", homes)
+        self.ended.watch("ended", homes)
+        self.tv.publish()
+        sleep(15)
+        self.tv.watch("new publisher", homes)
+        cluster.attempt("upgraded", "status")
 
     def lose_segments(self):
         cluster, home = self.cluster, self.homes[0]
@@ -153,7 +193,11 @@ class Story:
 def run(out, earlier):
     cluster = Cluster(out, earlier, origins=2)
     s = Story(cluster)
-    cluster.perform(s.fill, s.switch_off, s.upgrade_running, s.switch_on, s.play_from_caches, s.lose_segments)
+    try:
+        cluster.perform(s.fill, s.go_live, s.switch_off, s.upgrade_running, s.switch_on, s.play_from_caches, s.change_publisher, s.lose_segments)
+    finally:
+        s.tv.stop()
+        s.ended.stop()
 
 
 def right_bytes(r):
@@ -173,6 +217,17 @@ def viewing_goes_on(r):
     yield from (show(q) for q in upgrading(r) if not served([q]))
 
 
+def channels_go_on(r):
+    for seen in r["live"]:
+        if seen["number"] < seen["encoded"] - MOST_BEHIND or seen["sha256"] != hashlib.sha256(live_content(seen["number"])).hexdigest():
+            yield f"{seen['label']}: {seen['node']} lacks {seen['title']}'s bytes, at {seen['number']} of {seen['encoded']} {seen['text']}"
+
+
+def ends_healthy(r):
+    if not (status := first(r["attempt"], label="upgraded"))["succeeded"]:
+        yield status["text"]
+
+
 def ids_are_kept(r):
     for node, rows in group(r["box"], "node").items():
         if len({row["id"] for row in rows}) > 1:
@@ -183,6 +238,9 @@ def periods_are_kept(r):
     for name, exports in group(r["period"], "name").items():
         if not exports[0]["rows"] or any(balances(export) != balances(exports[0]) for export in exports):
             yield f"the period {name} is empty, or changed"
+    for name, (before, after) in group(r["csv"], "name").items():
+        if sorted(before["text"].splitlines()) != sorted(after["text"].splitlines()):  # The manual promises no order.
+            yield f"the period {name} is printed differently"
     paid = Counter()
     for export in group(r["period"], "label")["end"]:
         paid.update({row[0]: row[2] for row in export["rows"]})
@@ -193,16 +251,18 @@ def periods_are_kept(r):
 
 
 def receipts_are_kept(r):
-    """What a box held unsettled is credited once: nobody plays from those that were off, and new copies are counted apart."""
+    """What a box held unsettled is credited once: those that were off earn nothing new, and then return with their old disks again."""
     before, after = balances(first(r["export"], label=PERIODS[-1])), {row[0]: row for row in first(r["export"], label="upgraded")["rows"]}
     if sum(held["receipts"] > 0 for held in r["held"]) < 2:
         yield "fewer than two boxes held receipts"
     for held in r["held"]:
         box = first(r["box"], node=held["node"])["id"]
-        _, receipts, _, viewers, copies = after.get(box, (box, 0, 0, 0, 0))
+        _, receipts, _, viewers, _ = after.get(box, (box, 0, 0, 0, 0))
         gained = receipts - before[box][0]
-        if gained < held["receipts"] or held["off"] and (viewers > held["uploaded"] or not copies and gained > held["receipts"]):
+        if gained < held["receipts"] or held["off"] and (viewers > held["uploaded"] or gained > held["receipts"]):
             yield f"{held['node']} held {held['receipts']:.0f} receipts and gained {gained}; it sent {held['uploaded']:.0f} bytes and has {viewers}"
+        if held["off"] and balances(first(r["export"], label="replayed"))[box] != balances(first(r["export"], label="upgraded"))[box]:
+            yield f"{held['node']} was paid again for its old disk's receipts"
 
 
 def refetched(r):
@@ -242,9 +302,9 @@ def summary(r):
     }
 
 
-def shift_receipts(r, amount):
-    for row in first(r["export"], label="upgraded")["rows"]:
-        row[1], row[4] = row[1] + amount, 0
+def shift_receipts(r, amount, label="upgraded"):
+    for row in first(r["export"], label=label)["rows"]:
+        row[1] += amount
 
 
 RULES = {
@@ -252,9 +312,11 @@ RULES = {
     right_bytes: [lambda r: served(r["request"])[-1].update(sha256="")],
     ends_in_time: [lambda r: r["request"][-1].update(at=math.inf)],
     viewing_goes_on: [lambda r: upgrading(r)[0].update(status=503)],
+    channels_go_on: [lambda r: r["live"][-1].update(sha256=""), lambda r: r["live"][0].update(encoded=10**6)],
+    ends_healthy: [lambda r: first(r["attempt"], label="upgraded").update(succeeded=False)],
     ids_are_kept: [lambda r: r["box"][0].update(id="1")],
-    periods_are_kept: [lambda r: r["period"][0]["rows"].pop(), lambda r: r["period"][-1]["rows"].pop()],
-    receipts_are_kept: [lambda r: shift_receipts(r, -1000), lambda r: shift_receipts(r, 1)],
+    periods_are_kept: [lambda r: r["period"][0]["rows"].pop(), lambda r: r["period"][-1]["rows"].pop(), lambda r: r["csv"][0].update(text="")],
+    receipts_are_kept: [lambda r: shift_receipts(r, -1000), lambda r: shift_receipts(r, 1), lambda r: shift_receipts(r, 1, "replayed")],
     caches_are_kept: [lambda r: r["egress"][0].update(bytes=10**10)],
     missing_is_refused: [lambda r: missing(r)[0].update(at=math.inf), lambda r: r["tries"][0].update(count=1900)],
 }

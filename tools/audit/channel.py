@@ -1,0 +1,66 @@
+"""A live encoder of known bytes, its publisher, and a look at the channel through a gateway."""
+import hashlib
+import re
+import subprocess
+
+from cluster import LOOPBACK
+from viewers import PATIENCE_S
+
+SEGMENT_S, WINDOW = 2, 6
+
+
+def live_content(number):
+    return hashlib.shake_128(f"live/{number}".encode()).digest(1000)
+
+
+class Channel:
+    def __init__(self, cluster, title):
+        self.cluster, self.title, self.folder = cluster, title, cluster.out / title
+        self.newest, self.publisher = -1, None
+        self.folder.mkdir()
+        for _ in range(WINDOW):
+            self.encode()
+
+    def encode(self, end=False):
+        number = self.newest + 1
+        (self.folder / f"{number}.ts").write_bytes(live_content(number))
+        listed = range(max(0, number + 1 - WINDOW), number + 1)
+        head = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{SEGMENT_S}\n#EXT-X-MEDIA-SEQUENCE:{listed[0]}\n"
+        draft = self.folder / "draft"
+        draft.write_text(head + "".join(f"#EXTINF:{SEGMENT_S}.0,\n{n}.ts\n" for n in listed) + "#EXT-X-ENDLIST\n" * end)
+        draft.replace(self.folder / "live.m3u8")
+        self.newest = number
+
+    def publish(self):
+        """Starts a publisher of the cluster's present version, in place of any other."""
+        self.stop()
+        cluster = self.cluster
+        line = [cluster.program, "publish", self.folder / "live.m3u8", "--title", self.title, "--live", "--cluster", cluster.folder]
+        with open(cluster.out / "logs" / f"{self.title}.log", "a") as log:
+            self.publisher = subprocess.Popen(line, stdout=log, stderr=log)
+
+    def stop(self):
+        if self.publisher:
+            self.publisher.kill()
+            self.publisher.wait()
+
+    def look(self, home):
+        """The newest segment that the home's playlist names, as a player gets it."""
+        def get(path):
+            with LOOPBACK.open(f"{home.gateway.rstrip('/')}/{self.title}/{path}", timeout=PATIENCE_S) as answer:
+                return answer.read()
+
+        seen = {"encoded": self.newest, "number": -1, "sha256": "", "text": ""}
+        try:
+            uri, number = re.findall(r"^((\d+)\.ts.*)$", get("live.m3u8").decode(), re.MULTILINE)[-1]
+            seen.update(number=int(number), sha256=hashlib.sha256(get(uri)).hexdigest())
+        except (OSError, IndexError) as error:
+            seen["text"] = repr(error)
+        return seen
+
+    def shows(self, home):
+        return self.look(home)["number"] >= self.newest - 1
+
+    def watch(self, label, homes):
+        for home in homes:
+            self.cluster.record.add("live", label=label, title=self.title, node=home.name, **self.look(home))
