@@ -45,6 +45,24 @@ class CachesTest {
     }
 
     @Test
+    void aSegmentThatNoOriginHasIsSeldomTriedAgainAndIsCopiedOnceItIsBack() {
+        stage.origin(5_000_000);
+        long lost = segments(0).get(5);
+        stage.transport.originLacks = segment -> segment == lost;
+        for (int serial = 1; serial <= 4; serial++) {
+            lend(serial, new MemoryCache(), 4 * TITLE_BYTES);
+        }
+        stage.runMs(120_000);
+        assertThat(stage.transport.transfers.stream().filter(each -> each.ticket.segment() == lost))
+                .hasSizeBetween(3, 30);
+        assertThat(copies(segments(0).getLast())).isGreaterThanOrEqualTo(3);
+
+        stage.transport.originLacks = _ -> false;
+        stage.runMs(60_000);
+        assertThat(copies(lost)).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
     void fullCachesTakeOnANewTitleAndKeepTheOld() {
         stage.origin(5_000_000);
         long cacheBytes = TITLE_BYTES * 11 / 10;

@@ -17,6 +17,9 @@ final class Filler {
     /** A segment that makes no progress for this long ends the fill. A cell that is partly in is worth three times that. */
     private static final long PATIENCE_US = 30_000_000;
 
+    /** A fill whose segment no origin has is kept open this long, since the shard orders it again as soon as it ends. */
+    private static final long MISSING_US = 15_000_000;
+
     private static final long PAUSE_US = 100_000;
 
     /** The other boxes that have a shelf are tried for this long before an origin is. */
@@ -92,7 +95,7 @@ final class Filler {
         } else if (open != null) {
             progressUs = open.heldBytes() > heldBytes ? now : progressUs;
             heldBytes = open.heldBytes();
-            if (open.isMissing() || now - progressUs > PATIENCE_US * (stored > 0 ? 3 : 1)) {
+            if (now - progressUs > (open.isMissing() ? MISSING_US : PATIENCE_US * (stored > 0 ? 3 : 1))) {
                 link.counters().increment(HomeCounter.COPIES_FAILED);
                 stop();
             } else {
