@@ -21,8 +21,8 @@ The trial is a third of homes-calm, scored from its first second for 36 s: 3,600
 
 homes-schedulers-fail now downgrades 13. I had guessed that urgent asks needed longer lists, and that the homes' manners mattered most. Both were wrong: two boxes for everyone beat four for a few.
 
-**Repeating lost asks quickly** (c14e706) met an old test's mark of 8 to 24 asks in 4 s. It was what stretched the rush from 8 s to 28, so it went, and the test now
-expects 3 to 8. **A tighter allowance for everyone** (an ask in 3 s, two ahead) brought homes-collapse's peak from 6.0 to 4.5, but raised refusals in five of 240 worlds.
+**Repeating lost asks quickly** (c14e706) met an old test's mark of 8 to 24 asks in 4 s. It was what stretched the rush from 8 s to 28, so it went for a while. With
+short lists it no longer does, and a pool without a first answer asks eight times again. The trial refuses nothing either way, and on shards a quarter slower 7,906 against 8,444. **A tighter allowance for everyone** (an ask in 3 s, two ahead) brought homes-collapse's peak from 6.0 to 4.5, but raised refusals in five of 240 worlds.
 The allowance is now tight only while a shard says that it is behind and the origin still serves.
 
 ## A queue in front of every source
@@ -42,6 +42,29 @@ a queue each range looks silent and is moved, and what was abandoned still costs
 The strongest form passes most cases, but paused boxes and lost replies set it off, and then a dead source is waited for until the request is refused: 18 of 240 worlds
 missed their mark, against 13 without. The last two builds differ in more than the jam. We chose fewer refusals in the worlds that we have.
 
-**Still open.** Six cases fail, with a queue of 50 ms that drops datagrams or one of 2 s in front of everything. They are in the test, switched off. On four full cores, the audit's drill refuses
-17,256 at 1,899 kbps, where bookings refused 12,457 at 2,867, though the simulator has 91 against 2,773. Pools spend more datagrams and transfers on a request, and a host that is
-short of CPU pays for each.
+## Measuring the queue
+
+Six cases still failed, with a queue of 50 ms that drops datagrams or one of 2 s. A trace showed why. Behind the short queue only a fifth of the homes were ever in a jam,
+since any "busy" reply reset the count of false alarms, and greetings were a quarter of the load. Behind the long one, homes took 16 s to notice, and then all came back together.
+
+`Delay` now times greetings and bids against the least and the usual jitter. Three slow in a row are a queue, which only lengthens waits. It is a jam if a source falls silent
+even so, if it is long and stands for 2 s, or if it exceeds a second. For 30 s afterwards fewer slow trips will do. Refused, in percent, from 12 s after the squeeze begins:
+
+| Demand over capacity | 1.2 | 2 | 3 |
+|---|--:|--:|--:|
+| The test's limit | 17 | 50 | 67 |
+| A queue of 50 ms, before | 13, at 1.8 times capacity | 30 | 57 |
+| Now | 0 | 0 | 3 |
+| 250 ms, before | 3 | 5 | 12 |
+| Now | 0 | 1 | 5 |
+| 2 s, before | 22 | 54 | 97 |
+| Now | 0 | 27 | 42 |
+
+| What failed | Why |
+|---|---|
+| Two slow bids in a row as a queue, and one after a jam | At 1% loss a world that downgraded nothing downgraded 2,176 |
+| A second of patience, whatever the queue | Where only transfers wait 2 s, no bid lasted long enough to be timed, and 99% were refused. It now doubles. |
+| Counting every reply | Greetings that leave together return in order of their luck, so under jitter the last three are always slow. The first seconds of a small rough-storm refused 124 against 26, and 47 once those were left out. |
+| Holding a jam for up to 24 s | 6% were still low 28 s after the relief. It is 21 s. |
+
+**Still open.** The first 12 s of a squeeze refuse up to everything, and no request is given up on purpose, so a link too small for the lowest rung is shared by chance.

@@ -21,7 +21,7 @@ showed that this was no corner: in half of them, over 1% of requests were refuse
 | final-big | Not run | 18,168 / 14,416 | 0 / 2,124 |
 | double-storm | Not run | 352 / 18,151 | About 10 / 10,000 |
 | homes-collapse on real processes | Not run | 9,515 refused | 1.3 and 3.2 refused, with the [faster origin](origin-speed.md) |
-| Slots that one home can hold | 30 | About 176 | About 90, which others can cut off |
+| Slots that one home can hold | 30 | About 176 | About 90, and [now 30](hoarding.md) |
 | Lines in the viewer, scheduler and box | | 9,740 | 11,640 |
 
 The choice was made on 86 fresh worlds, counting those within 20 of the bound. Bookings had 38, `tracker` 48, bookings with five repairs 58, and a

@@ -185,6 +185,10 @@
     <field name="address" id="3" type="Endpoint"/>
     <field name="alternate" id="4" type="Endpoint"/>
   </sbe:message>
+  <sbe:message name="Withdraw" id="58" description="Ends a grant, because its holder has too many newer ones.">
+    <field name="holder" id="1" type="int64"/>
+    <field name="startByUs" id="2" type="int64" description="The grant's, which tells it from the holder's others."/>
+  </sbe:message>
 
   <!-- Viewer and shard -->
   <sbe:message name="Ask" id="48" description="Asks for boxes for a pool. It is padded to the size of an answer with as many grants as it wants.">

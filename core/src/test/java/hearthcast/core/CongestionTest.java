@@ -112,7 +112,7 @@ class CongestionTest {
         roundTripMs(200);
         Ending.request(viewer, SEGMENT + Shelf.RUN);
         stage.runMs(600);
-        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(1);
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).hasSizeGreaterThan(2);
         assertThat(transfers).isNotEmpty().allMatch(transfer -> track(transfer) == TOP);
     }
 
@@ -134,6 +134,17 @@ class CongestionTest {
 
     @Test
     void aHomeThatWasIdleStartsAfresh() {
+        play();
+        roundTripMs(500);
+        play();
+        assertThat(play()).isEqualTo(LOWEST);
+        roundTripMs(8);
+        stage.runMs(60_000);
+        assertThat(play()).isEqualTo(TOP);
+    }
+
+    @Test
+    void soDoesOneWhoseLineWasNarrow() {
         play();
         playNarrowly();
         assertThat(playNarrowly()).isEqualTo(LOWEST);
@@ -185,7 +196,7 @@ class CongestionTest {
         stage.lost = _ -> true;
         Ending.request(viewer);
         stage.runMs(4_000);
-        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(3, 8);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(8, 24);
     }
 
     private void roundTripMs(long ms) {

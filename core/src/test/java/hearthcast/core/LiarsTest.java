@@ -19,6 +19,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.FillDecoder;
+import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.OrderDecoder;
@@ -28,7 +29,6 @@ import hearthcast.protocol.message.StockEncoder;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -80,6 +80,12 @@ class LiarsTest {
         return bids.stream().filter(bid -> bid.isLeased() && !bid.cutOff).toList();
     }
 
+    private long slotsUnderAllGrants() {
+        return liar.grants.stream()
+                .filter(granted -> liar.bid(granted, SEGMENT).isLeased())
+                .count();
+    }
+
     @Test
     void oneRelayCannotFillTheQueueThatOthersWaitIn() {
         Origin origin = stage.origin(50_000_000);
@@ -122,12 +128,41 @@ class LiarsTest {
         assertThat(stage.leases.getLast().chunks()).isEqualTo(32);
     }
 
-    @Disabled("Not met: every grant can hold a slot")
     @ParameterizedTest
     @EnumSource
     void oneHomeCannotLeaseMoreThanThirtySlotsAtOnce(Claim claim) {
         lend(200);
-        assertThat(hoard(60, claim).size()).isLessThanOrEqualTo(30);
+        assertThat(hoard(60, claim).size()).isBetween(20, 30);
+    }
+
+    @Test
+    void norCanOneThatSavesItsGrantsUpForAMinute() {
+        lend(200);
+        for (int round = 0; round < 60; round++) {
+            liar.list(SEGMENT, _ -> {}).forEach(granted -> liar.greet(granted, _ -> {}));
+            stage.runMs(1_000);
+        }
+        assertThat(liar.grants).hasSizeGreaterThan(200);
+        assertThat(liar.grants
+                        .getFirst()
+                        .haves
+                        .getLast()
+                        .read(new HaveDecoder())
+                        .stripe())
+                .as("the holder is told")
+                .isZero();
+        assertThat(slotsUnderAllGrants()).isBetween(20L, 30L);
+    }
+
+    @Test
+    void norCanOneThatShowsItsGrantsOnlyOnceTheOldestHaveBeenWithdrawn() {
+        lend(200);
+        for (int round = 0; round < 60; round++) {
+            liar.list(SEGMENT, _ -> {});
+        }
+        liar.grants.forEach(granted -> liar.greet(granted, _ -> {}));
+        stage.runMs(10);
+        assertThat(slotsUnderAllGrants()).isBetween(20L, 30L);
     }
 
     @ParameterizedTest
@@ -242,5 +277,6 @@ class LiarsTest {
         }
         stage.runMs(10);
         assertThat(shard.explainTitle(0).leastCopies()).isOne();
+        assertThat(shard.explainBox(Stage.id(1)).shelves()).isOne();
     }
 }

@@ -17,6 +17,7 @@ import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
 import hearthcast.protocol.message.Stage;
 import hearthcast.protocol.message.WelcomeDecoder;
+import hearthcast.protocol.message.WithdrawDecoder;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
@@ -107,6 +108,7 @@ public final class BoxAgent implements Source {
                     membership.onNotice();
                 }
             }
+            case WithdrawDecoder.TEMPLATE_ID -> guests.onWithdraw(inbound.read(new WithdrawDecoder()), uploads::cutOff);
             case AckDecoder.TEMPLATE_ID -> {
                 AckDecoder ack = inbound.read(new AckDecoder());
                 if (membership.onAck(ack)) {

@@ -81,6 +81,11 @@ final class Guest {
         return proven;
     }
 
+    /** Whether it has greeted the box, and not left. */
+    boolean isListening() {
+        return greeted && stage != Stage.LEFT;
+    }
+
     /** When the box may forget it: never before its time to start, so that no grant is admitted twice. */
     long overUs() {
         long startedUs = grant.startByUs() + 1;
@@ -108,11 +113,11 @@ final class Guest {
             punch(address);
             punch(alternate);
             punchUs = nowUs + (Punching.OPENING_US << (2 + 2 * punches++));
-        } else if (greeted && nowUs - sentUs >= Sizes.KEEP_OPEN_US && stage != Stage.LEFT) {
+        } else if (isListening() && nowUs - sentUs >= Sizes.KEEP_OPEN_US) {
             sentUs = nowUs;
             link.openTo(address);
         }
-        return Math.min(punchUs, greeted && stage != Stage.LEFT ? sentUs + Sizes.KEEP_OPEN_US : Times.NEVER);
+        return Math.min(punchUs, isListening() ? sentUs + Sizes.KEEP_OPEN_US : Times.NEVER);
     }
 
     /** Returns false for a greeting that is older than one seen before, or a copy of it. */

@@ -9,11 +9,15 @@ import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.Stage;
+import hearthcast.protocol.message.WithdrawDecoder;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The grants that a box is serving: admits each once, tells their holders what the box has, and ends them. */
@@ -31,10 +35,17 @@ final class Guests {
         void onUnanswered();
     }
 
+    private record Withdrawn(long holder, long startByUs) {
+        static Withdrawn of(Grant grant) {
+            return new Withdrawn(grant.holder(), grant.startByUs());
+        }
+    }
+
     private final HomeLink link;
     private final Host host;
     private final Outbox outbox;
     private final List<Guest> open = new ArrayList<>(0);
+    private final Set<Withdrawn> withdrawn = new HashSet<>();
     private long wakeUs = Times.NEVER;
 
     Guests(HomeLink link, Host host, Outbox outbox) {
@@ -91,6 +102,23 @@ final class Guests {
             }
         }
         return true;
+    }
+
+    /** Ends a grant, and bars it for as long as it could still be admitted. */
+    void onWithdraw(WithdrawDecoder message, Consumer<Guest> cutOff) {
+        Withdrawn grant = new Withdrawn(message.holder(), message.startByUs());
+        withdrawn.add(grant);
+        withdrawn.removeIf(old -> old.startByUs < link.nowUs());
+        for (Guest guest : List.copyOf(open)) {
+            if (Withdrawn.of(guest.grant).equals(grant)) {
+                cutOff.accept(guest);
+                end(guest);
+                // Otherwise its next ticket would meet silence, and cast doubt on the holder's other boxes.
+                if (guest.isListening()) {
+                    guest.tell(null, 0);
+                }
+            }
+        }
     }
 
     void tell(Guest guest) {
@@ -177,6 +205,7 @@ final class Guests {
         Grant grant = guest.grant;
         boolean admitted = grant.term() == host.term()
                 && link.nowUs() <= grant.startByUs()
+                && !withdrawn.contains(Withdrawn.of(grant))
                 && open.size() < Sizes.MAX_OPEN_GRANTS
                 && outbox.mayLease(
                         grant.term(),

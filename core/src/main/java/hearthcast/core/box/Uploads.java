@@ -111,6 +111,10 @@ final class Uploads implements Source {
         slots.hasFree(link.nowUs());
     }
 
+    void cutOff(Guest guest) {
+        leases.stream().filter(lease -> lease.guest.equals(guest)).toList().forEach(this::cutOff);
+    }
+
     private boolean makeRoom(Lease next, long nowUs) {
         Lease victim = null;
         for (Lease other : List.copyOf(leases)) {

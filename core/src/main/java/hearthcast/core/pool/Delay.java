@@ -14,6 +14,7 @@ final class Delay {
     private static final int JITTER_TIMES = 3;
 
     private static final int JITTER_TRIPS = 32;
+    private static final long TOGETHER_US = 100_000;
     private static final long VALID_US = 10_000_000;
 
     /** A path that has become longer for good stops counting as a queue after about this long. */
@@ -23,11 +24,12 @@ final class Delay {
     private long jitterUs = LEAST_QUEUE_US;
     private int calmTrips;
     private int slowTrips;
+    private long promptSentUs = Times.LONG_AGO;
     private long latestUs;
     private long queueUs;
     private long heardUs = Times.LONG_AGO;
 
-    /** Returns false for a trip that a far quicker one overtook, which shows a slow box and no queue. */
+    /** Returns false for a trip that a far quicker one overtook or left with, which shows a slow box and no queue. */
     boolean sample(long tookUs, long nowUs) {
         if (heardUs - latestUs >= nowUs - tookUs && tookUs > 2 * latestUs + LEAST_QUEUE_US) {
             return false;
@@ -42,6 +44,10 @@ final class Delay {
             calmTrips = Math.min(JITTER_TRIPS, calmTrips + 1);
             jitterUs += (overUs - jitterUs) / (1 + calmTrips);
             slowTrips = 0;
+            promptSentUs = Math.max(promptSentUs, nowUs - tookUs);
+        } else if (nowUs - tookUs <= promptSentUs + TOGETHER_US) {
+            // Trips that leave together return in order of their luck, so the last few of them are always slow.
+            return false;
         } else {
             queueUs = slowTrips++ == 0 ? overUs : (queueUs + overUs) / 2;
         }

@@ -407,7 +407,7 @@ public abstract class Download {
         int covered = verified;
         for (Range range : ranges) {
             int end = range.end();
-            if (range.rate() > 0 && !(lineIsExcuse && home.line.limits(range.rate()))) {
+            if (range.isTimed() && !(lineIsExcuse && home.line.limits(range.rate()))) {
                 int reached = range.first + (int) Math.min(end, (range.bytes() + range.rate() * horizonS) / chunkBytes);
                 end = range.secondsTo(end, chunkBytes) <= toleratedS ? end : Math.min(end, reached);
             } else if (!range.hasBegun()

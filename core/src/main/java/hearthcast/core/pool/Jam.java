@@ -117,7 +117,6 @@ public final class Jam {
         long overUs = bids.queueUs(1, nowUs);
         patienceUs = PATIENCE_US;
         if (overUs == 0) {
-            falseAlarms = 0;
             greetings.onDrained();
         }
         onTrip(overUs, homeIsBusy, nowUs);
@@ -127,7 +126,8 @@ public final class Jam {
     void onRangeEnd(boolean stalled, long nowUs) {
         if (stalled && isOn(nowUs)) {
             hold(nowUs);
-        } else if (latestQueueUs(nowUs) == 0) {
+        } else if (!stalled && latestQueueUs(nowUs) == 0) {
+            falseAlarms = 0;
             promptRanges++;
         }
     }

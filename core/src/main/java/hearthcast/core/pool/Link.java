@@ -201,7 +201,7 @@ final class Link {
 
         restsUntilUs = untilUs;
         bytesPerS *= 0.7;
-        ignoredBid = !leased;
+        ignoredBid = !leased && !far;
     }
 
     /** It must answer before it is used again. */

@@ -39,6 +39,7 @@ final class Range implements Transfer.Listener {
     private boolean leased;
     private boolean stalled;
     private boolean measured;
+    private long leasedUs;
     private long sampledUs;
     private long progressUs;
     private double rate;
@@ -78,6 +79,7 @@ final class Range implements Transfer.Listener {
         leased = true;
         sampledUs = home.nowUs();
         progressUs = sampledUs;
+        leasedUs = sampledUs;
         if (link != null && !link.far) {
             home.jam.onLeased(sampledUs - dialledUs, home.isBusy(), sampledUs);
         }
@@ -129,6 +131,11 @@ final class Range implements Transfer.Listener {
     /** As measured, or 0. */
     double rate() {
         return rate;
+    }
+
+    /** Whether its speed has been read over enough bursts to judge it by. */
+    boolean isTimed() {
+        return rate > 0 && sampledUs - leasedUs >= 3 * Line.SAMPLE_US;
     }
 
     /** As measured, or else as expected. */

@@ -27,12 +27,13 @@ import java.util.List;
  * share one allowance of asks.
  */
 final class Search {
-    /** How many boxes an answer should name: for a run, for one that is short, for each stripe, and for a copy. */
+    /** How many boxes an answer should name: for a run, for one that is short, for each stripe, for a copy, and when asked again. */
     private static final int LIST = 7;
 
     private static final int LONG_LIST = 10;
     private static final int PER_STRIPE = 3;
     private static final int FOR_COPY = 4;
+    private static final int FOR_REPEAT = 3;
 
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
@@ -40,8 +41,11 @@ final class Search {
     /** From the third ask in a row without an answer, each is waited for this much longer than the last. */
     private static final long SLOWER_US = 300_000;
 
-    /** A pool in dire need may ask so often before the home's allowance applies, or twice that until the first answer. */
+    /** A pool in dire need may ask so often before the home's allowance applies. */
     private static final int FREE_ASKS = 3;
+
+    /** Until its first answer it asks so often within one request's time, since datagrams may be lost many in a row. */
+    private static final int INSISTENT_ASKS = 8;
 
     /** A pool that makes do with another region's lowest rung looks at home again this often. */
     private static final long HOMESICK_US = 15_000_000;
@@ -67,6 +71,7 @@ final class Search {
     private long shortUs = Times.LONG_AGO;
     private long lowShortUs = Times.LONG_AGO;
     private long undecidedUs = Times.NEVER;
+    private boolean insists;
     private boolean isShort;
     private boolean crowd;
     private boolean judged;
@@ -162,7 +167,9 @@ final class Search {
         // Shards that are behind are spared, unless the origin fails too.
         boolean dire = urgent && !home.jam.isOn(nowUs) && (!home.asker.isCongested() || home.origins.isFailing());
 
-        boolean free = asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
+        insists = dire && isNew() && !home.forCopy && asks < INSISTENT_ASKS;
+        boolean free = insists
+                || asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
             againUs = nowUs
@@ -239,7 +246,7 @@ final class Search {
         overdueUs = nowUs
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy)
                 + 2 * home.alarm.lateUs(nowUs);
-        overdueUs += Math.clamp(unanswered - 1, 0, 8) * SLOWER_US;
+        overdueUs += Math.clamp(unanswered - 1, 0, 8) * (insists ? SLOWER_US / 3 : SLOWER_US);
         overdueUs += home.jam.graceUs(nowUs);
         asks++;
         unanswered++;
@@ -263,6 +270,9 @@ final class Search {
             return FOR_COPY;
         } else if (pool.reel.isLive()) {
             return lacking ? PER_STRIPE : PER_STRIPE - 1;
+        } else if (unanswered >= 2) {
+            // The earlier asks may only be late, and their grants count against the home's 30.
+            return FOR_REPEAT;
         }
         return isShort || home.isBlind() || home.isScarce() ? LONG_LIST : LIST;
     }
@@ -380,7 +390,7 @@ final class Search {
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));
-            againUs = fromUs + Backoff.spread(pauseUs, home.random());
+            againUs = fromUs + (insists && isNew() ? 0 : Backoff.spread(pauseUs, home.random()));
         }
     }
 

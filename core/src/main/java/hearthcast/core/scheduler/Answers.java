@@ -1,6 +1,7 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.guard.Holdings;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Grant;
@@ -13,6 +14,7 @@ import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.NoticeEncoder;
 import hearthcast.protocol.message.Router;
+import hearthcast.protocol.message.WithdrawEncoder;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.ServerLink;
@@ -21,7 +23,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one answer at a time: signs each grant in it and its pass, and sends each box its notice. */
-final class Answers {
+final class Answers implements Holdings.Issuer {
     /** A run's grant has so many leases for each segment left, and a few more, since any may be cut off or shared. */
     private static final int LEASES_PER_SEGMENT = 2;
 
@@ -33,6 +35,8 @@ final class Answers {
     private final ServerLink link;
     private final Roster roster;
     private final Counters<ShardCounter> counters;
+    private final Holdings holdings;
+    private final WithdrawEncoder withdrawal = new WithdrawEncoder();
     private final Mac mac = new Mac();
     private final AnswerEncoder answer = new AnswerEncoder();
     private final NoticeEncoder notice = new NoticeEncoder();
@@ -41,7 +45,8 @@ final class Answers {
     private long segment;
     private int granted;
 
-    Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters) {
+    Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters, long salt) {
+        holdings = new Holdings(salt, this);
         this.link = link;
         this.roster = roster;
         this.counters = counters;
@@ -50,8 +55,11 @@ final class Answers {
     /**
      * Grants the listed boxes the reel, up to this rung. The notices leave now, ahead of the answer, so that the boxes have
      * opened their routers when the holder calls.
+     *
+     * @param account the home, or its complement for its box's copies
+     * @param most how many grants that may have open
      */
-    void grant(Question ask, Shortlist list, Reel reel, int rung) {
+    void grant(Question ask, Shortlist list, Reel reel, int rung, long account, int most) {
         segment = reel.segment(rung, reel.first());
         long left = Math.max(1L, reel.end() - ask.sequence());
         int leases = (int) Math.min(Run.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
@@ -82,6 +90,7 @@ final class Answers {
                 ask.candidates.introduce(box.candidates, notice.address(), notice.alternate());
                 link.send(box.candidates.address, box.id, box.epoch, mac, notice);
             }
+            holdings.add(account, most, box.index, number, startByUs, ask.nowUs);
         }
     }
 
@@ -122,6 +131,26 @@ final class Answers {
             field.spareBytesPerS((float) spareBytesPerS).key0(wrapped.k0()).key1(wrapped.k1());
         }
         link.reply(answer);
+    }
+
+    void onTick(long nowUs) {
+        holdings.onTick(nowUs);
+    }
+
+    @Override
+    public boolean isGivenUp(int index, int number) {
+        Member box = roster.at(index);
+        return box == null || Reputation.isReviewed(box, number);
+    }
+
+    @Override
+    public void withdraw(long account, int index, long startByUs) {
+        // The roster keeps a box's index for longer than a grant lasts.
+        Member box = roster.at(index);
+        if (box != null) {
+            link.begin(withdrawal).holder(account < 0 ? ~account : account).startByUs(startByUs);
+            link.send(box.candidates.address, box.id, box.epoch, withdrawal);
+        }
     }
 
     /** A box may be open to hosts that it has sent to and to no others, so a viewer that has met trouble gets a punch anyway. */

@@ -21,6 +21,9 @@ final class Placer {
     private static final int FULL_GRANTS = 64;
     private static final int MOST_GRANTS = 128;
 
+    /** A home has no more grants open, so it holds no more slots than this at once. */
+    private static final int OPEN_GRANTS = 30;
+
     /** A box that fills a shelf goes through its runs far faster than they play. */
     private static final int COPY_TIMES = 8;
 
@@ -110,7 +113,7 @@ final class Placer {
                 && !overLimit
                 && !crowded;
         if (reel != null && names) {
-            more = name(ask, reel, link);
+            more = name(ask, reel, link, account);
             grantsByHome.count(account, list.size(), ask.nowUs);
         }
         counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
@@ -139,7 +142,7 @@ final class Placer {
                 origin == null ? 0 : (double) origin.spareBytesPerS);
     }
 
-    private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link) {
+    private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link, long account) {
         boolean isOwnViewer = link == null && !ask.forCopy;
         // One home must not pass for a crowd.
         ask.fresh = ask.fresh && !ask.forCopy && arrivals.count(Scatter.mix(ask.home) + reel.key(), 1, ask.nowUs) == 1;
@@ -160,7 +163,7 @@ final class Placer {
             counters.increment(ShardCounter.LEASES_ABROAD);
             counters.add(ShardCounter.ANSWERS_LOWERED, rung < reel.top() ? 1 : 0);
         }
-        answers.grant(ask, list, reel, rung);
+        answers.grant(ask, list, reel, rung, account, OPEN_GRANTS * (account == ask.home ? 1 : COPY_TIMES));
         count(ask, reel, isOwnViewer);
         return more;
     }

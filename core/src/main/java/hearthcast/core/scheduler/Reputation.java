@@ -40,6 +40,11 @@ final class Reputation {
         box.bytesPerS = Math.min(bytesPerS, wasSlow ? box.bytesPerS : Float.MAX_VALUE);
     }
 
+    static boolean isReviewed(Member box, int number) {
+        int age = box.nextGrant - 1 - number;
+        return age >= 0 && age < Long.SIZE && (box.unreviewed >>> age & 1) == 0;
+    }
+
     static void onGrant(Member box) {
         box.unreviewed = box.unreviewed << 1 | 1;
         box.unaccused = box.unaccused << 1 | 1;

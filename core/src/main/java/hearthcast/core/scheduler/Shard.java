@@ -74,6 +74,7 @@ public final class Shard implements Node {
     private final Channels channels;
     private final Runs runs;
     private final Replicator replicator;
+    private final Answers answers;
     private final Placer placer;
     private final ReplayGuard guard;
     private final LookAhead lookAhead;
@@ -135,15 +136,9 @@ public final class Shard implements Node {
                 roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
         runs = new Runs(index, census, crowds, orders);
         channels = new Channels(directory, census, crowds, orders, edges);
+        answers = new Answers(link, roster, counters, salt);
         placer = new Placer(
-                roster,
-                new Shortlist(roster, keys, random),
-                runs,
-                channels,
-                edges,
-                central,
-                new Answers(link, roster, counters),
-                counters);
+                roster, new Shortlist(roster, keys, random), runs, channels, edges, central, answers, counters);
     }
 
     public Counters<ShardCounter> counters() {
@@ -213,6 +208,7 @@ public final class Shard implements Node {
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
+        answers.onTick(nowUs);
         report();
         env.wakeAt(nowUs + TICK_US);
     }

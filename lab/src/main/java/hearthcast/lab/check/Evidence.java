@@ -242,6 +242,10 @@ final class Evidence {
                 findings.unproven(Promise.CREDIT, "boxes served viewers, but no receipt is recorded");
             }
         }
+        // A holder that was paused may prove a lease that it recorded only as a bid, but that is rare.
+        if (leases > 0 && receipts(ReceiptState.ACKED) > leases + leases / 100) {
+            findings.unproven(Promise.SLOTS, "more leases were credited than their holders recorded as held");
+        }
         if (total.totalRequests() == 0 && leases > 0 && total.total(Measure.COPIED_BYTES) == 0) {
             findings.unproven(Promise.VERIFIED, "leases are recorded, but no request");
             findings.unproven(Promise.DEADLINE, "leases are recorded, but no request");

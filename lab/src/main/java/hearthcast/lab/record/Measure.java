@@ -28,7 +28,9 @@ public enum Measure {
     /** Segments that a box put beyond its class's cache. None is stored. */
     COPIES_OVER_CACHE,
     /** Uploads that began to move while as many as the box has slots were moving. Each breaks promise 3. */
-    UPLOADS_OVER_SLOTS;
+    UPLOADS_OVER_SLOTS,
+    /** Searches for a player that a scheduler answered, at the first ask or a later one. */
+    ANSWERS;
 
     /** What a sound core never does. */
     public static final List<Measure> BREACHES =

@@ -129,6 +129,10 @@ public final class Score {
         return sum(DOWNGRADED, fromS, untilS);
     }
 
+    public long total(Measure measure, int fromS, int untilS) {
+        return sum(column(measure), fromS, untilS);
+    }
+
     /** Over the whole run. */
     public long total(Measure measure) {
         return sum(column(measure), 0, series.seconds());

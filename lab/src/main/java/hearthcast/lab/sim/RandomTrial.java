@@ -95,6 +95,13 @@ public record RandomTrial(long seed, long requests, List<String> problems) {
             problems.add("service did not return: " + refused + " of " + requests + " requests refused from " + fromS
                     + " s, though all faults healed at " + RandomScenario.HEALED_US / 1_000_000 + " s");
         }
+        // Grants outlast the run, so viewers could play on to its end under schedulers that never return.
+        long asks = score.total(Measure.ASKS, fromS, untilS);
+        long answers = score.total(Measure.ANSWERS, fromS, untilS);
+        if (asks > TOLERATED_REQUESTS + 2 * answers) {
+            problems.add("service did not return: schedulers answered " + answers + " of " + asks + " asks from "
+                    + fromS + " s");
+        }
         // With warm caches the cap is a fraction of demand, and low rungs from central could hide boxes that never
         // return.
         long downgraded = scenario.catalog().warm() ? score.downgraded(fromS, untilS) : 0;

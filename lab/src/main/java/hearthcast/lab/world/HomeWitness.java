@@ -77,6 +77,7 @@ public abstract class HomeWitness implements Witness {
 
     @Override
     public void decided(long tookUs) {
+        count(Measure.ANSWERS, 1);
         recorder.timing(Timing.DECISION, nowUs() - tookUs, tookUs);
     }
 

@@ -150,6 +150,11 @@ class CheckerTest {
                         sound().replace("leases", "L3"),
                         "lease L3 was credited, but no holder",
                         SLOTS),
+                broken(
+                        "a credited lease passes for a bid",
+                        sound().replace("leases", "L3", "L3,one,5000000,5000000"),
+                        "more leases were credited",
+                        SLOTS),
                 broken("a spent lease is missing", sound().add("spent", SPENT, "L9,1"), "lease L9 was spent", SLOTS),
                 broken("no clocks", sound().without("clocks"), "clock error", SLOTS),
                 broken(

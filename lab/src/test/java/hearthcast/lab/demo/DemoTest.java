@@ -166,7 +166,6 @@ class DemoTest {
         });
         Map<Integer, Double> seen = new HashMap<>(uploadedBytes(boxes));
         List<Integer> alive = new ArrayList<>(boxes);
-        double lost = lostSources(viewer);
 
         try (Browser browser = new Browser(scratch, demo.url("big/big.m3u8"), "{}")) {
             // A box sends only a range of a segment, and may have finished it. Then the next sender is killed too.
@@ -175,16 +174,17 @@ class DemoTest {
                         .filter(box -> box.getValue() > seen.put(box.getKey(), box.getValue()) + 100_000)
                         .map(Map.Entry::getKey)
                         .findFirst();
-                if (sender.isPresent()) {
-                    ProcessHandle.of(members.get(sender.get()).pid())
-                            .orElseThrow()
-                            .destroyForcibly();
-                    alive.remove(/* element */ sender.get());
-                    Thread.sleep(1000);
-                    seen.putAll(uploadedBytes(alive));
+                if (sender.isEmpty()) {
+                    return false;
                 }
-                return lostSources(viewer) > lost && alive.size() < boxes.size();
+                double lost = lostSources(viewer);
+                ProcessHandle.of(members.get(sender.get()).pid()).orElseThrow().destroyForcibly();
+                alive.remove(/* element */ sender.get());
+                Thread.sleep(1000);
+                seen.putAll(uploadedBytes(alive));
+                return lostSources(viewer) > lost;
             });
+            assertThat(alive).as("boxes that are left to take over").isNotEmpty();
 
             Browser.State end = browser.await("the end", Browser.State::ended);
             assertThat(end.log()).noneMatch(line -> line.contains("fragLoad"));

@@ -12,7 +12,6 @@ import hearthcast.protocol.Witness;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.transfer.Transport;
-import hearthcast.protocol.wire.Sizes;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;
@@ -46,16 +45,14 @@ class RandomTrialTest {
 
     @Test
     void schedulersThatNeverComeBackAreCaught() {
-        // Grants and passes outlive their shard, so it must be gone for as long as they last.
-        long deafUs = RandomScenario.RECOVERED_US - Sizes.GRANT_LIFE_US;
         Policy quitting = new Sabotaged() {
             @Override
             public ShardCore shard(Env env, int region, int index, Directory directory, Keyring keys) {
                 ShardCore sound = super.shard(env, region, index, directory, keys);
-                Node deaf = new Node() {
+                Node deafAfterTheHealing = new Node() {
                     @Override
                     public void onDatagram(DirectBuffer datagram, int length, long from) {
-                        if (env.wallMs() < Incarnation.WALL_START_S * 1_000 + deafUs / 1_000) {
+                        if (env.wallMs() < Incarnation.WALL_START_S * 1_000 + RandomScenario.HEALED_US / 1_000) {
                             sound.node().onDatagram(datagram, length, from);
                         }
                     }
@@ -65,7 +62,7 @@ class RandomTrialTest {
                         sound.node().onWake();
                     }
                 };
-                return new ShardCore(deaf, sound.counters());
+                return new ShardCore(deafAfterTheHealing, sound.counters());
             }
         };
 

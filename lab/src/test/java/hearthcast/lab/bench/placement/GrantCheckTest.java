@@ -57,6 +57,14 @@ class GrantCheckTest {
     }
 
     @Test
+    void grantThatLastsTooLongIsWrong() {
+        Grant lasting =
+                new Grant(box, 7, 1, viewer, keys.currentEpoch(), REEL, 0, Sizes.GRANT_LIFE_US + 1, mint(viewer));
+
+        assertThat(fault(lasting)).isEqualTo(Count.WRONG_TIME);
+    }
+
+    @Test
     void boxHoldsOnlyTheCellsOfItsShelvesAndTheCopiesThatItWasOrdered() {
         Title title = library.catalog.title(3);
         Truth truth =

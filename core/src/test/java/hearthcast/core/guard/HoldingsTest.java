@@ -1,0 +1,59 @@
+package hearthcast.core.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.protocol.wire.Sizes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class HoldingsTest implements Holdings.Issuer {
+    private static final int MOST = 3;
+
+    private final Holdings holdings = new Holdings(1, this);
+    private final Set<Integer> givenUp = new HashSet<>();
+    private final List<Integer> withdrawn = new ArrayList<>();
+    private long nowUs;
+
+    @Test
+    void aHomeLosesWhatItHasGivenUpAndThenItsOldestHoweverManyOthersCameBetween() {
+        givenUp.add(2);
+        for (int box = 1; box <= 6; box++) {
+            grant(7, box);
+            for (int other = 0; other < 3_000; other++) {
+                grant(box * 10_000L + other, 0);
+            }
+        }
+        assertThat(withdrawn).containsExactly(2, 1, 3);
+    }
+
+    @Test
+    void grantsThatAreOverCountForNothing() {
+        for (int round = 0; round < 2_000; round++) {
+            nowUs += Sizes.GRANT_LIFE_US * 4L / 10;
+            grant(7, round);
+        }
+        assertThat(withdrawn).isEmpty();
+        grant(7, 2_000);
+        assertThat(withdrawn).containsExactly(1_997);
+    }
+
+    @Override
+    public boolean isGivenUp(int box, int number) {
+        return givenUp.contains(box);
+    }
+
+    @Override
+    public void withdraw(long account, int box, long startByUs) {
+        assertThat(account).isEqualTo(7);
+        assertThat(startByUs).isEqualTo(-box);
+        withdrawn.add(box);
+    }
+
+    private void grant(long account, int box) {
+        holdings.onTick(nowUs);
+        holdings.add(account, MOST, box, 0, -box, nowUs);
+    }
+}
