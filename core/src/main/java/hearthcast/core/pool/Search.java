@@ -195,12 +195,14 @@ final class Search {
 
     /** Tells the home, once, whether this run was easy to find. */
     private void judge(int lacking, long nowUs) {
-        if (!judged && asks > 0) {
+        if (!judged && !isNew()) {
             boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1)
                     >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
-            judged = enough || ((asks >= near || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
+            // A region's only shard gets a second chance too, if it has more boxes.
+            boolean tried = asks >= Math.max(near, hasMore ? 2 : 1);
+            judged = enough || ((tried || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
             // A shard that is behind shortens its lists.
-            if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !(congested || isNew()))) {
+            if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !congested)) {
                 home.onFirstList(enough);
             }
         }
