@@ -121,3 +121,32 @@ which no trial is long enough to see. Next to try: allocate nothing for a grant 
 **The generator.** A viewer's patience comes from its first round trip, and for some that was measured against code that had not been compiled. Those from the first
 quarter of the warm-up are now ignored. In the first second after a kill, p99.9 went from 22 to 92 ms to 19 to 22. The generator also stands still for up to 90 ms in
 most runs, probably to collect garbage, and that counts against the scheduler.
+
+## After pools
+
+**A third of all asks were for nothing.** We had blamed second asks in search of the best rung, and acks. The simulator's counters showed twice as many *first* asks as runs.
+A pool stays open until its run has been played, 112 s after it opened, and its grants end at 100. It then lacked the best rung, and asked for boxes for segments that it had already read ahead.
+Without that, homes-calm sends 1.06 datagrams a request, not 1.40.
+
+**Five boxes for seven.** A send costs about 5 µs on loopback, and most sends are notices.
+
+| Refused / downgraded per 100,000 | Seven | Five for any viewer that has met no shortage | The same, only while under 35% of slots are in use |
+|---|---|---|---|
+| homes-calm, and its datagrams | 0 / 13; 1.06 | Not run | 0 / 9; 0.94 |
+| homes-collapse | 0 / 31,521 | 0 / 31,524 | 0 / 31,567 |
+| double-storm | 9.2 / 9,975 | 6.6 / 9,616 | Not run |
+| Random worlds that downgraded more; fewer | | 8; 5 of 26 | 5; 6 of 18 |
+
+The worlds are weak evidence, since one of them downgrades anything from 7,000 to 33,000 by its seed, but rungs come before speed, so the last is kept. Renewing a live viewer's grants on the same relays would save more notices, but new relays would then get no guests, and it was not built.
+
+**The rest** was done together, so no part has a figure of its own: relays are drawn without reading their boxes' records, the socket is read every 2 ms, and the collector's thread sleeps longer.
+The generator now runs under ZGC, as G1 stopped it for 58 ms, and with 7 spinning threads at this rate where it had 16.
+
+| Build, at 153,000 a second with a kill | Thousands per CPU-second | p99.9 after the kill, ms |
+|---|---|---|
+| Midway, with 11 generator threads under G1; the same under ZGC, twice. Each had another benchmark beside it | 119; 122; 107 | 40; 24; over 0.1% undecided |
+| `cf98dd98` | 145; 141; 131 | 20; 20; 20 |
+| `7b5679c`, with bookings and 7 generator threads, in turn with it, and beside the runs on one shard | 147; 165; 164 | 19; 28; 19 |
+
+On one shard, the midway build was overloaded at 140,000 a second. At 100,000, `cf98dd98` made 143, 160 and 169 thousand, with a p99.9 of 14, 10 and 182 ms. We did not find the last one's stall.
+Bookings are still ahead, with 0.41 sends a request against 0.70. Twice opentracker allows less than one echo for each request, and the kernel alone takes nearly all of that.

@@ -13,7 +13,8 @@ Counting inside the product was the other option, but it would only see the loop
 | A new live segment | 2,716; 1,265 | 47,486; 7,328 | 2,786; 1,251 | 698,693; 7,490 |
 | The longest tick, in thousands | 214; 71 | 2,067; 288 | 32,002; 409 | 31,964; 888 |
 
-TIMES
+In CPU time, on a busy machine and without sockets, an ask for a run took 8, 11, 33 and 40 µs at these sizes, and now takes 9, 11, 13 and 10. A beat takes about 1.5 µs throughout, much of it the meter's.
+An ask for a channel takes 17, 24, 47 and 20 µs, about as before: its steps are the same, so the rise is probably cache misses.
 
 | What grew | Now |
 |---|---|

@@ -25,7 +25,7 @@ final class Runs {
 
     /**
      * Notices are most of a shard's work. Below this load a modest asker gets so few boxes, if they can send its rung as many
-     * times over. In a busier fleet, that lowered rungs.
+     * times over. In a busier fleet it needs the choice.
      */
     private static final double IDLE = 0.35;
 
