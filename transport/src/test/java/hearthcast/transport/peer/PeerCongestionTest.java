@@ -225,6 +225,21 @@ class PeerCongestionTest {
         viewer(44_000).play(LEASE, FOREVER);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 6000", "12, 6000", "16, 6000", "12, 12000", "12, 0"})
+    void aBoxThatItsLimitHoldsBackGivesWayBehindAShortBufferToo(int limitMbps, int bufferUs) {
+        Street limited = new Street(LINE, limitMbps * MBPS);
+        Street quiet = new Street(LINE, LINE);
+        for (Street each : List.of(limited, quiet)) {
+            each.uplink.bufferUs = bufferUs == 0 ? each.uplink.bufferUs : bufferUs;
+            each.uplink.coDel = bufferUs == 0 ? new CoDel() : null;
+        }
+        limited.viewer(40_000).play(LEASE, FOREVER);
+        limited.viewer(44_000).play(LEASE, FOREVER);
+        limited.run(8 * SECOND);
+        assertThat((double) cubic(limited, 20) / cubic(quiet, 20)).isGreaterThan(0.8);
+    }
+
     private double shareOfLine(int seconds) {
         long before = played();
         street.run((long) seconds * SECOND);
