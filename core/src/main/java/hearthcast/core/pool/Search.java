@@ -68,6 +68,10 @@ final class Search {
     private long answeredUs = Times.LONG_AGO;
     private long grantedUs = Times.LONG_AGO;
     private long againUs;
+
+    /** From here to {@link #againUs} it waits only because the run was not needed for a while. */
+    private long leisureUs = Times.NEVER;
+
     private long shortUs = Times.LONG_AGO;
     private long lowShortUs = Times.LONG_AGO;
     private long undecidedUs = Times.NEVER;
@@ -140,6 +144,10 @@ final class Search {
         if (overdueUs != Times.NEVER) {
             return overdueUs;
         }
+        if (leisureUs != Times.NEVER && pool.neededUs() - nowUs < URGENT_US) {
+            // The player has come sooner than was expected.
+            againUs = Math.min(againUs, leisureUs + Math.max(0, pool.neededUs() - leisureUs) / 2);
+        }
         int lacking = pool.lacking(nowUs);
         judge(lacking, nowUs);
         long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
@@ -176,6 +184,7 @@ final class Search {
                     + (urgent || home.mayAskUs(false) < nowUs - 1_000_000
                             ? 0
                             : home.random().nextLong((pool.neededUs() - nowUs) / 2));
+            leisureUs = nowUs;
         }
         long dueUs = free ? againUs : Math.max(againUs, home.mayAskUs(dire));
         dueUs = Math.max(dueUs, home.alarm.strain.restsUntilUs());
@@ -245,6 +254,7 @@ final class Search {
         home.onAsked();
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
+        leisureUs = Times.NEVER;
         overdueUs = nowUs
                 + home.asker.overdueUs(shards.get(place), unanswered == 0 && !home.forCopy)
                 + 2 * home.alarm.lateUs(nowUs);
@@ -380,6 +390,7 @@ final class Search {
         long calmUs =
                 urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
         againUs = nowUs + settleUs + calmUs;
+        leisureUs = urgent || far || asks >= near ? Times.NEVER : nowUs + settleUs;
     }
 
     private void moveOn(long fromUs) {
