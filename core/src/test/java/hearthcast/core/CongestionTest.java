@@ -16,6 +16,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -193,10 +194,12 @@ class CongestionTest {
 
     @Test
     void asksThatNobodyAnswersComeEverMoreSlowly() {
-        stage.lost = _ -> true;
+        List<Long> askedUs = new ArrayList<>();
+        stage.lost = datagram -> datagram.type() != AskDecoder.TEMPLATE_ID || askedUs.add(stage.nowUs);
         Ending.request(viewer);
         stage.runMs(4_000);
         assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).hasSizeBetween(8, 24);
+        assertThat(askedUs.get(7) - askedUs.get(6)).isGreaterThan(2 * (askedUs.get(2) - askedUs.get(1)));
     }
 
     private void roundTripMs(long ms) {

@@ -162,6 +162,7 @@ class LeasesTest {
         for (int full = 0; full < other.counters().get(HomeCounter.SOURCES_TURNED_AWAY); full++) {
             stage.runMs(LEASE_MS / 3);
         }
+        assertThat(other.counters().get(HomeCounter.SOURCES_TURNED_AWAY)).isLessThanOrEqualTo(3);
         assertThat(stage.leases).extracting(Ticket::holder).contains(Stage.id(51));
     }
 
