@@ -146,7 +146,8 @@ The generator now runs under ZGC, as G1 stopped it for 58 ms, and with 7 spinnin
 |---|---|---|
 | Midway, with 11 generator threads under G1; the same under ZGC, twice. Each had another benchmark beside it | 119; 122; 107 | 40; 24; over 0.1% undecided |
 | `cf98dd98` | 145; 141; 131 | 20; 20; 20 |
-| `7b5679c`, with bookings and 7 generator threads, in turn with it, and beside the runs on one shard | 147; 165; 164 | 19; 28; 19 |
+| `de28569a`, which also logs each home's grants, on another machine of the same kind | 132; 129; 128 | 21; 20; 20 |
+| `7b5679c`, with bookings and 7 generator threads, in turn with `cf98dd98`, and beside the runs on one shard | 147; 165; 164 | 19; 28; 19 |
 
 On one shard, the midway build was overloaded at 140,000 a second. At 100,000, `cf98dd98` made 143, 160 and 169 thousand, with a p99.9 of 14, 10 and 182 ms. We did not find the last one's stall.
 Bookings are still ahead, with 0.41 sends a request against 0.70. Twice opentracker allows less than one echo for each request, and the kernel alone takes nearly all of that.
