@@ -33,9 +33,11 @@ a live MPD has segment names of the gateway's own.
 **Wrong guesses.**
 
 - Redundant streams were taken to be harmless. Chromium's own player chose them at once, with a healthy gateway, so it is no longer given them.
-- The last row is a hole that stays open. A player cannot tell a dead box from one that refuses for long, and gives up on a silent one after 10 s.
-  Content steering does not help: a player fails over only to pathways that the box listed while it lived. A gateway in a shortage now leaves the
-  fallback out of manifests, which covers a crowd that is joining, and not those who were watching before.
+- The last row was taken to be a hole that had to stay open, since a player cannot tell a dead box from one that refuses for long. But the box can tell it.
+  With content steering, a player keeps the last list of pathways that it was given, and a gateway in a shortage lists only itself. With the cap at 0,
+  hls.js 1.4 and 1.7 took nothing from the CDN in 100 s, nor two Shaka players in 60 s. Both hls.js outlived a killed box, and one Shaka of two; the
+  other's gateway may have taken a starved start for a shortage. dash.js falls back on any `BaseURL` whatever the list says (read in its source), so DASH
+  and unknown players are no longer told. One home's error is better than a storm at the CDN.
 
 **Where the URL lives.** In the catalogue's pages, by edition. The signed head goes to every home on each change, and 20,000 URLs would be 2 MB of it.
 

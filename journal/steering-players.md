@@ -157,3 +157,39 @@ Shaka passed 40 s at once, but only because 32 s were in hand: no player reached
 With rungs of 2.8 and 0.85 Mbps and the cap cut to 1.5, it steps down and plays on. If it was still being paced from its start, that takes 5 to 6 s. If
 not, it takes all that is in hand at once, and then needs two slow segments to forget that: 16 s, with half a minute buffered. Only a slower pace in calm
 times would shorten it, which was tried above and delays the return.
+
+## Coming down a rung at a time
+
+Traces of every dial, at the viewer and the origin, on five cores. Each row is ten Shaka players in one shortage.
+
+| Step | Stalled in 85 s | Top again after 40 s, within |
+|---|---|---|
+| As above | 5, 5 | 29 s (earlier figure) |
+| `Descent`: warn on starved fetches, hold the rung, read the middle one ahead | 0 | |
+| Keep the spare of the segment being sent; four times the top's rate at most | | 33 s |
+| Pace at 100% of the next rung, not 115%; fetch in order; no promises | | 24 s |
+| Leave the middle only when a request has waited; lower rungs never instant | 0 | 16 s |
+
+- A player that ignored the advice was told "top" while every box turned it away: holders were counted, and the origin's few transfers were fast.
+  That was the flicker that lured Shaka up. `Drain` had only covered it up, and has gone.
+- Shaka passes through the middle rung for 8 s whatever is done, and asks again for the segment that it was fetching. Ten did so at once, with none in hand.
+  The supply of the first 20 s had gone on a top rung that nobody would play.
+- From the lowest rung, Shaka needs two decisions 8 s apart after its first fast segment, so 20 s cannot be promised. The cure was to keep it on the middle.
+- Wrong beliefs, corrected from its source: it climbs at 95%, not 85%, since the higher of two overlapping ranges wins. It ignores loads of a few
+  milliseconds, and a first part under 16 KB together with the wait for it.
+- "The only source has turned a fetch away" was tried as the sign of a sudden cap. It fired at every start at 400 Mbps. Another fetch must crawl too.
+
+hls.js steps down only when its average has forgotten the past. Its rule for abandoning a slow segment was considered, but never fires on a ladder of two.
+So a browser gets four times the top rung at most, until it has a minute buffered, and one segment is then held for two playing times. That takes
+9 to 10 s, with little to spare. Three times would be sooner, but leaves too little for playing at double speed.
+
+### The live crowd again
+
+The guess was that duplicate pulls by roots starved the upper rungs. Limiting them at the origin changed nothing, and was taken back. Relays
+did get every rung, 2.5 to 3 s after it was published. But players raced to the edge, where no relay had it yet, and one that counts that wait measures a slow line.
+`EdgeLag` keeps the playlist up to two segments back, out of whatever buffer a player has beyond three. On equal lines, the last 10 s went from all lowest to 29% lowest.
+A first request for an upper rung now gets the early 503 too, which cut the slowest start from 13 s to about 8. With that alone, 3 and 8 homes
+of 20 stalled for up to 6 s, about as many as had started quickly: they had not yet changed rung, so their second request waited in full. Now every
+such request does, until the player asks for the same again.
+
+Fetches no longer give way to earlier ones. Reading ahead ranks sound and picture, and the wait behind a doomed fetch was what kept requests open at an unpublish.

@@ -59,6 +59,19 @@ class DescentTest {
     }
 
     @Test
+    void oneThatStaysOnTheTopIsSoonReadAheadForOnThatAlone() {
+        play(TOP, 8);
+        refuse(segment -> SegmentKey.track(segment) == TOP);
+        play(TOP, 16);
+        int before = stage.transport.transfers.size();
+        play(TOP, 4);
+
+        assertThat(stage.transport.transfers.subList(before, stage.transport.transfers.size()))
+                .isNotEmpty()
+                .allMatch(transfer -> SegmentKey.track(transfer.ticket.segment()) == TOP);
+    }
+
+    @Test
     void itIsHeldOnItsRungUntilThereIsRoomAgain() {
         play(LOWEST, 8);
         refuse(_ -> true);

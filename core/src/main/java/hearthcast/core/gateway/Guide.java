@@ -54,7 +54,7 @@ public final class Guide {
     private int position = -1;
     private long askedUs;
     private Reading asked = NONE;
-    private boolean isAdaptive;
+    private boolean isFixed;
 
     /** What the player had to play at {@link #askedUs}, with that segment, had it never paused. */
     private volatile long bufferUs;
@@ -90,15 +90,13 @@ public final class Guide {
 
     /**
      * How long this request is worth trying in a shortage, if the player would then be better off with a refusal. A live buffer is
-     * shorter than a player's patience, so that holds for one that is known to change rung, or is only starting, and has a lower one.
-     * If it asks for the same again, it waits like any other. To be called once for a request, after {@link #moveTo}.
+     * shorter than a player's patience, so that holds for one that has a lower rung. If it asks for the same again, it waits
+     * like any other until it changes rung. To be called once for a request, after {@link #moveTo}.
      */
     public synchronized OptionalLong trialUs(Title title, int track, int sequence) {
-        boolean isRetry = track == asked.track && sequence == asked.sequence;
-        boolean isFirst = asked.track == Track.NONE;
-        isAdaptive |= !isFirst && track != asked.track;
+        isFixed = track == asked.track && (isFixed || sequence == asked.sequence);
         asked = new Reading(sequence, track, askedUs);
-        if (!title.live() || !(isAdaptive || isFirst) || isRetry || title.rungsBelow(track) == 0) {
+        if (!title.live() || isFixed || title.rungsBelow(track) == 0) {
             return OptionalLong.empty();
         }
         long segmentUs = segmentUs(title, track);

@@ -6,9 +6,9 @@ import hearthcast.core.catalog.Track;
 /**
  * The pace at which a verified segment goes to a player, so that the player chooses the advised rung by itself.
  *
- * <p>Players choose by the throughput that they measure. They take a rung at up to 95% of it, so the pace is the rate of the rung above the advised one, which is just too slow.
- * No lower pace is used, because players also remember it,
- * and would be slower to climb back. Rungs count at their mean rates, the least that any player takes them for.
+ * <p>Players choose by the throughput that they measure, and take a rung at up to 95% of it. So the rate of the rung above
+ * the advised one is just too slow for that rung. No lower pace is used to hold a player, because it would be slower to climb
+ * back. Rungs count at their mean rates, the least that any player takes them for.
  */
 final class HandOver {
     /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */

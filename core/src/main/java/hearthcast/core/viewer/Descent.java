@@ -103,10 +103,11 @@ final class Descent {
         int lead = (int) (TOP_LEAD * reel.periodUs() / Math.clamp(apartUs, reel.periodUs() / 4, reel.periodUs()));
         if (landingFrom == Integer.MAX_VALUE) {
             heading = rung;
-            landing = rung - 1;
             landingFrom = Math.max(position + 1, missing - 1 - lead + SOONEST);
         }
-        heading = inHand <= lead ? landing : heading;
+        heading = inHand <= lead ? rung - 1 : heading;
+        // One that is still here by now has chosen, and needs the supply for its own rung.
+        landing = position - landingFrom > TOP_LEAD ? rung : rung - 1;
     }
 
     /** The rung to read ahead for a player that is now on {@code own}. */

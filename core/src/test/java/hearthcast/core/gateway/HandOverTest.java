@@ -41,7 +41,7 @@ class HandOverTest {
     }
 
     @Test
-    void onlyALivePlayerThatStartsOrChangesRungIsRefusedEarlyAndOnlyOnceOnAnUpperRung() {
+    void onlyALivePlayerIsRefusedEarlyOnAnUpperRungAndNotOnceItHasInsistedOnIt() {
         Guide live = new Guide(TOP, _ -> LOWEST, () -> 0);
         assertThat(ask(live, CHANNEL, TOP, 0)).hasValue(4_000_000);
         assertThat(ask(live, CHANNEL, TOP, 0)).isEmpty();
@@ -52,6 +52,8 @@ class HandOverTest {
             assertThat(ask(live, CHANNEL, LOWEST, sequence)).isEmpty();
         }
         assertThat(ask(live, CHANNEL, TOP, 6)).as("a third of six segments").hasValue(8_000_000);
+
+        assertThat(ask(live, CHANNEL, TOP, 7)).as("a segment that came in time shows nothing").isPresent();
 
         Guide onDemand = new Guide(TOP, _ -> LOWEST, () -> 0);
         ask(onDemand, FILM, TOP, 0);
