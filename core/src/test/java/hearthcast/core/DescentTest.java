@@ -45,9 +45,7 @@ class DescentTest {
     @Test
     void itIsWarnedWhileTheTopIsInHandAndFindsTheNextRungReadyEvenForTheSameSegment() {
         play(TOP, 8);
-        // The top is never to be had, and each other segment only at the second try.
-        Set<Long> tried = new HashSet<>();
-        refuse(segment -> SegmentKey.track(segment) == TOP || tried.add(segment));
+        runShort();
         while (ask(TOP, sequence + 1) == TOP) {
             assertThat(wasInHand).isTrue();
         }
@@ -61,7 +59,7 @@ class DescentTest {
     @Test
     void oneThatStaysOnTheTopIsSoonReadAheadForOnThatAlone() {
         play(TOP, 8);
-        refuse(segment -> SegmentKey.track(segment) == TOP);
+        runShort();
         play(TOP, 16);
         int before = stage.transport.transfers.size();
         play(TOP, 4);
@@ -80,6 +78,12 @@ class DescentTest {
 
         refuse(_ -> false);
         assertThat(play(LOWEST, 3)).endsWith(TOP);
+    }
+
+    /** The top is never to be had, and each other segment only at the second try. */
+    private void runShort() {
+        Set<Long> tried = new HashSet<>();
+        refuse(segment -> SegmentKey.track(segment) == TOP || tried.add(segment));
     }
 
     private void refuse(LongPredicate segments) {

@@ -53,7 +53,9 @@ class HandOverTest {
         }
         assertThat(ask(live, CHANNEL, TOP, 6)).as("a third of six segments").hasValue(8_000_000);
 
-        assertThat(ask(live, CHANNEL, TOP, 7)).as("a segment that came in time shows nothing").isPresent();
+        assertThat(ask(live, CHANNEL, TOP, 7))
+                .as("a segment that came in time shows nothing")
+                .isPresent();
 
         Guide onDemand = new Guide(TOP, _ -> LOWEST, () -> 0);
         ask(onDemand, FILM, TOP, 0);
