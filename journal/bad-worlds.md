@@ -25,3 +25,19 @@ world, six live channels with a few viewers each made relays multiply without en
 | Top rung fits twice over; of those, downgraded at most 500 | 28; 17 |
 
 The four worst had cold caches, and still refused over three quarters of their requests after two minutes.
+
+## Starting high on thin evidence
+
+In a cold world with a full origin (70198), every refusal that was traced was a player that had been promised an upper rung of a new title which no box in its pool turned out to have. One good list
+had been enough to count as plenty. In 70134, a jam gave a whole lowest rung to one 2 Mbps box. Refused above the bound / downgraded, per 100,000:
+
+| World | Before | Two good lists in a row, and a jam's source gets what it can send in half the time | The same with three lists |
+|---|---|---|---|
+| 70198 | 2,168 / 70,094 | 1,501 / 73,284 | 1,128 / 72,467 |
+| 70134 | 167 / 4,264 | 0 / 4,849 | 0 / 4,849 |
+| 70190 | 287 / 11,170 | 123 / 12,566 | 205 / 13,059 |
+| 70093 | 231 / 60,506 | 298 / 60,473 | 284 / 60,539 |
+| 70095 | 0 / 166 | 0 / 388 | 0 / 1,555 |
+| 70148 | 0 / 175 | 0 / 292 | 0 / 643 |
+
+Most of the 53 worlds tried did not move. Three lists cost calm worlds too many downgrades, so it is two.

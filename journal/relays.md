@@ -49,3 +49,10 @@ already named the cause. A relay now looks ahead only for viewers, and drops a s
 roots emptied the cap, the lowest rung's among them. Keeping the last of the cap for the lowest rung, with a `Pressure` that lowers live viewers while many are still
 looking with little time left, gave 11,728. That pressure took homes-match from about 50,000 refused to under 1,000 on its own seed, but on seed 1 it still tips over, at 25,108. It costs live-sharp about 100 downgrades. This is
 still the worst regression from 0.2.0. A relay does not tell the shard which stripes it has, so a rescue is a guess; that is the thing to fix.
+
+## A viewer at the edge
+
+`tools/homes/run mixed` took 4 to 57% of a live channel from peers, against a mark of 90, though the relays had every segment within half a second. Printing each turn to an origin showed
+that all came 0 to 40 ms after the publication, from fetches that had "waited" 1.7 s. They had been waiting for the segment to exist. The first guess, that a request with no holder turned too
+early, changed nothing (9.5%). A viewer whose pool covers every stripe now gives relays the first second, unless it is late: 95.5%. live-sharp and many-channels gave the same figures with and without it,
+since their viewers are further behind.

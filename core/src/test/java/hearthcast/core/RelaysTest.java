@@ -57,6 +57,18 @@ class RelaysTest {
     }
 
     @Test
+    void viewersThatReadAheadToTheEdgeLeaveEachNewSegmentToRelays() {
+        join(8);
+        viewers.forEach(viewer -> viewer.readAhead(12_000_000));
+        publish(6, 4_000);
+        stage.transport.transfers.clear();
+        publish(10, 4_000);
+        assertThat(endings).allMatch(ending -> ending.played >= 0);
+        assertThat(bytes(each -> isViewers(each) && each.ticket.isCentral()))
+                .isLessThan(bytes(RelaysTest::isViewers) / 10);
+    }
+
+    @Test
     void aCrowdThatSaysItIsShortCannotEnlistMoreRelaysThanItHasViewers() {
         publish(1, 1_000);
         List<Puppet> crowd = IntStream.range(1_000, 1_020)

@@ -38,6 +38,9 @@ public abstract class Download {
     private static final double SPARE_S = 0.7;
     private static final double MOST_TOLERATED_S = 3;
 
+    /** In a jam each source is dear, so one is given all of a lowest rung that it can send in this share of the time left. */
+    private static final double JAM_SPAN_SHARE = 0.5;
+
     public final Pool pool;
     public final int rung;
     public final int sequence;
@@ -214,9 +217,9 @@ public abstract class Download {
                     free &= ~Chunks.head(unasked, Chunks.COUNT);
                 }
             } else if (box != null) {
-                int most = home.jam.delays(nowUs) && rung == 0
-                        ? Chunks.COUNT
-                        : Math.clamp((long) Math.ceil(box.bytesPerS() * spanS(nowUs) / chunkBytes), 1, Chunks.COUNT);
+                double spanS = Math.max(
+                        spanS(nowUs), home.jam.delays(nowUs) && rung == 0 ? JAM_SPAN_SHARE * leftUs(nowUs) / 1e6 : 0);
+                int most = Math.clamp((long) Math.ceil(box.bytesPerS() * spanS / chunkBytes), 1, Chunks.COUNT);
                 int taken = dialBox(box, free, most, nowUs);
                 free &= ~taken;
                 Link rival = pressed ? choose(taken, nowUs) : null;

@@ -277,7 +277,7 @@ public final class Pool {
     }
 
     /** Whether it has so few boxes that the shard should make more. */
-    boolean isThin() {
+    public boolean isThin() {
         int covered = ~stripe;
         for (Link link : links) {
             covered |= link.isConnected() ? link.stripe : 0;

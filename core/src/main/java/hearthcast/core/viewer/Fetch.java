@@ -23,6 +23,9 @@ final class Fetch extends Download {
     /** Two sources race once a box has failed it and fewer round trips than this are to spare. */
     private static final double RACE_ROUND_TRIPS = 10;
 
+    /** Relays have a live segment within this of its publication. */
+    private static final long RELAYING_US = 1_000_000;
+
     /** A lowest rung with time in hand claims its rank only after so many boxes were full. */
     private static final int POLITE = 3;
 
@@ -172,6 +175,10 @@ final class Fetch extends Download {
             return false;
         } else if (pool.isConnecting()) {
             return must && waitedUs > leftUs / 4;
+        }
+        // Waiting for a segment that did not exist yet says nothing about its relays.
+        if (live && !pool.isThin() && nowUs - pool.edge.publishedUs(sequence) < RELAYING_US) {
+            return late || eager;
         }
         return late || eager || waitedUs > leftUs / 3 || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
     }
