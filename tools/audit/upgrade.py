@@ -88,6 +88,14 @@ class Story:
         node.restart()
         self.cluster.wait_ready(node)
 
+    def use_new_ledger_commands(self):
+        cluster = self.cluster
+        earlier, cluster.program = cluster.program, LAUNCHER
+        cluster.command("ledger", "periods")
+        for period in PERIODS:
+            self.print_period("new ledger", period)
+        cluster.program = earlier
+
     def upgrade_running(self):
         """Homes talk only to schedulers and origins of their own version, so half of those go before them, and half after."""
         cluster, origins, schedulers = self.cluster, self.cluster.origins, self.cluster.schedulers
@@ -104,6 +112,8 @@ class Story:
                 self.replace(node)
                 if drain:
                     cluster.command(*drain, "--undo")
+                if node is cluster.ledger[-1]:
+                    self.use_new_ledger_commands()
                 if node in on:
                     sleep(15)  # Until it lends.
                 cluster.wait(f"status after {node.name}", lambda: cluster.attempt("status", "status"))
@@ -238,8 +248,8 @@ def periods_are_kept(r):
     for name, exports in group(r["period"], "name").items():
         if not exports[0]["rows"] or any(balances(export) != balances(exports[0]) for export in exports):
             yield f"the period {name} is empty, or changed"
-    for name, (before, after) in group(r["csv"], "name").items():
-        if sorted(before["text"].splitlines()) != sorted(after["text"].splitlines()):  # The manual promises no order.
+    for name, printed in group(r["csv"], "name").items():
+        if len({tuple(sorted(each["text"].splitlines())) for each in printed}) > 1:  # The manual promises no order.
             yield f"the period {name} is printed differently"
     paid = Counter()
     for export in group(r["period"], "label")["end"]:
