@@ -76,7 +76,7 @@ abstract class OperatorCommand implements Callable<Integer> {
                 .forEach((server, why) ->
                         warn("the change is stored, but not in force on " + server.name() + ", which " + why));
         if (!rollout.silent().isEmpty()) {
-            warn("the change is stored, but not in force until they are back on these servers, which do not answer: "
+            warn("the change is stored, but not in force on these servers until they answer again: "
                     + names(rollout.silent()));
         }
         return rollout.lagging().isEmpty() ? DONE : INCOMPLETE;
