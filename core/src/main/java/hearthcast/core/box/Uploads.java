@@ -200,8 +200,7 @@ final class Uploads implements Source {
             endedUs = link.nowUs();
             link.witness().leaseSpent(ticket);
             // Not by its proof, which a holder can withhold.
-            guest.charge(
-                    rank, rung, yielded ? 0 : (int) (guest.reel.bytes(rung) * ticket.chunks() / Chunks.COUNT), endedUs);
+            guest.charge(rank, rung, yielded ? 0 : (int) guest.reel.bytes(ticket), endedUs);
             leases.remove(this);
             slots.free(endedUs);
         }

@@ -1,5 +1,6 @@
 package hearthcast.core.catalog;
 
+import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Chunks;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -120,6 +121,11 @@ public final class Reel {
     /** Of a mean segment. */
     public double bytes(int rung) {
         return Chunks.bytes(track(rung).segmentBytes(), -1);
+    }
+
+    /** What a ticket for one of its segments is for. */
+    public double bytes(Ticket ticket) {
+        return bytes(rung(ticket.segment())) * ticket.chunks() / Chunks.COUNT;
     }
 
     public double bytesPerS(int rung) {

@@ -109,7 +109,7 @@ final class Precedence {
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
         int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
         urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
-        double bytes = reel.bytes(reel.rung(ticket.segment())) * ticket.chunks() / Chunks.COUNT;
+        double bytes = reel.bytes(ticket);
         againBytes = Math.min(MOST_AGAIN_BYTES, againBytes + AGAIN_SHARE * bytes);
         if (!pass.isForCopy()) {
             return () -> {};

@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.protocol.Backoff;
 import hearthcast.protocol.Times;
 import java.util.random.RandomGenerator;
 
@@ -32,21 +31,13 @@ public final class Jam {
 
     private static final long STANDING_US = 2_000_000;
 
-    /**
-     * It ends about this long after its last sign, at a time of the home's own, so that a crowd does not return in step. A
-     * first jam may be one hiccup. One that has lasted, or soon follows another, is held longer.
-     */
-    private static final long LEAST_HOLD_US = 4_000_000;
-
-    private static final long MOST_HOLD_US = 14_000_000;
-
-    /** For so long after a jam, fewer slow trips bring it back, before the queue has had time to grow. */
-    private static final long WARY_US = 30_000_000;
+    /** While the home is wary, fewer slow trips bring a jam back, before the queue has had time to grow. */
+    private static final Hold.Lengths HOLD = new Hold.Lengths(4_000_000, 14_000_000, 30_000_000);
 
     /** The queue has drained once so many ranges in a row have not met it. */
     private static final int PROMPT_RANGES = 2;
 
-    private final RandomGenerator random;
+    private final Hold hold;
     private final Strain strain;
     private final Delay greetings = new Delay();
     private final Delay bids = new Delay();
@@ -54,22 +45,19 @@ public final class Jam {
     private int promptRanges;
     private long patienceUs = PATIENCE_US;
     private long longSinceUs = Times.NEVER;
-    private long holdUs;
-    private long beganUs;
-    private long untilUs = Times.LONG_AGO;
 
     Jam(RandomGenerator random, Strain strain) {
-        this.random = random;
+        hold = new Hold(HOLD, random);
         this.strain = strain;
     }
 
     public boolean isOn(long nowUs) {
-        return nowUs < untilUs || strain.isOn(nowUs);
+        return hold.isOn(nowUs) || strain.isOn(nowUs);
     }
 
     /** Whether the queue still stands. Once it has drained, a source that is silent has failed, and is left at once again. */
     public boolean delays(long nowUs) {
-        return (nowUs < untilUs && promptRanges < PROMPT_RANGES) || strain.isOn(nowUs);
+        return (hold.isOn(nowUs) && promptRanges < PROMPT_RANGES) || strain.isOn(nowUs);
     }
 
     /** How many segments may be read ahead beyond the least. */
@@ -138,19 +126,15 @@ public final class Jam {
         }
         if (overUs > 0 && !homeIsBusy) {
             longSinceUs = overUs < LONG_QUEUE_US ? longSinceUs : Math.min(longSinceUs, nowUs);
-            boolean stands = longSinceUs < nowUs - STANDING_US || isWary(nowUs);
+            boolean stands = longSinceUs < nowUs - STANDING_US || hold.isWary(nowUs);
             if (overUs > PATIENCE_US || (stands && queueUs(nowUs) > 0)) {
                 hold(nowUs);
             }
         }
     }
 
-    private boolean isWary(long nowUs) {
-        return nowUs - untilUs < WARY_US;
-    }
-
     private long queueUs(long nowUs) {
-        return queueUs(!isWary(nowUs) ? SLOW_TRIPS : latestQueueUs(nowUs) < LONG_QUEUE_US ? 2 : 1, nowUs);
+        return queueUs(!hold.isWary(nowUs) ? SLOW_TRIPS : latestQueueUs(nowUs) < LONG_QUEUE_US ? 2 : 1, nowUs);
     }
 
     private long latestQueueUs(long nowUs) {
@@ -163,12 +147,7 @@ public final class Jam {
 
     private void hold(long nowUs) {
         promptRanges = 0;
-        if (nowUs >= untilUs) {
-            holdUs = isWary(nowUs) ? 2 * holdUs : LEAST_HOLD_US;
-            beganUs = nowUs;
-        }
         // Behind a long queue, news of it is slow to come.
-        holdUs = Math.min(MOST_HOLD_US, Math.max(holdUs, Math.max(nowUs - beganUs, 4 * latestQueueUs(nowUs))));
-        untilUs = Math.max(untilUs, nowUs + Backoff.spread(holdUs, random));
+        hold.extend(nowUs, 4 * latestQueueUs(nowUs));
     }
 }

@@ -66,7 +66,7 @@ final class Search {
     private long askedUs = Times.LONG_AGO;
     private long overdueUs = Times.NEVER;
     private long answeredUs = Times.LONG_AGO;
-    private long grantedUs = Times.LONG_AGO;
+
     private long againUs;
 
     /** From here to {@link #againUs} it waits only because the run was not needed for a while. */
@@ -150,9 +150,9 @@ final class Search {
         }
         int lacking = pool.lacking(nowUs);
         judge(lacking, nowUs);
-        long renewUs = grantedUs + Sizes.GRANT_LIFE_US - pool.renewUs();
+        long renewUs = answeredUs + Sizes.GRANT_LIFE_US - pool.renewUs();
         // A copy that has tried the nearest shards makes do, until it starves.
-        boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - grantedUs < COUNTED_US / 4);
+        boolean wanting = lacking != 0 && !(home.forCopy && asks > near && nowUs - answeredUs < COUNTED_US / 4);
         // Boxes with the lowest rung alone make a pool safe, and the other shard may have those with the best.
         wanting |= asks < near && !congested && pool.lacksBest();
         if (!wanting && nowUs - askedUs > HOMESICK_US && pool.borrows() && pool.lacksBest()) {
@@ -218,7 +218,7 @@ final class Search {
     }
 
     private void ask(int lacking, boolean urgent, long nowUs) {
-        for (int left = shards.size(); left > 0 && isPassedOver(shards.get(place)); left--) {
+        for (int left = shards.size(); left > 0 && isPassedOver(place); left--) {
             place = (place + 1) % shards.size();
         }
         boolean live = pool.reel.isLive();
@@ -265,10 +265,11 @@ final class Search {
     }
 
     /** The region's other shards have a reel's boxes only while its own are away. */
-    private boolean isPassedOver(long shard) {
+    private boolean isPassedOver(int at) {
+        long shard = shards.get(at);
         return home.asker.isSuspect(shard)
                 || (!crowd
-                        && place >= near
+                        && at >= near
                         && !home.asker.isAbroad(shard)
                         && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
     }
@@ -334,7 +335,7 @@ final class Search {
         }
         unanswered = 0;
         answeredUs = now;
-        grantedUs = now;
+
         if (flags.young()) {
             home.onYoungShard();
         }
@@ -396,7 +397,7 @@ final class Search {
     private void moveOn(long fromUs) {
         do {
             place = (place + 1) % shards.size();
-        } while (place >= near && isPassedOver(shards.get(place)));
+        } while (place >= near && isPassedOver(place));
         if (place == 0) {
             isShort &= isNew();
             boolean desperate = !home.forCopy && pool.neededUs() - fromUs < URGENT_US && pool.connected() < 2;

@@ -16,11 +16,7 @@ final class Strain {
     private static final long STANDING_US = 500_000;
     private static final int LATE_WAKES = 3;
 
-    /** It ends about this long after its last sign. One that has lasted, or soon follows another, is held longer. */
-    private static final long LEAST_HOLD_US = 3_000_000;
-
-    private static final long MOST_HOLD_US = 24_000_000;
-    private static final long WARY_US = 40_000_000;
+    private static final Hold.Lengths HOLD = new Hold.Lengths(3_000_000, 24_000_000, 40_000_000);
 
     /** Once the hold is at its longest, this much lateness is a sign. By the time of the usual one the host is past saving. */
     private static final long WARY_LATE_US = 8_000;
@@ -32,25 +28,25 @@ final class Strain {
     private static final long LONGEST_REST_US = 8_000_000;
 
     private final RandomGenerator random;
+    private final Hold hold;
     private int lateWakes;
     private long lateSinceUs;
-    private long holdUs = LEAST_HOLD_US;
-    private long beganUs;
-    private long untilUs = Times.LONG_AGO;
+
     private int rests;
     private long restsUntilUs = Times.LONG_AGO;
 
     Strain(RandomGenerator random) {
         this.random = random;
+        hold = new Hold(HOLD, random);
     }
 
     boolean isOn(long nowUs) {
-        return nowUs < untilUs;
+        return hold.isOn(nowUs);
     }
 
     /** By how many segments the buffer may have grown since it ended. Refilling it at once would bring the load back. */
     long regainedSegments(long nowUs) {
-        return (nowUs - untilUs) / (holdUs / REGAINED_SEGMENTS);
+        return (nowUs - hold.untilUs()) / (hold.lengthUs() / REGAINED_SEGMENTS);
     }
 
     /** Nothing new is tried until then. */
@@ -59,18 +55,12 @@ final class Strain {
     }
 
     void onWake(long lateUs, long nowUs) {
-        boolean wary = nowUs - untilUs < WARY_US;
+        boolean wary = hold.isWary(nowUs) && hold.lengthUs() == HOLD.mostUs();
         lateSinceUs = lateWakes == 0 ? nowUs : lateSinceUs;
-        lateWakes = lateUs < (wary && holdUs == MOST_HOLD_US ? WARY_LATE_US : LATE_US) ? 0 : lateWakes + 1;
+        lateWakes = lateUs < (wary ? WARY_LATE_US : LATE_US) ? 0 : lateWakes + 1;
         if (lateWakes >= LATE_WAKES && nowUs - lateSinceUs >= STANDING_US) {
             lateWakes = 0;
-            if (!isOn(nowUs)) {
-                holdUs = wary ? 2 * holdUs : LEAST_HOLD_US;
-                beganUs = nowUs;
-            }
-            holdUs = Math.min(MOST_HOLD_US, Math.max(holdUs, nowUs - beganUs));
-            // At a time of the home's own, so that homes on one host do not return in step.
-            untilUs = nowUs + Backoff.spread(holdUs, random);
+            hold.renew(nowUs, 0);
         }
     }
 

@@ -199,6 +199,12 @@ final class Steering {
         rate = Math.min(Math.max(rate, reel.bytesPerS(0) / 2), home.line.bytesPerS());
     }
 
+    /** The better rung was tried, and will not come. */
+    void giveUp(Fetch fetch) {
+        learn(fetch);
+        onTrouble();
+    }
+
     /** Few boxes will do while the origin has room, unless a crowd is about to turn to it too. */
     private boolean isUncrowded(Pool pool, int rung, int sequence) {
         return pool.holders(rung, sequence, -1) >= (home.isBlind() ? 2 : 0)

@@ -403,7 +403,7 @@ final class Stream {
                 || steering.isSafe(reel, want.pool, best.rung, want.sequence, best.missingBytes() + queuedBytes, timeUs)
                 || (best.etaUs(now) < now + timeUs / 4 && best.holders() > 1);
         if (!keep) {
-            want.giveUp(best);
+            steering.giveUp(best);
         }
         return keep ? best.rung : 0;
     }
@@ -447,7 +447,7 @@ final class Stream {
         }
         Refusal reason = played != null ? null : missing ? Refusal.UNAVAILABLE : reason(best);
         if (!best.isDone() && !missing && reason != Refusal.NOT_PUBLISHED) {
-            want.giveUp(best);
+            steering.giveUp(best);
         }
         drop(want);
         if (played != null) {

@@ -112,12 +112,6 @@ final class Want {
         return requester != null && sequence == other && best != null && best.rung > rung;
     }
 
-    /** The better rung was tried, and will not come. */
-    void giveUp(Fetch fetch) {
-        steering.learn(fetch);
-        steering.onTrouble();
-    }
-
     /** Whether it has this very rung whole. */
     boolean holds(int rung) {
         return (best != null && best.rung == rung && best.isDone())
@@ -193,7 +187,7 @@ final class Want {
                 && upper.missingBytes() > home.line.bytesPerS() * (double) leftUs / 1e6
                 && upper.activeUs > 400_000;
         if (low != null && (hopeless || tooLong)) {
-            giveUp(upper);
+            steering.giveUp(upper);
             take(0);
         }
     }

@@ -1,0 +1,60 @@
+package hearthcast.core.pool;
+
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Times;
+import java.util.random.RandomGenerator;
+
+/**
+ * For how long a home holds back after a sign of overload. A first sign may be one hiccup, so an overload that has lasted, or
+ * soon follows another, is held longer. It ends at a time of the home's own, so that a crowd does not return in step.
+ */
+final class Hold {
+    /** @param waryUs for how long after it another counts as following soon */
+    record Lengths(long leastUs, long mostUs, long waryUs) {}
+
+    private final Lengths lengths;
+    private final RandomGenerator random;
+    private long lengthUs;
+    private long beganUs;
+    private long untilUs = Times.LONG_AGO;
+
+    Hold(Lengths lengths, RandomGenerator random) {
+        this.lengths = lengths;
+        this.random = random;
+        lengthUs = lengths.leastUs;
+    }
+
+    boolean isOn(long nowUs) {
+        return nowUs < untilUs;
+    }
+
+    /** Whether it is on, or has lately been. */
+    boolean isWary(long nowUs) {
+        return nowUs - untilUs < lengths.waryUs;
+    }
+
+    long lengthUs() {
+        return lengthUs;
+    }
+
+    long untilUs() {
+        return untilUs;
+    }
+
+    /** Draws its end afresh, about one length from now. */
+    void renew(long nowUs, long leastLengthUs) {
+        if (!isOn(nowUs)) {
+            lengthUs = isWary(nowUs) ? 2 * lengthUs : lengths.leastUs;
+            beganUs = nowUs;
+        }
+        lengthUs = Math.min(lengths.mostUs, Math.max(lengthUs, Math.max(nowUs - beganUs, leastLengthUs)));
+        untilUs = nowUs + Backoff.spread(lengthUs, random);
+    }
+
+    /** The same, but its end never comes closer. */
+    void extend(long nowUs, long leastLengthUs) {
+        long beforeUs = untilUs;
+        renew(nowUs, leastLengthUs);
+        untilUs = Math.max(untilUs, beforeUs);
+    }
+}
