@@ -32,11 +32,13 @@ final class OpenTitle {
     private static final long MOST_BETWEEN_DOUBTS_NS = Duration.ofMinutes(1).toNanos();
 
     private final int id;
+    private final String name;
     private final long segmentNs;
     private final boolean isLive;
     private final SegmentFetcher fetcher;
     private final IndexSource source;
     private final Playback playback;
+    private final Numbering numbering;
     private final EdgeLag lag;
 
     private final ReentrantLock refreshing = new ReentrantLock();
@@ -55,14 +57,25 @@ final class OpenTitle {
         Contents load(long segment, Patience patience, boolean startup) throws Unavailable, InterruptedException;
     }
 
-    OpenTitle(Title title, SegmentFetcher fetcher, IndexSource source, Playback playback) {
+    OpenTitle(Title title, SegmentFetcher fetcher, IndexSource source, Playback playback, Numbering numbering) {
         this.id = title.id();
+        this.name = title.name();
+        this.numbering = numbering;
         this.segmentNs = TimeUnit.MILLISECONDS.toNanos(title.tracks().getFirst().segmentMs());
         this.isLive = title.live();
         this.fetcher = fetcher;
         this.source = source;
         this.playback = playback;
         lag = new EdgeLag(segmentNs / 1_000);
+    }
+
+    String name() {
+        return name;
+    }
+
+    /** Shared by the open editions of one name. */
+    Numbering numbering() {
+        return numbering;
     }
 
     Playback playback() {

@@ -53,6 +53,7 @@ final class OpenTitles {
     Found find(Title title, Request request) throws Unavailable, InterruptedException {
         Target target = request.target();
         OpenTitle opened = open(title);
+        opened.numbering().onAsked(System.nanoTime());
         Contents contents = opened.knownIndex();
         if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
             Document listed = contents == null ? null : contents.document(target.path());
@@ -62,11 +63,17 @@ final class OpenTitles {
         Document document = contents.document(target.path());
         List<Piece> pieces = contents.index().files().get(target.file());
         if (document != null) {
+            Numbering.Shown shown = title.live()
+                            && document.isMediaPlaylist()
+                            && target.edition().isEmpty()
+                    ? opened.numbering().show(contents, target.path())
+                    : new Numbering.Shown(document, title.id());
             // A live stream that is published anew goes on in the new edition, which its players have to follow.
-            String edition =
-                    title.live() && document.listsPlaylists() ? "" : TrackLayout.EDITION_PARAMETER + "=" + title.id();
+            String edition = title.live() && document.listsPlaylists()
+                    ? ""
+                    : TrackLayout.EDITION_PARAMETER + "=" + shown.edition();
             String between = edition.isEmpty() || target.token().isEmpty() ? "" : "&";
-            return new Found.Text(document, target.token() + between + edition);
+            return new Found.Text(shown.document(), target.token() + between + edition);
         }
         if (pieces != null) {
             return new Found.File(opened.playback(), ContentTypes.of(target.path()), pieces);
@@ -119,7 +126,12 @@ final class OpenTitles {
     private synchronized OpenTitle open(Title title) {
         OpenTitle found = open.get(title.id());
         if (found == null) {
-            found = new OpenTitle(title, fetcher, this::load, new Playback(title.id(), fetcher, segments));
+            Numbering numbering = open.values().stream()
+                    .filter(other -> other.name().equals(title.name()))
+                    .map(OpenTitle::numbering)
+                    .findAny()
+                    .orElseGet(() -> new Numbering(id -> fetcher.catalog().title(id) != null));
+            found = new OpenTitle(title, fetcher, this::load, new Playback(title.id(), fetcher, segments), numbering);
         }
         open.putLast(title.id(), found);
         trim();
@@ -136,8 +148,10 @@ final class OpenTitles {
     private Contents load(long segment, Patience patience, boolean startup) throws Unavailable, InterruptedException {
         Track track = fetcher.catalog().track(segment);
         try (Memory.Share room = memory.take(segment, track == null ? 0 : track.segmentBytes(), patience.left())) {
-            return unpack(segments.fetch(segment, OpenTitle.INDEX_DEADLINE, patience, startup, room, () -> {})
-                    .content());
+            return unpack(
+                    segment,
+                    segments.fetch(segment, OpenTitle.INDEX_DEADLINE, patience, startup, room, () -> {})
+                            .content());
         } catch (IOException e) {
             throw new Unavailable(
                     "the index of edition " + SegmentKey.title(segment) + " cannot be read: " + e.getMessage(), 0);
@@ -145,13 +159,13 @@ final class OpenTitles {
     }
 
     /** One at a time, since an index is many times larger unpacked. */
-    private Contents unpack(byte[] packed) throws IOException {
+    private Contents unpack(long segment, byte[] packed) throws IOException {
         synchronized (unpacking) {
             long heapBytes = TitleIndex.heapBytes(packed, capacityBytes);
             if (heapBytes > capacityBytes) {
                 throw new IOException("it lists more segments than this box has memory for");
             }
-            return new Contents(TitleIndex.fromBytes(packed), heapBytes);
+            return new Contents(segment, TitleIndex.fromBytes(packed), heapBytes);
         }
     }
 }

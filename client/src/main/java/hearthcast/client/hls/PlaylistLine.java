@@ -20,6 +20,14 @@ public record PlaylistLine(int number, String text) {
             "EXT-X-SESSION-KEY",
             "EXT-X-SESSION-DATA",
             "EXT-X-CONTENT-STEERING");
+    private static final Set<String> HEADER = Set.of(
+            "EXT-X-VERSION",
+            "EXT-X-PLAYLIST-TYPE",
+            "EXT-X-INDEPENDENT-SEGMENTS",
+            "EXT-X-START",
+            "EXT-X-DEFINE",
+            "EXT-X-ALLOW-CACHE",
+            "EXT-X-SERVER-CONTROL");
 
     private record Span(int start, int end) {}
 
@@ -42,6 +50,11 @@ public record PlaylistLine(int number, String text) {
         }
         int colon = bare.indexOf(':');
         return bare.substring(1, colon < 0 ? bare.length() : colon);
+    }
+
+    /** Whether it is about a whole media playlist, and stays as it is when segments are spliced. */
+    public boolean isHeader() {
+        return HEADER.contains(tag());
     }
 
     /** What follows the tag's colon. */
@@ -78,6 +91,11 @@ public record PlaylistLine(int number, String text) {
         return span == null
                 ? this
                 : new PlaylistLine(number, text.substring(0, span.end) + more + text.substring(span.end));
+    }
+
+    /** A key without an IV, with the one that it implies for the segment of this number. */
+    public PlaylistLine withIv(long sequence) {
+        return new PlaylistLine(number, text.stripTrailing() + ",IV=0x%032x".formatted(sequence));
     }
 
     private Span uriSpan() {

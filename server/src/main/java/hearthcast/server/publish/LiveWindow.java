@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.hls.Skipped;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.publish.LiveFiles.Placed;
@@ -32,14 +33,6 @@ final class LiveWindow {
     private static final String KEY = "EXT-X-KEY";
     private static final Set<String> RENUMBERED = Set.of(
             "EXTM3U", "EXT-X-MEDIA-SEQUENCE", "EXT-X-DISCONTINUITY-SEQUENCE", "EXT-X-TARGETDURATION", "EXT-X-ENDLIST");
-    private static final Set<String> HEADER = Set.of(
-            "EXT-X-VERSION",
-            "EXT-X-PLAYLIST-TYPE",
-            "EXT-X-INDEPENDENT-SEGMENTS",
-            "EXT-X-START",
-            "EXT-X-DEFINE",
-            "EXT-X-ALLOW-CACHE",
-            "EXT-X-SERVER-CONTROL");
 
     /** A line with its final URI, and the bytes behind that. */
     record Listed(PlaylistLine line, @Nullable Placed placed) {
@@ -240,7 +233,7 @@ final class LiveWindow {
         entries.addAll(run);
         Entry first = entries.getFirst();
         List<Listed> out = new ArrayList<>(List.of(made("#EXTM3U")));
-        asWritten.stream().filter(one -> HEADER.contains(one.line.tag())).forEach(out::add);
+        asWritten.stream().filter(one -> one.line.isHeader()).forEach(out::add);
         out.add(made("#EXT-X-TARGETDURATION:" + targetDurationS));
         out.add(made("#EXT-X-MEDIA-SEQUENCE:" + first.sequence));
         out.add(made("#EXT-X-DISCONTINUITY-SEQUENCE:" + (first.discontinuities - (first.discontinuous ? 1 : 0))));
@@ -265,8 +258,7 @@ final class LiveWindow {
         if (entry.sequence == entry.sourceSequence || !one.line.tag().equals(KEY) || one.line.attribute("IV") != null) {
             return one;
         }
-        String text = one.line.text().stripTrailing() + ",IV=0x%032x".formatted(entry.sourceSequence);
-        return new Listed(new PlaylistLine(0, text), one.placed);
+        return new Listed(one.line.withIv(entry.sourceSequence), one.placed);
     }
 
     /** Writes the tags that take a player from one set of keys and map to the next. A map is encrypted by the keys before it. */
@@ -338,7 +330,7 @@ final class LiveWindow {
                 String name = LiveTags.role(item.line());
                 state.remove(name);
                 state.put(name, listed);
-            } else if (!RENUMBERED.contains(tag) && !HEADER.contains(tag)) {
+            } else if (!RENUMBERED.contains(tag) && !item.line().isHeader()) {
                 lines.add(item.line());
             }
         }

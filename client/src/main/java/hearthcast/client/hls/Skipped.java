@@ -1,6 +1,5 @@
-package hearthcast.server.publish;
+package hearthcast.client.hls;
 
-import hearthcast.client.hls.PlaylistLine;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
@@ -11,7 +10,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** What the segments at the start of a playlist, which players do not get, say of the first that they do. */
-final class Skipped {
+public final class Skipped {
     private static final String DATE = "EXT-X-PROGRAM-DATE-TIME";
 
     /** ffmpeg writes the offset without a colon. */
@@ -24,7 +23,7 @@ final class Skipped {
     private @Nullable String date;
     private long sinceDateMs;
 
-    void add(List<PlaylistLine> tags, boolean discontinuous, int durationMs) {
+    public void add(List<PlaylistLine> tags, boolean discontinuous, int durationMs) {
         discontinuities += discontinuous ? 1 : 0;
         for (PlaylistLine tag : tags) {
             if (tag.tag().equals(DATE)) {
@@ -35,12 +34,12 @@ final class Skipped {
         sinceDateMs += durationMs;
     }
 
-    long discontinuities() {
+    public long discontinuities() {
         return discontinuities;
     }
 
     /** Gives the next segment's tags a date, if only an earlier one had it. */
-    void date(List<PlaylistLine> tags) {
+    public void date(List<PlaylistLine> tags) {
         if (date != null && tags.stream().noneMatch(tag -> tag.tag().equals(DATE))) {
             try {
                 OffsetDateTime next = OffsetDateTime.parse(date, WRITTEN).plus(Duration.ofMillis(sinceDateMs));

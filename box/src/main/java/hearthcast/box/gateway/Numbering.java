@@ -1,0 +1,170 @@
+package hearthcast.box.gateway;
+
+import hearthcast.box.gateway.LiveList.Entry;
+import hearthcast.box.gateway.LiveList.View;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The numbers that this gateway's players have for a live channel's segments, through all its editions. Thread-safe.
+ *
+ * <p>A playlist may not go back, nor a number name a second segment (RFC 8216, 6.2.1). A publisher keeps to that within
+ * its edition, but cannot know how far each home had seen of the one before. So where a new edition contradicts what was
+ * shown here, its news is numbered on from that, after a discontinuity. Otherwise playlists are sent as published.
+ */
+final class Numbering {
+    /** A player reloads even while it is paused, so by then there is none. */
+    static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(5);
+
+    /** As many as a player that tunes in begins with. */
+    private static final int MOST_AT_SEAM = 3;
+
+    /** An index may catch one rung this many segments ahead of another. */
+    private static final int RUNGS_APART = 2;
+
+    /** A playlist, and the edition that has its files. */
+    record Shown(Document document, int edition) {}
+
+    private final IntPredicate isListed;
+    private final Map<String, Document> documents = new HashMap<>();
+    private Map<String, View> views = Map.of();
+    private long moreDiscontinuities;
+    private @Nullable Contents shown;
+    private long askedNs;
+
+    /** @param isListed whether an edition is in the catalogue */
+    Numbering(IntPredicate isListed) {
+        this.isListed = isListed;
+    }
+
+    /** Called for every request, answered or not, so that an outage is not taken for the players' leaving. */
+    synchronized void onAsked(long nowNs) {
+        if (nowNs - askedNs > FORGOTTEN_AFTER.toNanos()) {
+            forget();
+        }
+        askedNs = nowNs;
+    }
+
+    /** A media playlist that these contents have. A request that was overtaken gets that of the later index. */
+    synchronized Shown show(Contents contents, String path) {
+        Contents last = shown;
+        Contents now = last != null && isOvertaken(contents, last) && last.document(path) != null ? last : contents;
+        Document published = Objects.requireNonNull(now.document(path));
+        if (last != null && isOvertaken(now, last)) {
+            return new Shown(published, now.edition()); // The rendition has been dropped since.
+        }
+        if (last != null && now.edition() != last.edition()) {
+            if (last.index().hasEnded()) {
+                forget();
+            } else {
+                join(lists(last), lists(now));
+            }
+        }
+        if (last == null || now.key() != last.key()) {
+            documents.clear();
+        }
+        shown = now;
+        View view = views.getOrDefault(path, View.AS_PUBLISHED);
+        return new Shown(
+                view.equals(View.AS_PUBLISHED) && moreDiscontinuities == 0
+                        ? published
+                        : documents.computeIfAbsent(
+                                path,
+                                _ -> Document.of(new LiveList(now.index(), path, published.text())
+                                        .write(view, moreDiscontinuities))),
+                now.edition());
+    }
+
+    private boolean isOvertaken(Contents contents, Contents last) {
+        return contents.edition() == last.edition()
+                ? contents.key() < last.key()
+                : contents.edition() < last.edition() && isListed.test(last.edition());
+    }
+
+    private void forget() {
+        shown = null;
+        views = Map.of();
+        moreDiscontinuities = 0;
+        documents.clear();
+    }
+
+    /** Decides for all renditions at once, asked for or not, so that a player can still switch between them. */
+    private void join(Map<String, LiveList> before, Map<String, LiveList> after) {
+        record Pair(String path, LiveList old, LiveList now, View view) {}
+        var pairs = after.entrySet().stream()
+                .filter(one -> before.containsKey(one.getKey()))
+                .map(one -> new Pair(
+                        one.getKey(),
+                        Objects.requireNonNull(before.get(one.getKey())),
+                        one.getValue(),
+                        views.getOrDefault(one.getKey(), View.AS_PUBLISHED)))
+                .toList();
+        Map<String, View> joined = new HashMap<>();
+        views = joined;
+        if (pairs.stream().allMatch(pair -> continues(pair.old, pair.now))) {
+            for (Pair pair : pairs) {
+                View view = pair.view;
+                long from = pair.now.first() < pair.old.first() ? Math.max(view.from(), pair.old.first()) : view.from();
+                joined.put(pair.path, new View(from, view.seam(), view.shift()));
+            }
+            return;
+        }
+        long more = Long.MIN_VALUE;
+        for (Pair pair : pairs) {
+            long seam = seam(pair.old, pair.now);
+            joined.put(pair.path, new View(seam, seam, pair.old.next() + pair.view.shift() - seam));
+            more = Math.max(more, pair.old.discontinuities() + 1 - pair.now.discontinuities());
+        }
+        moreDiscontinuities += more;
+        // Rungs that are numbered alike stay so, though one may have to skip a number for it.
+        long[] shifts = joined.values().stream().mapToLong(View::shift).sorted().toArray();
+        joined.replaceAll((_, view) -> {
+            long shared = view.shift();
+            for (long shift : shifts) {
+                shared = shift > shared && shift <= shared + RUNGS_APART ? shift : shared;
+            }
+            return new View(view.from(), view.seam(), shared);
+        });
+    }
+
+    private static boolean continues(LiveList old, LiveList now) {
+        return now.next() >= old.next()
+                && now.entries().stream().allMatch(entry -> {
+                    Entry known = old.entry(entry.number());
+                    return known == null
+                            ? entry.number() < old.first() || entry.discontinuities() >= old.discontinuities()
+                            : known.discontinuities() == entry.discontinuities()
+                                    && old.identity(known).equals(now.identity(entry));
+                });
+    }
+
+    /** Where the newest few segments begin that players have not had. The very newest counts in any case. */
+    private static long seam(LiveList old, LiveList now) {
+        Set<String> had = old.entries().stream().map(old::identity).collect(Collectors.toSet());
+        long seam = Math.max(now.first(), now.next() - MOST_AT_SEAM);
+        for (Entry entry : now.entries()) {
+            if (had.contains(now.identity(entry))) {
+                seam = Math.max(seam, Math.min(entry.number() + 1, now.next() - 1));
+            } else if (entry.isDiscontinuous()) {
+                seam = Math.max(seam, entry.number());
+            }
+        }
+        return seam;
+    }
+
+    private static Map<String, LiveList> lists(Contents contents) {
+        Map<String, LiveList> lists = new HashMap<>();
+        contents.index().playlists().forEach((path, text) -> {
+            if (Objects.requireNonNull(contents.document(path)).isMediaPlaylist()) {
+                lists.put(path, new LiveList(contents.index(), path, text));
+            }
+        });
+        return lists;
+    }
+}
