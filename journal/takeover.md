@@ -57,5 +57,5 @@ The price is that wait, and the side of a cut that has neither the publisher nor
 
 ## What is left
 
-- A standby that adopts an older index than players had, because the newer one died with its origin, numbers on from there. With an encoder of its own, the playlist then goes back by the difference.
+- A standby that adopts an older index than players had numbers on from there. Gateways hide that from HLS players, but not from DASH players: see [live-numbering.md](live-numbering.md).
 - An origin that loses its disk learns the term from the next segment that is passed to it. Before that, an overtaken publisher that has not noticed, and reaches only that origin, could still write there. The gateway's check covers that.
