@@ -79,6 +79,26 @@ With `write_ms = 7` the origin took up 2,896 tickets for 1,578 scored segments p
 **A segment that no origin has** got its 503 after 5.8 to 7.0 s, and now after 1.3. The viewer waited for another origin's pass after every miss, the gateway
 went on asking in a shortage, and an origin that met a damaged chunk dropped the connection, which looks like being busy.
 
+## A second try, which is not in this version
+
+Profiles at 20 KB: ZGC's fresh small pages took 8%, and waking readers and the loop 15%. In overload, zeroing socket pages took 25% to 32%.
+A refusal already comes before any cipher, and most of its cost is the kernel's `send` on its own socket, which cannot be batched.
+
+Tried together: G1 with a young space of 16 to 128 MB and huge pages; a busy loop that sleeps out each millisecond; a scrub that wakes once a
+megabyte; and a core's queue that shrinks to 100 to 280 places, by level, once it has stood for a while.
+
+| Run | Before | With these |
+|---|---|---|
+| Share of the best rate, on an idle machine | 0.64 to 0.94 | 0.99, 0.84, 0.80, 0.93, 0.89. With a young space of 32 MB: 0.78, 0.78, 0.89 |
+| Times nginx at 20 KB, on a busy one | 0.76 | 0.97, and 1.05 with a young space of 16 MB; cold, 0.71 and 0.59 |
+| Times nginx at 200 KB | 1.3 to 1.5 | 1.59, and 1.53 on four cores; cold, 1.08 and 0.87 |
+
+Single spells still gave 0.62 to 1.14, so five runs at the mark owe something to luck. The change was held back because the drill with
+`write_ms = 7` failed with it on eight cores, at 5.4 tickets taken up for each segment played, where the limit is 5. **It fails without the change too**, also at 5.4.
+On five cores it gave 4.6 with it and 4.0 without, one run each. Our guess is that the figure grows with the loops, since each may queue 32 before it counts as late.
+
+Not tried: `vmsplice` would spare the zeroing, but a buffer is free only once a local reader has read it, which the origin cannot see.
+
 ## A request's cost in a drill
 
 A fleet's profile is flat: the kernel 19%, the JVM itself 10 to 23%, the harness 9 to 19%, the cores 5 to 12%, the peer path 8 to 10%, ciphers and
