@@ -20,8 +20,9 @@ class JvmFlagsTest {
         "scheduler, Nothing, Shenandoah",
         "scheduler, Shenandoah, Z",
         "scheduler, Shenandoah|ZGC, G1",
-        "origin, Shenandoah, Z",
-        "origin, ZGC, G1",
+        "bench, Shenandoah, Z",
+        "bench, ZGC, G1",
+        "origin, Shenandoah|ZGC, G1",
         "box, Shenandoah|ZGC, Serial"
     })
     void theLauncherAndTheProgramChooseACollectorThatTheRuntimeHas(String command, String lacking, String chosen)

@@ -21,6 +21,9 @@ final class Scrub implements Chores.Round {
     /** What a seek costs, in bytes that could have been read meanwhile. */
     private static final int BYTES_PER_FILE = 64 << 10;
 
+    /** Waking for each small file would cost more than checking it. */
+    private static final int BYTES_PER_WAKE = 1 << 20;
+
     private static final int BYTES_PER_LINK = 2 << 10;
     private static final Duration REST = Duration.ofMinutes(1);
 
@@ -31,6 +34,7 @@ final class Scrub implements Chores.Round {
     private final OriginStore store;
     private final Supplier<Catalog> catalog;
     private final Repair repair;
+    private long owedBytes;
 
     Scrub(OriginStore store, Supplier<Catalog> catalog, Repair repair) {
         this.store = store;
@@ -66,7 +70,11 @@ final class Scrub implements Chores.Round {
         return segment == null ? 0 : segment.content().length;
     }
 
-    private static void pay(long readBytes) throws InterruptedException {
-        Thread.sleep(Duration.ofSeconds(BYTES_PER_FILE + readBytes).dividedBy(BYTES_PER_S));
+    private void pay(long readBytes) throws InterruptedException {
+        owedBytes += BYTES_PER_FILE + readBytes;
+        if (owedBytes >= BYTES_PER_WAKE) {
+            Thread.sleep(Duration.ofSeconds(owedBytes).dividedBy(BYTES_PER_S));
+            owedBytes = 0;
+        }
     }
 }

@@ -9,7 +9,7 @@ final class Capacity {
     static final long UNLIMITED = Long.MAX_VALUE;
 
     /** Half of the wait at which requests are turned away, so that shards hear before viewers do. */
-    private static final long BEHIND_US = 50_000;
+    static final long BEHIND_US = 50_000;
 
     private static final double DRAINING = 0.9;
 

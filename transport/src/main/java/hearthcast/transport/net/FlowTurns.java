@@ -4,6 +4,7 @@ import hearthcast.transport.media.Backlog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Sends one loop's flows, in short turns between which the loop reads its sockets. So a backlog forms here, where it
@@ -16,6 +17,9 @@ import java.util.Map;
 final class FlowTurns {
     private static final long TURN_US = 2_000;
     private static final long STUCK_US = 1_000_000;
+
+    /** Falling asleep and waking costs a third of a small transfer, so a busy loop lets requests gather this long. */
+    private static final long GATHER_US = 1_000;
 
     final Loop loop;
     final Map<Flow, Long> drainingSinceUs = new LinkedHashMap<>();
@@ -31,6 +35,8 @@ final class FlowTurns {
     private double eachUs;
 
     private long freshLeftUs;
+    private long behindSinceUs = Long.MAX_VALUE;
+    private long restedUs = -GATHER_US;
     private volatile long lateSinceUs = Long.MAX_VALUE;
 
     FlowTurns(Loop loop, Pacer pacer) {
@@ -39,7 +45,8 @@ final class FlowTurns {
     }
 
     long lateUs() {
-        return ready.lateUs(Loop.nowUs(), fresh * eachUs);
+        long nowUs = Loop.nowUs();
+        return ready.lateUs(nowUs, fresh * Triage.weighedUs(eachUs, nowUs - behindSinceUs));
     }
 
     /** The same from any thread, as of the last turn. It goes on rising while the loop stands still. */
@@ -84,8 +91,9 @@ final class FlowTurns {
     }
 
     private void turn() {
-        long nowUs = Loop.nowUs();
-        for (long endUs = nowUs + TURN_US; !ready.isEmpty() && nowUs < endUs; ) {
+        long beganUs = Loop.nowUs();
+        long nowUs = beganUs;
+        while (!ready.isEmpty() && nowUs < beganUs + TURN_US) {
             Flow flow = ready.first();
             if (leave(flow)) {
                 eachUs = Backlog.usualUs(eachUs, (double) (nowUs - freshLeftUs));
@@ -96,11 +104,22 @@ final class FlowTurns {
         }
         long lateUs = lateUs();
         lateSinceUs = lateUs == 0 ? Long.MAX_VALUE : nowUs - lateUs;
+        behindSinceUs = lateUs > Capacity.BEHIND_US ? Math.min(behindSinceUs, nowUs) : Long.MAX_VALUE;
         turning = !ready.isEmpty();
         if (turning) {
             // A task would run before the sockets are read, and a timer runs after.
             loop.at(nowUs, this::turn);
+        } else {
+            rest(beganUs, nowUs);
         }
+    }
+
+    /** If work came soon after the last rest, more is on its way: sleeps out the turn, and no request wakes the loop. */
+    private void rest(long beganUs, long nowUs) {
+        if (beganUs - restedUs < GATHER_US) {
+            LockSupport.parkNanos((beganUs + GATHER_US - nowUs) * 1_000);
+        }
+        restedUs = Loop.nowUs();
     }
 
     /** Returns whether a fresh flow has left the queue. */

@@ -32,6 +32,12 @@ final class Triage {
     /** A shorter queue is soon served, and only waits because the thread or the disk has stood still. */
     private static final int LEAST_QUEUE = 32;
 
+    /** A standing queue ends up with a place for each millisecond of its limit: from 100 to 280 places. */
+    private static final double PLACE_US = 1_000;
+
+    /** It shrinks no faster than it is served, so that the higher levels are let in meanwhile. */
+    private static final double SHRINK_US = 300_000;
+
     private final Comparator<Flow> order;
     private final NavigableSet<Flow> inOrder;
     private final SequencedMap<Flow, Long> sinceUs = new LinkedHashMap<>();
@@ -51,6 +57,16 @@ final class Triage {
         return queue.waiting() < LEAST_QUEUE
                 ? 0
                 : Math.max(queue.waitedUs(), (long) (queue.waiting() * queue.eachUs()));
+    }
+
+    /**
+     * What a place counts for in a queue that has been behind so long. A long queue absorbs a burst. In a lasting overload
+     * it only makes homes open more connections, and lets each transfer's state go cold and outlive collections.
+     */
+    static double weighedUs(double eachUs, long behindForUs) {
+        return behindForUs <= 0 || eachUs >= PLACE_US
+                ? eachUs
+                : Math.min(PLACE_US, Math.max(1, eachUs) * Math.exp((double) behindForUs / SHRINK_US));
     }
 
     /** @param expectedUs how long a newcomer would wait */

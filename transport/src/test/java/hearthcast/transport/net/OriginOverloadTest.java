@@ -161,6 +161,22 @@ class OriginOverloadTest {
     }
 
     @Test
+    void aQueueThatStandsIsShortenedWhileTheHighestLevelIsStillLetIn() {
+        double eachUs = 200;
+        int places = 0;
+        for (long behindUs = 0; behindUs < 1_000_000; behindUs += (long) eachUs) {
+            double weighedUs = Triage.weighedUs(eachUs, behindUs);
+            while (!Triage.turnsAway((long) (places * weighedUs), 7)) {
+                places++;
+            }
+            assertThat(Triage.turnsAway((long) (places * weighedUs), 8)).isFalse();
+            assertThat(behindUs > 0 || places > 1_000).as("room for a burst").isTrue();
+            places--;
+        }
+        assertThat(places).isBetween(100, 280);
+    }
+
+    @Test
     void onePauseLowersNothing() {
         Capacity capacity = new Capacity();
         assertThat(capacity.onReading(5_000_000, 0, 4_900_000, CAP)).isEqualTo(Capacity.UNLIMITED);
