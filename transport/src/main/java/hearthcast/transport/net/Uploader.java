@@ -6,8 +6,8 @@ import hearthcast.transport.seal.PacketKind;
 import hearthcast.transport.seal.SourceEnd;
 import io.netty.channel.Channel;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class Uploader {
     final FlowTurns turns;
     private final Uploaders all;
     private final int maxConnections;
-    private final SequencedMap<Holder, Long> idleSinceUs = new LinkedHashMap<>();
+    private final SequencedSet<Holder> idle = new LinkedHashSet<>();
     private final AtomicInteger arriving = new AtomicInteger();
     private int connections;
 
@@ -82,13 +82,13 @@ final class Uploader {
     }
 
     void dropIdlest() {
-        if (!idleSinceUs.isEmpty()) {
-            idleSinceUs.pollFirstEntry().getKey().drop();
+        if (!idle.isEmpty()) {
+            idle.removeFirst().drop();
         }
     }
 
     private void sweep() {
-        while (!idleSinceUs.isEmpty() && Loop.nowUs() - idleSinceUs.firstEntry().getValue() > IDLE_US) {
+        while (!idle.isEmpty() && Loop.nowUs() - idle.getFirst().idleSinceUs > IDLE_US) {
             dropIdlest();
         }
         turns.loop.after(SWEEP_EVERY_US, this::sweep);
@@ -97,6 +97,7 @@ final class Uploader {
     /** One home's connection. */
     final class Holder extends PacketConnection {
         private @Nullable Flow answer;
+        private long idleSinceUs;
 
         Holder(Channel channel) {
             super(turns.loop, channel);
@@ -123,7 +124,7 @@ final class Uploader {
                 drop();
                 return;
             }
-            idleSinceUs.remove(this);
+            idle.remove(this);
             Response response = new Response(turns, this, keys, all.headDivisor);
             answer = response;
             response.start(all.source, all.store);
@@ -139,14 +140,15 @@ final class Uploader {
         void onAnswered() {
             answer = null;
             if (channel.isOpen()) {
-                idleSinceUs.putLast(this, Loop.nowUs());
+                idleSinceUs = Loop.nowUs();
+                idle.addLast(this);
             }
         }
 
         @Override
         void onClosing() {
             connections--;
-            idleSinceUs.remove(this);
+            idle.remove(this);
         }
 
         @Override
@@ -191,6 +193,7 @@ final class Uploader {
             @Override
             void onCaughtUp() {
                 over = true;
+                answer = null;
             }
 
             @Override
