@@ -69,12 +69,18 @@ final class Triage {
                 : Math.min(PLACE_US, Math.max(1, eachUs) * Math.exp((double) behindForUs / SHRINK_US));
     }
 
-    /** @param expectedUs how long a newcomer would wait */
+    /**
+     * Even a short queue is late if its usual pace is slow, as when many loops wait for one thing.
+     *
+     * @param expectedUs how long a newcomer would wait
+     */
     long lateUs(long nowUs, double expectedUs) {
         int waiting = sinceUs.size();
         return isEmpty()
                 ? 0
-                : lateUs(new Backlog(waiting, nowUs - sinceUs.firstEntry().getValue(), expectedUs / waiting));
+                : Math.max(
+                        (long) expectedUs,
+                        lateUs(new Backlog(waiting, nowUs - sinceUs.firstEntry().getValue(), 0)));
     }
 
     /** For the cap's queue, in which so much of the oldest one's wait was the cap's own doing. A low level may wait long. */
