@@ -4,8 +4,8 @@ import hearthcast.protocol.TokenBucket;
 
 /** A steady rate, like a wire's: idle time earns nothing. One thread owns an instance. */
 public final class Rate implements Budget {
-    /** How late a pacer's tick may come without losing any of the rate. */
-    private static final double CATCH_UP_S = 0.25;
+    /** How late a pacer's tick may come without losing any of the rate. Catching up adds at most 4% over any 3 s. */
+    private static final double CATCH_UP_S = 0.12;
 
     private final TokenBucket bucket = new TokenBucket(Loop.nowUs());
     private long bytesPerS;
