@@ -1,0 +1,24 @@
+# Three storms on 100 and on 997 machines
+
+The figures are in [the results](../docs/results.md#drills). This is what went wrong on the way, and what is still not understood.
+
+| Run | Refused / downgraded per 100,000 | What it showed |
+|---|---|---|
+| A twelfth of homes-hundred, 8 machines | Nine in ten refused | [A full host never recovered](full-hosts.md) |
+| homes-hundred-light, 92 + 4 machines | 11 / 5,533 | A trial; the figures held at 100 + 8 |
+| One region of 111,000 boxes on 53 one-core machines, 94 viewers each | 1.6 / 2,762, 62% busy | The audience for the large run |
+| 18 such regions | 50 / 2,124, 62% busy | |
+
+**The audience was a little too large.** The rehearsal's 62% covered 130 s, a third of it warm-up, so I expected about 54% over 240 s. The large run was no less busy, and its start was far worse:
+67% were refused in the first 10 s against 9%, and the last of that fell inside the measured time. I did not find out why. Server machines reached 100%, and tunnels that are first used together are slow.
+
+**A cut-off region must refuse its live viewers,** since no segment reaches it. On-demand viewers mostly played on from their buffers and pools. Of the 997 machines' 2,613 refusals, 2,067 were in that region
+and 272 in the one that lost its boxes. On 108 machines the region's refusals fell from 600 a second to 10 within 8 s of the repair, and then tailed off for a minute. That tail is untraced.
+
+**homes-calm downgrades 144 where the simulator has 9.** About a quarter is the warm-up's last ten seconds. The rest are scattered over viewers and time, on machines whose timers were 10 to 116 ms late at p99.
+The simulator has no such lateness, and `Strain` answers it by design, so the simulator is probably the one that is wrong about these machines. No single case was traced.
+
+**The ledger on three machines** held a tenth of its rate on one. That is 71,000 datagrams a second each way, about what [one machine's tunnel](scale.md#what-a-machine-carries) carries, so it measures the test network.
+Groups for a real network have to be sized on it.
+
+**Mistakes.** A record gathered before its drill had ended reported every promise broken, for missing evidence. Once, copying the program took so long that the start time had passed.
