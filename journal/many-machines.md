@@ -21,4 +21,8 @@ The simulator has no such lateness, and `Strain` answers it by design, so the si
 **The ledger on three machines** held a tenth of its rate on one. That is 71,000 datagrams a second each way, about what [one machine's tunnel](scale.md#what-a-machine-carries) carries, so it measures the test network.
 Groups for a real network have to be sized on it.
 
+**homes-region misses by far, and is not traced.** At db2ae04 it refused nothing through the switch-off and the live crowd. Ten seconds after half the boxes left, it began to refuse 1% of requests, and did not stop when they came back:
+2.4% at the worst, 85% of them for lack of capacity. Shards of that build lost a channel's crowd beyond 262,144 runs, and their work grew with the region. Both are mended, and either may be the cause. The run has not been repeated.
+Its heap of 56 GB was too small: the last seconds were mostly collections, so it was stopped at 243 s and its counters read from the running process.
+
 **Mistakes.** A record gathered before its drill had ended reported every promise broken, for missing evidence. Once, copying the program took so long that the start time had passed.

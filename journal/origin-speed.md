@@ -96,6 +96,8 @@ megabyte; and a core's queue that shrinks to 100 to 280 places, by level, once i
 Single spells still gave 0.62 to 1.14, so five runs at the mark owe something to luck. The change was held back because the drill with
 `write_ms = 7` failed with it on eight cores, at 5.4 tickets taken up for each segment played, where the limit is 5. **It fails without the change too**, also at 5.4.
 On five cores it gave 4.6 with it and 4.0 without, one run each. Our guess is that the figure grows with the loops, since each may queue 32 before it counts as late.
+A queue of any length now counts as late if its usual pace is slow. The drill then gave 2.0 on eight cores and 2.7 on 32 (3.2 before, on 32), and the change went in with that.
+In turn with the build before it, it gave 0.79, 0.88 and 0.75 of its best rate against 0.83, 0.88 and 0.84. So the share did not improve; the best rate did, and with it what is finished in overload: 4,251 to 5,165 a second against 2,693 to 4,150.
 
 Not tried: `vmsplice` would spare the zeroing, but a buffer is free only once a local reader has read it, which the origin cannot see.
 
