@@ -40,4 +40,7 @@ had been enough to count as plenty. In 70134, a jam gave a whole lowest rung to 
 | 70095 | 0 / 166 | 0 / 388 | 0 / 1,555 |
 | 70148 | 0 / 175 | 0 / 292 | 0 / 643 |
 
-Most of the 53 worlds tried did not move. Three lists cost calm worlds too many downgrades, so it is two.
+Most of the 53 worlds tried did not move. Three lists cost calm worlds too many downgrades, so two went in (53dea5ae).
+
+**It came out again.** I had not run `RandomTrialTest`, and 4 of its 300 seeds were still downgrading 40 s after their last fault: lists are rare, so two in a row take a minute or more. Without the rule all four
+pass. The jam's half stays.

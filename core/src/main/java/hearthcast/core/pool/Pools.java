@@ -27,7 +27,6 @@ public final class Pools {
     private static final long YOUNG_US = 5_000_000;
     private static final long SHAKEN_US = 30_000_000;
     private static final double PLENTIFUL = 0.7;
-    private static final double AMPLE = 0.9;
 
     public final Line line = new Line();
     public final Origins origins;
@@ -112,13 +111,8 @@ public final class Pools {
     }
 
     /** Whether recent first lists had enough boxes, and those have not fallen silent together since. */
-    boolean isPlentiful() {
+    public boolean isPlentiful() {
         return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
-    }
-
-    /** Whether several in a row had, so that a title may be started high with no origin to fall back on. */
-    public boolean isAmple() {
-        return isPlentiful() && plenty > AMPLE;
     }
 
     boolean isScarce() {

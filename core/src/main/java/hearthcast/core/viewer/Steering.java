@@ -144,7 +144,7 @@ final class Steering {
         boolean unknown = pool == null || pool.isNew();
         double supply = rate;
         if (pool == null || unknown) {
-            boolean likely = central || (home.isAmple() && reel.title().popularity() > 0 && !reel.isLive());
+            boolean likely = central || (home.isPlentiful() && reel.title().popularity() > 0 && !reel.isLive());
             if (!likely || home.nowUs() - troubledUs < CALM_US * 2 / 3) {
                 return false;
             }
