@@ -44,3 +44,6 @@ Most of the 53 worlds tried did not move. Three lists cost calm worlds too many 
 
 **It came out again.** I had not run `RandomTrialTest`, and 4 of its 300 seeds were still downgrading 40 s after their last fault: lists are rare, so two in a row take a minute or more. Without the rule all four
 pass. The jam's half stays.
+
+Seed 74 then failed the same way. Its homes had had one thin list during a fault, and started every title low until their next list, a minute later. A thin list that follows good ones is now forgotten after 30 s.
+All 300 pass. That leans the other way: 70198 refuses 2,311 against 2,169, 70146 102 against 87, and 70053 125 against 187. No larger sweep was made.

@@ -47,6 +47,10 @@ public final class Pools {
     private long thinUs = Times.LONG_AGO;
     private long youngUs = Times.LONG_AGO;
     private double plenty = PLENTIFUL;
+
+    /** Whether it was, before the latest thin lists. Those then count as an outage, and not as the fleet's usual state. */
+    private boolean wasPlentiful;
+
     private boolean blind;
 
     /** @param ownShard for copies, the shard that the box has joined, or 0; null for a player */
@@ -112,7 +116,8 @@ public final class Pools {
 
     /** Whether recent first lists had enough boxes, and those have not fallen silent together since. */
     public boolean isPlentiful() {
-        return plenty > PLENTIFUL && nowUs() - doubtedUs > SHAKEN_US;
+        boolean isOver = wasPlentiful && nowUs() - thinUs > SHAKEN_US;
+        return (plenty > PLENTIFUL || isOver) && nowUs() - doubtedUs > SHAKEN_US;
     }
 
     boolean isScarce() {
@@ -178,7 +183,10 @@ public final class Pools {
 
     void onFirstList(boolean enough) {
         // Lists are rare, so an outage must not be remembered for several of them.
-        plenty = nowUs() - thinUs > SHAKEN_US ? Math.max(plenty, PLENTIFUL) : plenty;
+        if (nowUs() - thinUs > SHAKEN_US) {
+            wasPlentiful = plenty > PLENTIFUL;
+            plenty = Math.max(plenty, PLENTIFUL);
+        }
         plenty = enough ? (1 + plenty) / 2 : plenty / 4;
         thinUs = enough ? thinUs : nowUs();
     }
