@@ -55,6 +55,16 @@
       <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- For @ExpectedToFail. It would bring an older JUnit with it. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>
