@@ -107,7 +107,11 @@
           <!-- Tests run one at a time unless they ask for @Execution(CONCURRENT). -->
           <systemPropertyVariables>
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
+            <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
           </systemPropertyVariables>
+          <!-- For what a test's own timeout cannot end: jqwik's properties, and loops that ignore an interrupt. -->
+          <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
           <forkCount>${test.forks}</forkCount>
           <environmentVariables>
             <HEARTHCAST_PORT_SHARE>${surefire.forkNumber}/${test.forks}</HEARTHCAST_PORT_SHARE>
@@ -122,7 +126,10 @@
           <execution>
             <id>real-time</id>
             <goals><goal>test</goal></goals>
-            <configuration><groups>real-time</groups></configuration>
+            <configuration>
+              <groups>real-time &amp; !whole-machine</groups>
+              <reportNameSuffix>real-time</reportNameSuffix>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -3,6 +3,7 @@ package hearthcast.core;
 import static hearthcast.core.Stage.SHARD_A;
 import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import hearthcast.core.Stage.Datagram;
 import hearthcast.core.box.Offer;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** How boxes join shards, stay on their rosters and move between them. */
 class MembershipTest {
@@ -64,6 +66,7 @@ class MembershipTest {
     }
 
     @Test
+    @Timeout(value = 120, threadMode = SEPARATE_THREAD)
     void aLateCopyOfAJoinNeverReopensATerm() {
         Home box = stage.box(1, 1);
         while (!report(home).lending()) {

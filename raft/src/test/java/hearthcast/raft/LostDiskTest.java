@@ -21,6 +21,9 @@ class LostDiskTest {
     /** Time for a few elections, were one possible. */
     private static final int ELECTIONS_MS = 2_000;
 
+    /** More than a TLS handshake and both rounds of an election take. */
+    private static final int REPLIES = 12;
+
     @TempDir
     Path root;
 
@@ -52,7 +55,7 @@ class LostDiskTest {
         group.start(second);
         group.wires.heal();
 
-        Thread.sleep(ELECTIONS_MS);
+        letOthersPress(second);
         assertThat(group.hasLeader()).isFalse();
         assertThat(group.replica(second).health().state()).isEqualTo(State.WAITING);
         group.awaitDetail(second, Group.RECOVER);
@@ -73,7 +76,7 @@ class LostDiskTest {
         group.wires.heal();
 
         Await.until(group::toString, () -> group.replica(second).health().state() == State.CATCHING_UP);
-        Thread.sleep(ELECTIONS_MS);
+        letOthersPress(second);
         assertThat(group.hasLeader()).isFalse();
 
         group.start(leader);
@@ -184,10 +187,17 @@ class LostDiskTest {
 
         group.awaitDetail(first, "founded from different data");
         group.commit(5);
-        Thread.sleep(ELECTIONS_MS);
+        letOthersPress(first);
 
         assertThat(group.machine(first).ids()).isEqualTo(backup);
         assertThat(group.replica(first).health().isServing()).isFalse();
+    }
+
+    /** Time alone proves nothing on a slow machine, so this also waits until the replica has been called often. */
+    private void letOthersPress(int index) throws Exception {
+        Thread.sleep(ELECTIONS_MS);
+        int before = group.wires.replies(index);
+        Await.until(group::toString, () -> group.wires.replies(index) >= before + REPLIES);
     }
 
     /** Leaves the newest commands on the leader's disk alone, the leader and second down, and first cut off. */

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SegmentsTest implements SegmentFetcher {
@@ -29,6 +30,7 @@ class SegmentsTest implements SegmentFetcher {
     private final List<Duration> deadlines = new CopyOnWriteArrayList<>();
 
     @Test
+    @Tag("real-time")
     void inAShortageAFetchIsNotHeldUpByOneThatIsStuck() throws Exception {
         segments.onShortage();
         assertThatThrownBy(() -> fetch(STUCK, Duration.ofMillis(300))).isInstanceOf(Unavailable.class);
@@ -53,6 +55,7 @@ class SegmentsTest implements SegmentFetcher {
     }
 
     @Test
+    @Tag("real-time")
     void aRequestEndsInTimeAlthoughEveryTimerIsLate() throws Exception {
         CompletableFuture<Void> starved = new CompletableFuture<>() {
             @Override

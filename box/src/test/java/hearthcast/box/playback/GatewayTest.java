@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +305,7 @@ class GatewayTest {
     }
 
     @Test
+    @Tag("real-time")
     void waitingForTheIndexComesOutOfTheSameSevenSeconds() throws Exception {
         List<Long> askedNs = new CopyOnWriteArrayList<>();
         cluster.refuses = key -> {

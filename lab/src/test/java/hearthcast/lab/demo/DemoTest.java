@@ -22,12 +22,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The main job, on real processes. The stories share one demo, in an order that spends the wait for receipts well. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("real-time")
 class DemoTest {
     private static final int SEGMENTS = 8;
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Tag("real-time")
+@Tag("whole-machine")
 class DrillTest {
     private String scenario = "scenarios/drill/two-crashes.toml";
     private final StringWriter output = new StringWriter();

@@ -101,8 +101,7 @@ class OriginStoreTest {
             byte[] sound = Files.readAllBytes(file);
             int before = checks.get();
             buffers.giveBack(serve.get().bytes());
-            assumeTrue(Files.getFileStore(folder).supportsFileAttributeView("user"));
-            assertThat(checks).hasValue(before);
+            int checksToServe = checks.get() - before;
 
             Files.write(file, Arrays.copyOf(sound, sound.length - 1));
             assertThat(serve.get()).as("cut short").isNull();
@@ -115,6 +114,10 @@ class OriginStoreTest {
             }
             Files.write(file, sound);
 
+            assumeTrue(
+                    Files.getFileStore(folder).supportsFileAttributeView("user"),
+                    "this file system has no extended attributes to keep checksums in");
+            assertThat(checksToServe).isZero();
             accepted[0]++;
             before = checks.get();
             assertThat(serve.get()).isNotNull();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.protocol.transfer.Transfer.End;
 import hearthcast.transport.media.Backlog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -12,9 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An origin whose cap is ample, and whose machine is not. */
+@Tag("real-time")
 class OriginOverloadTest {
     private static final long KEY = 42;
     private static final int SEGMENT_BYTES = 1_000;
@@ -121,7 +124,7 @@ class OriginOverloadTest {
     }
 
     @Test
-    void aQueueForTheCapThatOutlastsAViewersPatienceTurnsNewcomersAway() {
+    void aQueueForTheCapThatOutlastsAViewersPatienceTurnsNewcomersAway() throws InterruptedException {
         try (OriginRig rig = new OriginRig(true, 2, 1_000, 10_000, _ -> {})) {
             rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
             List<OriginRig.Fetch> fetches =
@@ -129,7 +132,7 @@ class OriginOverloadTest {
             assertThat(fetches.stream().filter(fetch -> fetch.ended().isDone()).map(OriginRig.Fetch::end))
                     .doesNotContain(End.TURNED_AWAY);
             while (rig.ended.size() < 8) {
-                work(TRANSFER_NS);
+                Thread.sleep(Duration.ofNanos(TRANSFER_NS));
             }
             assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.TURNED_AWAY);
         }

@@ -3,6 +3,7 @@ package hearthcast.transport.net;
 import static hearthcast.transport.media.TestSegments.segment;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import hearthcast.protocol.transfer.Transfer.End;
 import hearthcast.transport.media.Manifest;
@@ -18,7 +19,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -29,6 +32,7 @@ class PacerTest {
     private record Sent(long atUs, long bytes) {}
 
     @Test
+    @Tag("real-time")
     void theOriginFinishesOldTransfersFirstAndStaysUnderItsCapInEverySecond() throws Exception {
         List<Sent> egress = new CopyOnWriteArrayList<>();
         try (OriginRig rig = origin(3, bytes -> egress.add(new Sent(Loop.nowUs(), bytes)))) {
@@ -57,6 +61,7 @@ class PacerTest {
     }
 
     @Test
+    @Timeout(value = 120, threadMode = SEPARATE_THREAD)
     void aLongQueueAndALateClockDoNotCutTransfersIntoCrumbs() {
         List<Long> pieces = new CopyOnWriteArrayList<>();
         try (OriginRig rig = new OriginRig(true, 2, 1_000, CAP, pieces::add)) {
@@ -92,6 +97,7 @@ class PacerTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
+    @Tag("real-time")
     void readersThatStopHoldAtMostTheBurstAndDoNotBlockOthers() throws Exception {
         List<Socket> stopped = new ArrayList<>();
         try (OriginRig rig = origin(1, _ -> {})) {

@@ -9,11 +9,13 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlacementBenchTest {
     @Test
+    @Tag("real-time")
     void killedSchedulersBoxesMoveAndNoGrantIsWrong(@TempDir Path dir) throws IOException {
         // Shards of this size hear their boxes every few seconds, so those soon notice a dead one.
         var settings =
