@@ -138,9 +138,13 @@ public final class Listener implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    /** The exchange is closed only after a whole reply. On an exception the JDK drops the connection instead. */
+    /**
+     * On an exception the JDK drops the connection, so half a reply never passes for whole. The streams are closed here,
+     * because {@link HttpExchange#close} swallows their failures, and the connection then keeps its place for good.
+     */
     private void serve(HttpExchange exchange) throws IOException {
         AdminReply reply = answer(exchange);
+        exchange.getRequestBody().close();
         exchange.getResponseHeaders().set("Content-Type", reply.contentType());
         exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
         if (reply.length() == 0 || exchange.getRequestMethod().equals("HEAD")) {
@@ -148,8 +152,8 @@ public final class Listener implements AutoCloseable {
         } else {
             exchange.sendResponseHeaders(reply.status(), reply.length() == AdminReply.STREAMED ? 0 : reply.length());
             reply.body().writeTo(exchange.getResponseBody());
+            exchange.getResponseBody().close();
         }
-        exchange.close();
     }
 
     private AdminReply answer(HttpExchange exchange) throws IOException {
