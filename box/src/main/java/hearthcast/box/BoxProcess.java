@@ -38,7 +38,7 @@ public final class BoxProcess implements AutoCloseable {
         DatagramSocket socket = DatagramSocket.bind(loop, settings.listen());
         AdminServer admin = settings.metrics() == null ? null : resources.add(AdminServer.plain(settings.metrics()));
         if (admin != null) {
-            admin.health("start", () -> "enrolling");
+            admin.health("enrolment", () -> "waiting for control, or for a first directory");
         }
         Path dataDir = settings.dataDir();
         resources.add(FolderLock.take(dataDir));
@@ -67,7 +67,8 @@ public final class BoxProcess implements AutoCloseable {
             if (gateway != null) {
                 admin.metrics().counters(gateway.counters(), BoxSeries::of);
             }
-            admin.health("start", () -> null);
+            admin.health("enrolment", () -> null);
+            admin.ready();
         }
         info = new BoxInfo(
                 host.id(),

@@ -23,6 +23,7 @@ public final class AdminServer implements AutoCloseable {
     private final Metrics metrics = new Metrics();
     private final Map<String, Supplier<@Nullable String>> checks = new ConcurrentSkipListMap<>();
     private volatile @Nullable KeyWatch keys;
+    private volatile boolean starting = true;
 
     private AdminServer(Listener open, @Nullable Listener secure) {
         this.open = open;
@@ -104,8 +105,9 @@ public final class AdminServer implements AutoCloseable {
         secure.route(method, path, access, maxBodyBytes, handler);
     }
 
-    /** Says that the role has added all its routes. */
+    /** Says that the role has added all its routes and checks. Until then it is unwell, since nothing shows otherwise. */
     public void ready() {
+        starting = false;
         if (secure != null) {
             secure.ready();
         }
@@ -130,7 +132,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private List<String> problems() {
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(starting ? List.of("start: not finished") : List.of());
         checks.forEach((name, check) -> {
             String problem = check.get();
             if (problem != null) {

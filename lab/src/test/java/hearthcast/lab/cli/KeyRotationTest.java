@@ -63,8 +63,9 @@ class KeyRotationTest {
             for (Server server : servers.spec().servers()) {
                 if (server.role() == Role.LEDGER || server.role() == Role.SCHEDULER) {
                     ClusterDir own = ClusterDir.open(servers.path());
-                    running.add(DirectorySync.start(
-                            own, server, own.dataDir(server), running.add(AdminServer.start(own, server))));
+                    AdminServer admin = running.add(AdminServer.start(own, server));
+                    running.add(DirectorySync.start(own, server, own.dataDir(server), admin));
+                    admin.ready();
                 }
             }
             running.add(OriginProcess.start(

@@ -69,7 +69,6 @@ public final class LedgerServer implements AutoCloseable {
     private void serve(ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers) throws IOException {
         // First, because its port is exclusive and the fronts' is not: a second copy of this replica stops here.
         AdminServer admin = own(AdminServer.start(cluster, me));
-        admin.health("fronts", () -> "waiting for keys");
         SharedAccounts accounts = new SharedAccounts(new Accounts());
         Replica replica =
                 own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
@@ -85,7 +84,6 @@ public final class LedgerServer implements AutoCloseable {
             startFront(number, me, replica, keys, metrics);
         }
         admin.ready();
-        admin.health("fronts", () -> null);
     }
 
     private void startFront(int number, Server me, Replica replica, Supplier<Keyring> keys, LedgerMetrics metrics) {

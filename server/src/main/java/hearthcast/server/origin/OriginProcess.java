@@ -96,7 +96,6 @@ public final class OriginProcess implements AutoCloseable {
             throws IOException {
         this.resources = resources;
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
-        admin.health("start", () -> routes != null ? null : "waiting for the directory");
         OriginRoutes.serve(admin, () -> routes);
         channels.serve(admin);
         resources.add(FolderLock.take(dataDir));
@@ -146,8 +145,8 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("decide whether to lend", this::decideLending);
         chores.repeat("look for frozen channels", this::checkChannels);
         report(admin);
-        admin.ready();
         routes = new OriginRoutes(store, directory, peers, repair, partials, this::onStored);
+        admin.ready();
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
 

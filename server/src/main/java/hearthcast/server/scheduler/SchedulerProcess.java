@@ -39,7 +39,6 @@ public final class SchedulerProcess implements AutoCloseable {
             throws IOException {
         this.resources = resources;
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
-        admin.health("start", () -> "waiting for the directory");
         admin.route("GET", EXPLAIN_TITLE, Access.SERVER, request -> {
             int title = Arguments.upTo(request, "id", SegmentKey.MAX_TITLES - 1);
             return explain(shard -> shard.explainTitle(title));
@@ -69,7 +68,6 @@ public final class SchedulerProcess implements AutoCloseable {
                         "1 while boxes rejoin after uploads were off, and the recent counts still cover that time.",
                         () -> uploadsOn && System.nanoTime() - resumedNs < FleetHealth.RECENT.toNanos() ? 1 : 0);
         admin.ready();
-        admin.health("start", () -> null);
         LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
     }
 

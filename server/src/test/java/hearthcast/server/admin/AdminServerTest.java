@@ -178,6 +178,7 @@ class AdminServerTest {
 
     @Test
     void healthNamesWhatIsWrong() throws IOException {
+        admin.ready();
         assertThat(plain("/health")).isEqualTo("ok\n");
         admin.health("disk", () -> "full");
 

@@ -85,7 +85,9 @@ public final class TestCluster implements AutoCloseable {
 
     public Follower follow(Server server) throws IOException {
         AdminServer admin = AdminServer.start(dir, server);
-        return new Follower(admin, DirectorySync.start(dir, server, dir.dataDir(server), admin));
+        DirectorySync sync = DirectorySync.start(dir, server, dir.dataDir(server), admin);
+        admin.ready();
+        return new Follower(admin, sync);
     }
 
     /** Every server but control. */
