@@ -51,6 +51,7 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
     private volatile long appliedVersion;
     private volatile long storedVersion;
     private volatile long heardAtNs = System.nanoTime();
+    private volatile @Nullable String storeProblem;
     private volatile String lastFailure = "no answer yet";
 
     protected CachedDirectory(AdminClient client, TrustStore trust, boolean withSettings, Path dataDir) {
@@ -159,6 +160,11 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
         return Math.min(appliedVersion, storedVersion);
     }
 
+    /** Why the disk has an older version than the one in use, if a write has failed. */
+    protected final @Nullable String storeProblem() {
+        return storeProblem;
+    }
+
     /** Takes whatever the source has that is newer. Returns null if it failed, or its answer. */
     protected final @Nullable DirectoryOffer pull(URI source, long waitMs) {
         try {
@@ -220,7 +226,9 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
             try {
                 cache.write(next, parts);
                 storedVersion = next.version();
+                storeProblem = null;
             } catch (IOException e) {
+                storeProblem = "cannot store the directory: " + e;
                 LOG.warn("Cannot store the directory, and will try again: {}", e.toString());
             }
         }

@@ -137,6 +137,46 @@ class InForceTest {
     }
 
     @Test
+    void aServerThatIsNoLongerListedIsUnwellAndNamed() throws IOException {
+        cluster.followAll(running);
+        String before = Files.readString(dir.specFile());
+        String renamed = before.replace("[[origin]]\nhost = \"127.0.0.1\"", "[[origin]]\nhost = \"localhost\"");
+        assertThat(renamed).isNotEqualTo(before);
+        Files.writeString(dir.specFile(), renamed);
+        try {
+            Program outcome = run("apply");
+            assertThat(outcome.status()).isOne();
+            assertThat(outcome.err()).contains("origin-0, which needs a restart");
+            assertThat(run("status").out()).containsPattern("origin-0 .* unhealthy .* no longer lists");
+        } finally {
+            Files.writeString(dir.specFile(), before);
+            run("apply");
+        }
+    }
+
+    @Test
+    void aChangeIsNotInForceOnAServerThatCannotStoreIt() throws IOException {
+        List<TestCluster.Follower> followers = cluster.followAll(running);
+        run(popularity("t0")).output();
+        Path file = dir.dataDir(dir.spec().origins().getFirst()).resolve("directory.json");
+        Files.delete(file);
+        Path inTheWay = Files.createDirectories(file.resolve("in the way"));
+        try {
+            Program outcome = run(popularity("t3"));
+            assertThat(outcome.status()).isOne();
+            assertThat(outcome.err()).contains("origin-0, which has not stored");
+            assertThat(followers.stream().flatMap(each -> each.admin().status().problems().stream()))
+                    .singleElement()
+                    .asString()
+                    .contains("cannot store");
+        } finally {
+            Files.delete(inTheWay);
+            Files.delete(file);
+        }
+        run(popularity("t0")).output();
+    }
+
+    @Test
     void onlyAnIdThatWasGivenOutCanBeRevoked() throws IOException {
         long box =
                 Enrolment.credentials(dir.join(), "north", temp.resolve("last")).id();
@@ -159,7 +199,9 @@ class InForceTest {
     private void standInForTheOrigin(DoubleSupplier version) throws IOException {
         for (Server server : dir.spec().servers()) {
             if (server.role() == Role.ORIGIN) {
-                running.add(AdminServer.start(dir, server)).metrics().gauge("directory_version", "Stuck.", version);
+                AdminServer admin = running.add(AdminServer.start(dir, server));
+                admin.metrics().gauge("directory_version", "Stuck.", version);
+                admin.ready();
             } else if (server.role() != Role.CONTROL) {
                 running.add(cluster.follow(server));
             }

@@ -85,6 +85,9 @@ public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent)
         if (atControl >= version && theirs > atControl) {
             return "has a directory that control does not know, and ignores control's";
         }
+        if (status.has(DirectorySync.STORED_VERSION) && status.sum(DirectorySync.STORED_VERSION) < (double) version) {
+            return "has not stored it, and would forget it in a restart";
+        }
         if (status.has(SWEPT_VERSION) && status.sum(SWEPT_VERSION) < (double) version) {
             return "is still deleting purged titles";
         }

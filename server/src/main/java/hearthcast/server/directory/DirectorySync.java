@@ -44,8 +44,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     /** Control's route on which an origin confirms its share: {@code ?origin=INDEX&version=VERSION}. */
     public static final String CONFIRM_SHARE = "/shares/confirm";
 
-    /** A gauge: the server listens elsewhere, or runs other shards, than the directory says. */
+    /** A gauge: the directory lists the server with other addresses or shards than it has, or not at all. */
     public static final String NEEDS_RESTART = "directory_needs_restart";
+
+    /** A gauge: the version that the server would start from after a crash. */
+    public static final String STORED_VERSION = "directory_stored_version";
 
     /** A gauge, from which control learns of versions that only homes remember. */
     public static final String VERSION_AT_HOMES = "directory_version_at_homes";
@@ -194,12 +197,17 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         if (ready.getCount() > 0) {
             return "waiting for one that lists this server";
         }
+        if (listedAs(listing()).isEmpty()) {
+            return "it no longer lists this server's address, so this server needs a restart with the new cluster.toml";
+        }
         return isLevel ? null : "its copy may be old: neither control nor a server that has heard it is in reach";
     }
 
     private void serve(AdminServer admin) {
         admin.health("directory", this::problem);
+        admin.health("disk", this::storeProblem);
         reportTo(admin.metrics());
+        admin.metrics().gauge(STORED_VERSION, "The version of the directory on disk.", () -> (double) settledVersion());
         admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
         admin.metrics()
                 .gauge(
@@ -323,12 +331,13 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
 
     private boolean needsRestart() {
         Listing now = current();
-        Server listed = now == null ? null : listedAs(now).orElse(null);
         return now != null
-                && listed != null
-                && !(now.settings().spec().ports(listed).equals(configured.ports(me))
-                        && listed.hosts().equals(me.hosts())
-                        && listed.bind().equals(me.bind()));
+                && listedAs(now)
+                        .filter(listed -> now.settings().spec().ports(listed).equals(configured.ports(me))
+                                && listed.region().equals(me.region())
+                                && listed.hosts().equals(me.hosts())
+                                && listed.bind().equals(me.bind()))
+                        .isEmpty();
     }
 
     private void markReadyIfListed() {
