@@ -49,7 +49,7 @@ public final class SegmentFiles {
 
     /** @param keys those that the verifier accepts now; unless there are none, a cursor relies on {@link Checksums} */
     public SegmentFiles(Path root, Verifier verifier, Supplier<List<byte[]>> keys) throws IOException {
-        this.root = Files.createDirectories(root);
+        this.root = DurableFiles.createFolder(root);
         this.verifier = verifier;
         this.keys = keys;
     }

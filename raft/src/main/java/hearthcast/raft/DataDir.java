@@ -60,18 +60,7 @@ final class DataDir {
 
     /** Creates whatever is missing of the empty layout. */
     void layOut() throws IOException {
-        if (!Files.isDirectory(segments())) {
-            Path existing = segments().toAbsolutePath();
-            while (!Files.exists(existing)) {
-                existing = existing.resolve("..").normalize();
-            }
-            Files.createDirectories(segments());
-            for (Path dir = segments().toAbsolutePath();
-                    dir != null && dir.startsWith(existing);
-                    dir = dir.getParent()) {
-                DurableFiles.sync(dir);
-            }
-        }
+        DurableFiles.createFolder(segments());
         if (!readIfPresent(root.resolve("identity")).equals(identity)) {
             replace(root.resolve("identity"), identity);
         }
@@ -108,7 +97,7 @@ final class DataDir {
 
     /** Proves that there is room to carry on, which a count of free blocks would not under a quota. */
     void checkHeadroom() throws IOException {
-        Path probe = Files.createDirectories(root).resolve("headroom");
+        Path probe = DurableFiles.createFolder(root).resolve("headroom");
         try {
             Files.write(probe, new byte[HEADROOM_BYTES]);
             DurableFiles.sync(probe);

@@ -40,7 +40,7 @@ record PageFiles(Path folder) {
     }
 
     void deleteAllBut(Set<String> hashes) throws IOException {
-        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+        try (Stream<Path> files = Files.list(DurableFiles.createFolder(folder))) {
             for (Path file : files.toList()) {
                 if (!hashes.contains(String.valueOf(file.getFileName()))) {
                     Files.delete(file);

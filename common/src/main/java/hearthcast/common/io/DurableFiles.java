@@ -13,6 +13,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -22,6 +24,9 @@ public final class DurableFiles {
     private static final int PIECE_BYTES = 128 << 10;
 
     private static final LongAdder WRITTEN_BYTES = new LongAdder();
+
+    /** Folders that a thread is making. Another that finds one there must not rely on it yet. */
+    private static final Set<Path> UNFLUSHED = ConcurrentHashMap.newKeySet();
 
     private DurableFiles() {}
 
@@ -47,9 +52,25 @@ public final class DurableFiles {
         return folder;
     }
 
+    /** Makes a folder and whatever is missing above it. A new folder lasts only once its parent has been flushed. */
+    public static Path createFolder(Path folder) throws IOException {
+        Path absolute = folder.toAbsolutePath();
+        if (!Files.isDirectory(absolute) || UNFLUSHED.contains(absolute)) {
+            Path parent = folderOf(absolute);
+            if (!Files.isRegularFile(parent)) {
+                createFolder(parent);
+            }
+            UNFLUSHED.add(absolute);
+            Files.createDirectories(folder);
+            sync(parent);
+            UNFLUSHED.remove(absolute);
+        }
+        return folder;
+    }
+
     /** Afterwards the file has its old content or the new, never part of either. Only its owner can read it. */
     public static void write(Path file, byte[]... parts) throws IOException {
-        Files.createDirectories(folderOf(file));
+        createFolder(folderOf(file));
         try (Draft draft = Draft.ownerOnly(file)) {
             try (FileChannel out = FileChannel.open(draft.path(), StandardOpenOption.WRITE)) {
                 for (byte[] part : parts) {

@@ -1,10 +1,10 @@
 package hearthcast.common.process;
 
 import hearthcast.BadInput;
+import hearthcast.common.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
@@ -26,7 +26,7 @@ public final class FolderLock implements AutoCloseable {
     /** Creates the folder if need be. */
     public static FolderLock take(Path folder) {
         try {
-            Path real = Files.createDirectories(folder).toRealPath();
+            Path real = DurableFiles.createFolder(folder).toRealPath();
             synchronized (HELD) {
                 if (!HELD.contains(real)) {
                     FileChannel channel =

@@ -3,6 +3,7 @@ package hearthcast.server.cli;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
+import hearthcast.common.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ final class ServerOptions {
     Path dataDir(ClusterDir opened, Server server) {
         Path folder = dataPath(opened, server);
         try {
-            Files.createDirectories(folder);
+            DurableFiles.createFolder(folder);
         } catch (IOException e) {
             throw new BadInput("cannot use " + folder + " as a data folder: " + e, e);
         }

@@ -2,6 +2,7 @@ package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.core.ledger.Earned;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ final class PayoutFiles {
     }
 
     void requireWritable() throws IOException {
-        if (!Files.isWritable(Files.createDirectories(folder))) {
+        if (!Files.isWritable(DurableFiles.createFolder(folder))) {
             throw new BadInput("closing a period saves it in " + folder + ", which this user may not write to");
         }
     }
