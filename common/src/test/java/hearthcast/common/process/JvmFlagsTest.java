@@ -48,6 +48,27 @@ class JvmFlagsTest {
                 .isEqualTo(own.stream().filter(flag -> flag.startsWith("-X")).toList());
     }
 
+    @ParameterizedTest
+    @CsvSource({"LANG, C", "LANG, xx_XX.UTF-8", "LC_TIME, xx_XX.UTF-8", "LC_PAPER, xx_XX.UTF-8", "PATH, tools"})
+    void theLauncherHasJavaReadNamesInUtf8WhereTheLocaleIsAsciiOrMissing(String variable, String value)
+            throws IOException {
+        install("runtime/bin/java", """
+                #!/bin/sh
+                exec '%s/bin/java' -XshowSettings:properties -version
+                """.formatted(System.getProperty("java.home")));
+        install("tools/dirname", "#!/bin/sh\necho bin\n");
+        install("jvm/commands.conf", "");
+        install("bin/hearthcast", Files.readString(Path.of("packaging/bin/hearthcast")));
+        ProcessBuilder launcher = new ProcessBuilder("bash", "bin/hearthcast").directory(home.toFile());
+        launcher.environment().keySet().retainAll(List.of("PATH"));
+        if (variable.startsWith("LC_")) {
+            launcher.environment().put("LANG", "C.UTF-8");
+        }
+        launcher.environment().put(variable, value);
+
+        assertThat(launcher.start().errorReader().readAllAsString()).contains("sun.jnu.encoding = UTF-8");
+    }
+
     private Path install(String name, String text) throws IOException {
         Path file = home.resolve(name);
         Files.createDirectories(file.getParent());

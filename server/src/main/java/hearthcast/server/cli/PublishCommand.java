@@ -143,6 +143,10 @@ public final class PublishCommand extends OperatorCommand {
 
     private static void checkName(String name) {
         ControlClient.checkTitleName(name);
+        // Java puts this for bytes that it cannot decode, which makes different names equal.
+        if (name.contains("\uFFFD")) {
+            throw new BadInput("the name '" + name + "' could not be read as text; give it in the locale's encoding");
+        }
         if (name.isBlank() || name.contains("/") || name.equals(".") || name.equals("..")) {
             throw new BadInput("a title's name is one step of a URL's path, so it cannot be '" + name + "'");
         }
