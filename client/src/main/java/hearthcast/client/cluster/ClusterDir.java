@@ -6,6 +6,7 @@ import hearthcast.BadInput;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.tls.Tls;
+import hearthcast.common.toml.Table;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import java.io.IOException;
@@ -181,12 +182,17 @@ public final class ClusterDir {
         if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {
             throw new BadInput(path + " already has a cluster's keys or data, and init never replaces those");
         }
+        Path specFile = path.resolve(SPEC);
+        if (Files.exists(specFile) && !Table.load(specFile).equals(toml)) {
+            throw new BadInput(specFile + " exists, and is never replaced; to make that cluster, use `init --config "
+                    + specFile + "`");
+        }
         try {
             UUID id = UUID.nameUUIDFromBytes(secrets.apply("id"));
             KeyFolder keys = new KeyFolder(path.resolve(KEYS));
             HexFormat hex = HexFormat.of();
             String adminToken = hex.formatHex(secrets.apply("admin"));
-            DurableFiles.write(path.resolve(SPEC), toml.getBytes(UTF_8));
+            DurableFiles.write(specFile, toml.getBytes(UTF_8));
             keys.write(MASTER_KEY, hex.formatHex(secrets.apply("master")));
             keys.write(ADMIN_TOKEN, adminToken);
             keys.write(ADMIN_HASH, Sha256.ofToken(adminToken));

@@ -1,6 +1,8 @@
 package hearthcast.lab.demo;
 
+import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.publish.ClusterDestination;
@@ -9,7 +11,7 @@ import hearthcast.server.publish.EditionUpload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -35,13 +37,18 @@ final class Sample {
         }
     }
 
-    private static void unpack(Path folder) throws IOException {
+    static void unpack(Path folder) throws IOException {
         try (var zip = new ZipInputStream(Objects.requireNonNull(Sample.class.getResourceAsStream("sample.zip")))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path file = folder.resolve(entry.getName());
                 if (!entry.isDirectory()) {
-                    Files.createDirectories(Objects.requireNonNull(file.getParent()));
-                    Files.copy(zip, file, StandardCopyOption.REPLACE_EXISTING);
+                    byte[] bytes = zip.readAllBytes();
+                    if (!Files.exists(file)) {
+                        DurableFiles.write(file, bytes);
+                    } else if (!Arrays.equals(Files.readAllBytes(file), bytes)) {
+                        throw new BadInput(
+                                file + " is in the way of the demo's sample; move it, or choose another --dir");
+                    }
                 }
             }
         }

@@ -4,11 +4,15 @@ import hearthcast.BadInput;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.Scatter;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /** Writes one thread's rows to {@code DIR/record/KIND-WRITER.csv}. */
@@ -62,18 +66,48 @@ public final class CsvRecorder implements Recorder {
         Files.write(folder.resolve(RowKind.word(kind) + "-" + writer + ".csv"), new byte[0]);
     }
 
-    /** Deletes the record of an earlier run in this folder. */
+    /** Deletes the record of an earlier run in this folder. Refuses if a file is named like a record's, but is none. */
     public static void clear(Path dir) {
         Path folder = dir.resolve(RowKind.FOLDER);
-        if (Files.isDirectory(folder)) {
-            try (DirectoryStream<Path> old = Files.newDirectoryStream(folder, "*-*.{csv,json}")) {
-                for (Path file : old) {
-                    Files.delete(file);
+        if (!Files.isDirectory(folder)) {
+            return;
+        }
+        try {
+            List<Path> record = new ArrayList<>();
+            for (RowKind kind : RowKind.values()) {
+                record.addAll(ours(folder, RowKind.word(kind) + "-*.csv", kind.header()));
+            }
+            List<Path> runs = ours(folder, RunFile.GLOB, RunFile.OPENING);
+            if (runs.isEmpty() && !record.isEmpty()) {
+                throw notOurs(record.getFirst());
+            }
+            record.addAll(runs);
+            for (Path file : record) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new BadInput("cannot delete the earlier record in " + folder, e);
+        }
+    }
+
+    /** A crash may have cut a file short, even within its opening. */
+    private static List<Path> ours(Path folder, String glob, String opening) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
+            files.forEach(found::add);
+        }
+        for (Path file : found) {
+            try (InputStream in = Files.newInputStream(file)) {
+                if (!opening.startsWith(new String(in.readNBytes(opening.length()), StandardCharsets.UTF_8))) {
+                    throw notOurs(file);
                 }
-            } catch (IOException e) {
-                throw new BadInput("cannot delete the earlier record in " + folder, e);
             }
         }
+        return found;
+    }
+
+    private static BadInput notOurs(Path file) {
+        return new BadInput(file + " is named like part of a record, but no run wrote it; choose another --out");
     }
 
     @Override

@@ -11,6 +11,9 @@ public record RunFile(int version, RunFacts run) {
     public static final String GLOB = "run-*.json";
     private static final int VERSION = 1;
 
+    /** How every such file begins. */
+    static final String OPENING = "{\"version\":" + VERSION + ",\"run\":";
+
     static void write(Path folder, String writer, RunFacts run) {
         JsonMapper.shared().writeValue(folder.resolve(GLOB.replace("*", writer)), new RunFile(VERSION, run));
     }

@@ -52,6 +52,21 @@ class CommandLineTest {
     }
 
     @Test
+    void initNeverReplacesAClusterFileThatItWasNotGiven() throws IOException {
+        String typed = "# Ours.\n" + Files.readString(folder.resolve("c/cluster.toml"));
+        Path file = Files.createDirectory(folder.resolve("typed")).resolve("cluster.toml");
+        Files.writeString(file, typed);
+
+        Program refused = run("init --cluster @/typed");
+        assertThat(refused.status()).isEqualTo(2);
+        assertThat(refused.err()).contains("--config " + file);
+        assertThat(file).hasContent(typed);
+
+        run("init --cluster @/typed --config @/typed/cluster.toml").output();
+        assertThat(file).hasContent(typed);
+    }
+
+    @Test
     void theVersionIsTheChangelogsNewest() {
         String version = run("--version").output().strip().substring("hearthcast ".length());
 
@@ -101,6 +116,7 @@ class CommandLineTest {
             sim --random 2147483647                                   | --random must be from 1
             set --cluster @/c --cap-mbps NaN                          | 'NaN' is not a number
             publish @/none.m3u8 --title t --cluster @/c               | none.m3u8: no such file
+            publish @/file --title \uFFFD\uFFFD --cluster @/c          | could not be read as text
             ledger restore @/file --cluster @/c                       | not a usable ledger backup
             demo --dir @/file                                         | not a folder
             sim @/none.toml --out @/new                               | none.toml: no such file

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,24 @@ class SimCommandTest {
         assertThat(result.resolve("report.json")).hasContent(report);
         try (Stream<Path> files = Files.walk(result)) {
             assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith("asks-"));
+        }
+    }
+
+    @Test
+    void filesThatNoRunWroteAreNeverDeleted() throws IOException {
+        Path scenario = Files.writeString(folder.resolve("small.toml"), Scenarios.SMALL);
+        Path record = Files.createDirectory(folder.resolve("record"));
+        Files.writeString(record.resolve("2027-01.csv"), "box,receipts,bytes\n");
+        Files.writeString(record.resolve("box-owners.json"), "{}");
+
+        assertThat(run("sim", scenario, "--out", folder, "--no-record")).isZero();
+        assertThat(record.toFile().list()).containsExactlyInAnyOrder("2027-01.csv", "box-owners.json");
+
+        for (String likeARecords : List.of("ledger-2027-01.csv", "run-notes.json")) {
+            Path theirs = Files.writeString(record.resolve(likeARecords), "box,receipts,bytes\n1,2,3\n");
+            assertThat(run("sim", scenario, "--out", folder, "--no-record")).isEqualTo(2);
+            assertThat(err.toString()).contains(likeARecords);
+            Files.delete(theirs);
         }
     }
 
