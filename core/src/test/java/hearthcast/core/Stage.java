@@ -44,6 +44,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -124,6 +125,14 @@ final class Stage implements Directory {
     final Map<Long, Long> aheadMs = new HashMap<>();
 
     Catalog catalog = catalog(new Track(4_000, SEGMENT_BYTES, 4_000, 1, Track.NONE));
+
+    /** What homes have in place of the latest catalogue or topology, by serial. */
+    final Map<Integer, Catalog> ownCatalogs = new HashMap<>();
+
+    final Map<Integer, Topology> ownTopologies = new HashMap<>();
+
+    /** The serials of the homes that have doubted their directory. */
+    final Set<Integer> doubters = new HashSet<>();
 
     private Topology topology;
     private final Map<Long, Host> hosts = new HashMap<>();
@@ -386,13 +395,41 @@ final class Stage implements Directory {
                 env -> new Home(
                         env,
                         KEYS.credentials(id(serial)),
-                        this,
+                        new OwnCopy(serial),
                         fetchingWith,
                         Tuning.DEFAULT,
                         new Watcher(id(serial), env),
                         box));
         sources.put(id(serial), home);
         return home;
+    }
+
+    private final class OwnCopy implements Directory {
+        private final int serial;
+
+        OwnCopy(int serial) {
+            this.serial = serial;
+        }
+
+        @Override
+        public Topology topology() {
+            return ownTopologies.getOrDefault(serial, topology);
+        }
+
+        @Override
+        public Catalog catalog() {
+            return ownCatalogs.getOrDefault(serial, catalog);
+        }
+
+        @Override
+        public boolean isLatelyRevoked(long home) {
+            return Stage.this.isLatelyRevoked(home);
+        }
+
+        @Override
+        public void doubt() {
+            doubters.add(serial);
+        }
     }
 
     private final class Watcher implements Witness {

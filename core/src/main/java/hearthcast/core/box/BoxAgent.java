@@ -193,7 +193,7 @@ public final class BoxAgent implements Source {
         @Override
         public void onUsed(Guest guest, int rung) {
             Copy copy = stock.copies.find(guest.reel);
-            if (copy instanceof Relay relay && rung <= relay.reel.top()) {
+            if (copy instanceof Relay relay) {
                 relay.onUsed(rung, !guest.isForCopy(), link.nowUs());
             } else if (copy != null && (!guest.isForCopy() || stock.isBare())) {
                 // Where shelves stand behind them, copies that only feed each other are not in use.
@@ -215,9 +215,7 @@ public final class BoxAgent implements Source {
         public int liked(Reel reel) {
             int liked = 0;
             for (Guest guest : guests.all()) {
-                liked |= guest.reel.key() == reel.key() && !guest.isForCopy() && guest.stage != Stage.LEFT
-                        ? guest.rungs
-                        : 0;
+                liked |= guest.reel.isSame(reel) && !guest.isForCopy() && guest.stage != Stage.LEFT ? guest.rungs : 0;
             }
             return liked;
         }

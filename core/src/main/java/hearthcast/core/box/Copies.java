@@ -1,8 +1,8 @@
 package hearthcast.core.box;
 
+import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.OrderDecoder;
@@ -39,6 +39,7 @@ final class Copies {
     private final Listener listener;
     private final LongSupplier roomBytes;
     private final List<Copy> copies = new ArrayList<>(0);
+    private Catalog catalog;
     private long tidyUs;
     private boolean restored;
 
@@ -50,12 +51,13 @@ final class Copies {
         this.store = store;
         this.listener = listener;
         this.roomBytes = roomBytes;
+        catalog = link.directory().catalog();
     }
 
     @Nullable
     Copy find(Reel reel) {
         for (Copy copy : copies) {
-            if (copy.reel.key() == reel.key()) {
+            if (copy.reel.isSame(reel)) {
                 return copy;
             }
         }
@@ -70,7 +72,8 @@ final class Copies {
 
     void onOrder(OrderDecoder order) {
         long now = link.nowUs();
-        Reel reel = Reel.of(link.directory().catalog(), order.segment());
+        followCatalog();
+        Reel reel = Reel.of(catalog, order.segment());
         int rung = reel == null ? -1 : reel.rung(order.segment());
         if (reel == null
                 || rung >= Integer.SIZE
@@ -127,6 +130,7 @@ final class Copies {
 
     void onWake() {
         long now = link.nowUs();
+        followCatalog();
         if (!restored) {
             restore();
         }
@@ -163,7 +167,7 @@ final class Copies {
     private void restore() {
         restored = true;
         for (long first : cache.runs()) {
-            Reel reel = Reel.of(link.directory().catalog(), first);
+            Reel reel = Reel.of(catalog, first);
             RunCopy copy = reel != null && find(reel) instanceof RunCopy known ? known : null;
             if (copy == null && reel != null && !reel.isLive() && copies.size() < Sizes.MAX_COPIES) {
                 copy = new RunCopy(copier, store, reel);
@@ -177,10 +181,17 @@ final class Copies {
         }
     }
 
+    /** A ladder that has gone goes before its successor comes, since the two would share segments in the cache. */
+    private void followCatalog() {
+        Catalog latest = link.directory().catalog();
+        if (!latest.equals(catalog)) {
+            catalog = latest;
+            copies.stream().filter(copy -> !copy.reel.isIn(latest)).toList().forEach(this::drop);
+        }
+    }
+
     private void tidy(Copy copy, long nowUs) {
-        Title title = link.directory().catalog().title(copy.reel.title().id());
-        boolean published = title != null && title.live() == copy.reel.isLive();
-        if (!published || (copy instanceof Relay relay && nowUs - copy.usedUs > relay.idleUs())) {
+        if (copy instanceof Relay relay && nowUs - copy.usedUs > relay.idleUs()) {
             drop(copy);
         } else if (copy instanceof Relay relay) {
             int unwanted = relay.unwanted(nowUs);

@@ -123,7 +123,7 @@ final class Filler {
             link.env().wakeAt(nowUs + PAUSE_US);
             return false;
         } else {
-            if (pool == null || pool.reel.key() != reel.key()) {
+            if (pool == null || !pool.reel.isSame(reel)) {
                 closePool();
                 pool = copier.home.open(reel, -1);
                 copier.home.soon();

@@ -130,7 +130,7 @@ final class Guests {
         Held held = host.held(reel);
         int viewers = viewers(reel);
         for (Guest guest : open) {
-            if (guest.reel.key() == reel.key() && guest.isProven() && guest.stage != Stage.LEFT) {
+            if (guest.reel.isSame(reel) && guest.isProven() && guest.stage != Stage.LEFT) {
                 guest.tell(held, viewers);
             }
         }
@@ -167,7 +167,7 @@ final class Guests {
     private int viewers(Reel reel) {
         int count = 0;
         for (Guest guest : open) {
-            count += guest.stage == Stage.PLAYING && !guest.isForCopy() && guest.reel.key() == reel.key() ? 1 : 0;
+            count += guest.stage == Stage.PLAYING && !guest.isForCopy() && guest.reel.isSame(reel) ? 1 : 0;
         }
         return count;
     }

@@ -43,13 +43,13 @@ final class Stock implements RunCopy.Store {
         Copy copy = copies.find(reel);
         Held held = copy != null ? copy.held() : new Held(-1, reel.first(), new int[reel.top() + 1]);
         boolean any = copy != null;
-        for (int rung = 0; rung <= reel.top() && rung < held.segments().length && !reel.isLive(); rung++) {
+        for (int rung = 0; rung <= reel.top() && !reel.isLive(); rung++) {
             if (isShelved(reel, rung)) {
                 held.segments()[rung] = -1;
                 any = true;
             }
         }
-        return any && held.segments().length == reel.top() + 1 ? held : null;
+        return any ? held : null;
     }
 
     /** The chunks of this segment that it can send. */

@@ -6,6 +6,12 @@ public interface Directory {
 
     Catalog catalog();
 
+    /**
+     * A sealed message has named something that this copy lacks, so it may be old. It does not block, and may be called for
+     * every such message: whoever polls must back off by itself.
+     */
+    default void doubt() {}
+
     /** Whether this home is among the last to have been revoked. The grants of earlier ones have run out. */
     default boolean isLatelyRevoked(long home) {
         return false;

@@ -2,13 +2,14 @@ package hearthcast.core.catalog;
 
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Chunks;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one pool of boxes serves: a run of an on-demand ladder, or a live ladder as a whole. Rungs count up from 0, the
- * lowest.
+ * lowest. A channel's ladder can change, and is then another reel, so whatever counts rungs has one ladder for life.
  */
 public final class Reel {
     /** A live segment is relayed in this many parts, so that slow boxes can take part and each hop is quick. */
@@ -57,13 +58,25 @@ public final class Reel {
         return spans(sequence) ? this : new Reel(title, tracks[top()], sequence);
     }
 
+    /** Its first segment on the top rung. A live ladder that changes below that rung keeps its key: see {@link #isSame}. */
     public long key() {
         return segment(top(), first);
     }
 
-    /** Whether the two are of one ladder of one title. */
+    /** Whether the two are of one ladder of one title, so that a rung of one is the same track in the other. */
     public boolean continues(Reel other) {
-        return title.id() == other.title.id() && tracks[top()] == other.tracks[other.top()];
+        return title.id() == other.title.id() && isLive() == other.isLive() && Arrays.equals(tracks, other.tracks);
+    }
+
+    /** Whether one pool serves both. The sizes that are listed for their tracks may differ. */
+    public boolean isSame(Reel other) {
+        return first == other.first && continues(other);
+    }
+
+    /** Whether this catalogue still has its ladder. */
+    public boolean isIn(Catalog catalog) {
+        Reel listed = of(catalog, key());
+        return listed != null && continues(listed);
     }
 
     public Title title() {

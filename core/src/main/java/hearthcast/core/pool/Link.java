@@ -310,12 +310,7 @@ final class Link {
         stripe = have.stripe();
         viewers = have.viewers();
         first = have.first();
-        int rung = 0;
-        for (HaveDecoder.RungsDecoder field : have.rungs()) {
-            if (rung < held.length) {
-                held[rung++] = field.segments();
-            }
-        }
+        onRungs(have.rungs());
         onHeard();
         // The box sends its news only to an address that has echoed its token.
         if (!proven && stripe != 0 && held[held.length - 1] != -1) {
@@ -331,6 +326,22 @@ final class Link {
             all |= segments;
         }
         return all == 0 ? -1 : first + Integer.SIZE - 1 - Integer.numberOfLeadingZeros(all);
+    }
+
+    /**
+     * A have counts rungs by the box's own directory. If that has another ladder, only the last can be placed: it is the
+     * granted track, or a higher one, of which the box tells nothing.
+     */
+    private void onRungs(HaveDecoder.RungsDecoder rungs) {
+        int granted = pool.reel.rung(grant.segment());
+        boolean agrees = granted >= 0 && rungs.count() == held.length;
+        if (!agrees && rungs.count() > 0) {
+            home.link.directory().doubt();
+        }
+        Arrays.fill(held, 0);
+        for (int rung = 0; rungs.hasNext() && granted >= 0; rung++) {
+            held[agrees ? rung : granted] = rungs.next().segments();
+        }
     }
 
     private void onHeard() {

@@ -43,10 +43,13 @@ final class Crowds {
     @Nullable
     Crowd find(Reel reel) {
         Crowd crowd = part(reel).get(reel.key());
-        return crowd != null && crowd.reel.isLive() == reel.isLive() ? crowd : null;
+        return crowd != null && crowd.reel.isSame(reel) ? crowd : null;
     }
 
-    /** Past the limit, a run's crowd is made and not kept. Channels are no more than the catalogue has. */
+    /**
+     * Past the limit, a run's crowd is made and not kept. Channels are no more than the catalogue has. The crowd of a
+     * ladder that has changed is no longer found, and is swept away once its boxes' beats have moved them to the new one.
+     */
     Crowd of(Reel reel, long nowUs) {
         Crowd crowd = find(reel);
         if (crowd == null) {

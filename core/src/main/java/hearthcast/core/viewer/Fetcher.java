@@ -137,6 +137,10 @@ public final class Fetcher implements Viewer {
         Stream stream =
                 streams.stream().filter(each -> each.carries(reel)).findFirst().orElse(null);
         if (stream == null) {
+            // It may take over from a ladder that has changed, whose open requests still end on their own tracks.
+            streams.stream()
+                    .filter(old -> !old.isIn(link.directory().catalog()))
+                    .forEach(Stream::rest);
             if (streams.size() >= MAX_OPEN) {
                 streams.stream()
                         .filter(old -> old.openRequests() == 0)

@@ -1,5 +1,6 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
@@ -79,6 +80,10 @@ final class Stream {
 
     boolean carries(Reel other) {
         return reel.continues(other);
+    }
+
+    boolean isIn(Catalog catalog) {
+        return reel.isIn(catalog);
     }
 
     int titleId() {
@@ -499,7 +504,7 @@ final class Stream {
     private Pool pool(int sequence) {
         Reel wanted = reel.at(sequence);
         for (Pool pool : pools) {
-            if (pool.reel.key() == wanted.key()) {
+            if (pool.reel.isSame(wanted)) {
                 return pool;
             }
         }
