@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * term for each recall.
  */
 public final class LedgerEntry {
+    public static final byte VERSION = 3;
+
     static final int MAX_CLAIMS = 8_192;
 
     private static final byte FIRST_VERSION = 1;
     private static final byte SECOND_VERSION = 2;
-    private static final byte VERSION = 3;
     private static final byte CLAIMS = 1;
     private static final byte CLOSE = 2;
     private static final byte RECONCILE = 3;

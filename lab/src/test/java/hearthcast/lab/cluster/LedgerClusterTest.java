@@ -8,6 +8,7 @@ import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Submitter;
 import hearthcast.lab.cli.Main;
 import hearthcast.protocol.Address;
@@ -143,16 +144,34 @@ class LedgerClusterTest {
     }
 
     @Test
+    void aFileThatLacksAGroupOrSwapsTwoIsRefusedByEveryCommand() throws Exception {
+        start(2);
+        credit(BEN, 0);
+        String whole = Files.readString(cluster.specFile());
+        ClusterSpec spec = cluster.spec();
+        Path backup = dir.resolve("ledger.backup");
+        List<String[]> commands = Stream.of("export", "periods", "close 2027-01", "reconcile --nothing-paid")
+                .map(line -> line.split(" "))
+                .toList();
+
+        Files.writeString(cluster.specFile(), ClusterFile.write(withLedgers(spec, spec.ledgerGroup(0))));
+        commands.forEach(command -> assertThat(refusal(command)).contains("has 2 ledger groups"));
+        assertThat(refusal("backup", backup.toString())).contains("has 2 ledger groups");
+        assertThat(backup).doesNotExist();
+
+        Files.writeString(
+                cluster.specFile(),
+                ClusterFile.write(withLedgers(spec, spec.ledgers().reversed())));
+        commands.forEach(command -> assertThat(refusal(command)).contains("a replica of ledger group"));
+
+        Files.writeString(cluster.specFile(), whole);
+        assertThat(ledger("periods")).hasSize(1);
+    }
+
+    @Test
     void noRestoreMistypedCloseOrNewGroupPaysTwiceOrHidesCredit() throws Exception {
         ClusterSpec grown = TestCluster.builder().ledgerGroups(2).build();
-        start(NewCluster.init(
-                dir.resolve("cluster"),
-                new ClusterSpec(
-                        grown.capBytesPerS(),
-                        grown.regions(),
-                        grown.origins(),
-                        grown.ledgerGroup(0),
-                        grown.controls())));
+        start(NewCluster.init(dir.resolve("cluster"), withLedgers(grown, grown.ledgerGroup(0))));
         credit(ANN, 0);
         String backup = dir.resolve("ledger.backup").toString();
         ledger("backup", backup);
@@ -275,6 +294,10 @@ class LedgerClusterTest {
         assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
         assertThat(refusal("export", "--period", "2027-01")).contains("2027-01.zip is missing");
         assertThat(refusal("reconcile", "--paid", "2027-04")).contains("no restore is waiting");
+    }
+
+    private static ClusterSpec withLedgers(ClusterSpec spec, List<Server> ledgers) {
+        return new ClusterSpec(spec.capBytesPerS(), spec.regions(), spec.origins(), ledgers, spec.controls());
     }
 
     private void restoreOnEachHost(String backup) throws IOException {

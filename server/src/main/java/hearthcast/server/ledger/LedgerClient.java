@@ -29,7 +29,7 @@ import org.agrona.IoUtil;
 
 /**
  * The ledger's public interface, across all its groups. Reads are linearizable within each group, so they see every
- * credit acknowledged before they began. Thread-safe.
+ * credit acknowledged before they began. A cluster.toml that lacks a group is {@link BadInput}. Thread-safe.
  */
 public final class LedgerClient implements AutoCloseable {
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
@@ -45,7 +45,7 @@ public final class LedgerClient implements AutoCloseable {
     public LedgerClient(ClusterDir cluster, Duration patience) {
         this.admin = AdminClient.operator(cluster);
         this.groups = IntStream.range(0, cluster.spec().ledgerGroups())
-                .mapToObj(group -> new LedgerGroup(group, cluster.spec().ledgerGroup(group), admin, patience))
+                .mapToObj(group -> new LedgerGroup(group, cluster.spec(), admin, patience))
                 .toList();
     }
 

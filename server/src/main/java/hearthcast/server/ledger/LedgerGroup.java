@@ -1,6 +1,8 @@
 package hearthcast.server.ledger;
 
+import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Health;
 import java.io.IOException;
@@ -18,33 +20,41 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
-/** Reaches whichever replica of one ledger group leads. */
+/** Reaches whichever replica of one ledger group leads. The local file says whom to ask, and the replicas whether it is right. */
 final class LedgerGroup {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration STALL_LIMIT = Duration.ofSeconds(20);
     private static final int COPY_BYTES = 1 << 20;
+    private static final String OUTDATED = ": copy the file from the folder in which `hearthcast apply` last ran";
 
     interface Call<T> {
         T on(Server leader) throws IOException;
     }
 
     private final int number;
+    private final int groups;
     private final List<Server> replicas;
     private final AdminClient admin;
     private final Duration patience;
 
-    LedgerGroup(int number, List<Server> replicas, AdminClient admin, Duration patience) {
+    LedgerGroup(int number, ClusterSpec spec, AdminClient admin, Duration patience) {
         this.number = number;
-        this.replicas = replicas;
+        this.groups = spec.ledgerGroups();
+        this.replicas = spec.ledgerGroup(number);
         this.admin = admin;
         this.patience = patience;
     }
 
     /** What each replica says of itself; empty for one that does not answer. */
     List<Optional<Health>> health() {
-        List<CompletableFuture<Optional<Health>>> answers = new ArrayList<>();
+        return health(reports());
+    }
+
+    List<Optional<ReplicaReport>> reports() {
+        List<CompletableFuture<Optional<ReplicaReport>>> answers = new ArrayList<>();
         for (Server replica : replicas) {
             answers.add(CompletableFuture.supplyAsync(() -> probe(replica), Thread::startVirtualThread));
         }
@@ -70,10 +80,8 @@ final class LedgerGroup {
     <T> T call(Call<T> call) throws IOException {
         long startNs = System.nanoTime();
         while (true) {
-            List<Optional<Health>> health = health();
-            OptionalInt leader = leader(health);
             try {
-                return call.on(replicas.get(leader.orElseThrow(() -> new IOException(whyNoLeader(health)))));
+                return call.on(checkedLeader());
             } catch (IOException e) {
                 if (System.nanoTime() - startNs > patience.toNanos()
                         || Thread.currentThread().isInterrupted()) {
@@ -113,9 +121,37 @@ final class LedgerGroup {
         return read;
     }
 
-    private Optional<Health> probe(Server replica) {
+    /** Groups are only ever added, so the replica that knows of most has the latest directory. */
+    private Server checkedLeader() throws IOException {
+        List<Optional<ReplicaReport>> reports = reports();
+        int inForce = 0;
+        for (ReplicaReport report : reports.stream().flatMap(Optional::stream).toList()) {
+            if (report.group() != number) {
+                throw new BadInput("this cluster.toml lists a replica of ledger group " + report.group() + " in group "
+                        + number + OUTDATED);
+            }
+            inForce = Math.max(inForce, report.groups());
+        }
+        if (inForce > groups) {
+            throw new BadInput(
+                    "the cluster has " + inForce + " ledger groups, but this cluster.toml lists " + groups + OUTDATED);
+        }
+        List<Optional<Health>> health = health(reports);
+        int leader = leader(health).orElseThrow(() -> new IOException(whyNoLeader(health)));
+        if (inForce <= number) {
+            throw new IOException("its replicas wait for a directory that lists them");
+        }
+        return replicas.get(leader);
+    }
+
+    private static List<Optional<Health>> health(List<Optional<ReplicaReport>> reports) {
+        return reports.stream().map(report -> report.map(ReplicaReport::health)).toList();
+    }
+
+    private Optional<ReplicaReport> probe(Server replica) {
         try {
-            return Optional.of(admin.withTimeout(PROBE_TIMEOUT).get(replica, LedgerRoutes.HEALTH, Health.class));
+            JsonNode answer = admin.withTimeout(PROBE_TIMEOUT).get(replica, LedgerRoutes.HEALTH, JsonNode.class);
+            return Optional.of(ReplicaReport.of(answer, number, groups));
         } catch (IOException _) {
             return Optional.empty();
         }

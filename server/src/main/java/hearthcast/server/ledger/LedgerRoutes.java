@@ -12,6 +12,7 @@ import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.auth.HomeId;
 import hearthcast.raft.Replica;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 
 /** The operator's calls on one replica. Only the leader answers those that read or change the accounts. */
@@ -42,14 +44,19 @@ final class LedgerRoutes {
 
     private final Replica replica;
     private final SharedAccounts accounts;
+    private final int group;
+    private final IntSupplier groups;
 
-    LedgerRoutes(Replica replica, SharedAccounts accounts) {
+    /** @param groups how many the directory lists, or 0 while there is none */
+    LedgerRoutes(Replica replica, SharedAccounts accounts, int group, IntSupplier groups) {
+        this.group = group;
+        this.groups = groups;
         this.replica = replica;
         this.accounts = accounts;
     }
 
     void register(AdminServer admin) {
-        admin.route("GET", HEALTH, Access.SERVER, _ -> AdminReply.json(replica.health()));
+        admin.route("GET", HEALTH, Access.SERVER, _ -> report());
         admin.route("GET", BALANCE, Access.ADMIN, this::balance);
         admin.route("GET", EXPORT, Access.ADMIN, this::export);
         admin.route("GET", PERIODS, Access.ADMIN, _ -> AdminReply.json(read(Accounts::periods)));
@@ -68,8 +75,16 @@ final class LedgerRoutes {
         return name;
     }
 
+    private AdminReply report() {
+        return AdminReply.json(
+                new ReplicaReport(replica.health(), group, groups.getAsInt(), LedgerEntry.VERSION).toJson());
+    }
+
     private AdminReply balance(AdminRequest request) throws IOException {
         long box = request.number("box");
+        if (HomeId.ledgerGroup(box) != group) {
+            throw new BadInput("box " + box + " is not in ledger group " + group);
+        }
         return AdminReply.json(read(current -> current.balance(box)));
     }
 

@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 
@@ -35,6 +36,7 @@ public final class LedgerServer implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private volatile IntSupplier listedGroups = () -> 0;
 
     private LedgerServer() {}
 
@@ -76,9 +78,11 @@ public final class LedgerServer implements AutoCloseable {
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
-        new LedgerRoutes(replica, accounts).register(admin);
+        new LedgerRoutes(replica, accounts, me.index() / ClusterSpec.REPLICAS, () -> listedGroups.getAsInt())
+                .register(admin);
 
         DirectorySync directory = own(DirectorySync.start(cluster, me, dataDir, admin));
+        listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
