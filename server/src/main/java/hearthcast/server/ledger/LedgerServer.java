@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 
@@ -35,6 +36,7 @@ public final class LedgerServer implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private volatile IntSupplier listedGroups = () -> 0;
 
     private LedgerServer() {}
 
@@ -69,23 +71,23 @@ public final class LedgerServer implements AutoCloseable {
     private void serve(ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers) throws IOException {
         // First, because its port is exclusive and the fronts' is not: a second copy of this replica stops here.
         AdminServer admin = own(AdminServer.start(cluster, me));
-        admin.health("fronts", () -> "waiting for keys");
         SharedAccounts accounts = new SharedAccounts(new Accounts());
         Replica replica =
                 own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
-        new LedgerRoutes(replica, accounts).register(admin);
+        new LedgerRoutes(replica, accounts, me.index() / ClusterSpec.REPLICAS, () -> listedGroups.getAsInt())
+                .register(admin);
 
         DirectorySync directory = own(DirectorySync.start(cluster, me, dataDir, admin));
+        listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
             startFront(number, me, replica, keys, metrics);
         }
         admin.ready();
-        admin.health("fronts", () -> null);
     }
 
     private void startFront(int number, Server me, Replica replica, Supplier<Keyring> keys, LedgerMetrics metrics) {
