@@ -49,6 +49,10 @@ final class Inquiry implements AutoCloseable {
         return rejoin.term();
     }
 
+    synchronized OptionalInt agreeOnLineage() {
+        return rejoin.agreeOnLineage();
+    }
+
     synchronized OptionalInt snapshotSource() {
         return rejoin.snapshotSource().map(OptionalInt::of).orElse(OptionalInt.empty());
     }

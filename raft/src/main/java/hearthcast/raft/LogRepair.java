@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class LogRepair {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final long OPEN = Long.MAX_VALUE;
+    private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+    private static final byte INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
+    private static final int MAX_LENGTH_BYTES = 4;
 
     private final Path dir;
     private final TermIndex snapshot;
@@ -108,21 +111,68 @@ final class LogRepair {
     private @Nullable Run scan(Segment segment) throws IOException {
         byte[] bytes = Files.readAllBytes(segment.file);
         int position = SegmentedRaftLogFormat.getHeaderLength();
+        int written = bytes.length;
+        while (written > 0 && bytes[written - 1] == 0) {
+            written--;
+        }
         if (bytes.length < position || SegmentedRaftLogFormat.matchHeader(bytes, 0, position) != position) {
+            damaged |= written > position;
             return null;
         }
         Run run = null;
         boolean contradicts = false;
         ByteBuffer rest = ByteBuffer.wrap(bytes).position(position);
         for (long index = segment.first; index <= segment.last; index++) {
+            int start = rest.position();
             TermIndex entry = readEntry(bytes, rest);
             if (entry == null || entry.getIndex() != index) {
+                damaged |= endsBy(bytes, start, written) || holdsEntryAfter(bytes, start, written, index);
                 break;
             }
             contradicts |= index == snapshot.getIndex() && !entry.equals(snapshot);
             run = new Run(segment, entry, rest.position(), contradicts);
         }
         return run;
+    }
+
+    /** A crash leaves the start of an entry and then padding. One that was written to its end has gone bad since. */
+    private static boolean endsBy(byte[] bytes, int start, int written) throws IOException {
+        if (start >= written) {
+            return false;
+        }
+        CodedInputStream in = CodedInputStream.newInstance(bytes, start, written - start);
+        try {
+            long length = Integer.toUnsignedLong(in.readRawVarint32());
+            return in.getTotalBytesRead() + length + Integer.BYTES <= written - start;
+        } catch (InvalidProtocolBufferException e) {
+            return false;
+        }
+    }
+
+    /** A damaged length makes an entry look torn, and hides where the next begins. Each body opens with its position. */
+    private static boolean holdsEntryAfter(byte[] bytes, int start, int written, long index) throws IOException {
+        for (int body = start + 1; body < written; body++) {
+            if (bytes[body] != TERM_TAG || !hasIndexWithin(bytes, body, index + 1, index + written - start)) {
+                continue;
+            }
+            for (int from = Math.max(start, body - MAX_LENGTH_BYTES); from < body; from++) {
+                if (readEntry(bytes, ByteBuffer.wrap(bytes).position(from)) != null) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasIndexWithin(byte[] bytes, int body, long least, long most) throws IOException {
+        CodedInputStream in = CodedInputStream.newInstance(bytes, body + 1, bytes.length - body - 1);
+        try {
+            in.readUInt64();
+            long index = in.readRawByte() == INDEX_TAG ? in.readUInt64() : -1;
+            return index >= least && index <= most;
+        } catch (InvalidProtocolBufferException e) {
+            return false;
+        }
     }
 
     /** Steps {@code rest}, a view of {@code bytes}, over one entry. Returns null if there is no sound one. */

@@ -60,7 +60,7 @@ final class OtherReplicas {
 
     Standing askStanding(int peer) throws IOException {
         try (ReplicaConnection connection = dial(new Socket(), peer)) {
-            connection.send(Kind.STANDING, new byte[0]);
+            connection.send(Kind.STANDING, new byte[1]);
             return Standing.fromBytes(connection.receiveReply().body());
         }
     }

@@ -217,10 +217,10 @@ final class RatisSession {
         return snapshotter;
     }
 
-    Standing standing(boolean lost) {
+    Standing standing(boolean lost, int share) {
         TermIndex last = division.getRaftLog().getLastEntryTermIndex();
         TermIndex snapshot = snapshotter.latest();
-        return new Standing(term(), last == null ? snapshot : last, snapshot.getIndex(), lineage, lost);
+        return new Standing(term(), last == null ? snapshot : last, snapshot.getIndex(), lineage, lost, share);
     }
 
     void lowerFloor(TermIndex lower) {

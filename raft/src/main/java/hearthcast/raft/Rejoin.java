@@ -1,10 +1,14 @@
 package hearthcast.raft;
 
+import hearthcast.common.process.Health;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -24,22 +28,29 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>Any answer given after this start proves as much as any other, so each peer's lowest counts. That keeps the floor
  * from chasing a busy leader, and lowers it when a peer drops a tail that was never committed. The argument holds while
  * only one replica at a time has lost data. Where two know that they have, only the operator can let them go on.
+ *
+ * <p>That word moves the term far ahead, past any that only the lost disks saw. Since terms travel with every vote, it
+ * also tells whichever replica leads next that entries may be gone; see {@link Health#recoveries}.
  */
 final class Rejoin {
     private final List<Integer> peers;
-    private final Standing own;
+    private Standing own;
     private final Map<Integer, TermIndex> lowest = new HashMap<>();
+    private final Map<Integer, Standing> heard = new HashMap<>();
     private Map<Integer, Standing> latest = Map.of();
     private long term;
+    private boolean waived;
 
     Rejoin(List<Integer> peers, Standing own) {
         this.own = own;
         this.peers = peers;
+        term = own.term();
     }
 
     /** Takes the answers of those peers that could be reached just now. */
     void onAnswers(Map<Integer, Standing> answers) {
         latest = answers;
+        heard.putAll(answers);
         answers.forEach((peer, standing) -> {
             term = Math.max(term, standing.term());
             if (!standing.lost() || (!own.lost() && !lowest.containsKey(peer))) {
@@ -57,7 +68,24 @@ final class Rejoin {
             Standing standing = latest.get(peer);
             lower(peer, standing == null ? Standing.NOTHING : standing.last());
         }
+        term = (term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY;
+        waived = true;
         return true;
+    }
+
+    /**
+     * For a restored replica: its draft of the lineage, with the peers' shares added. A peer that has a lineage already
+     * has that one only if it has added this replica's share, and so is of this restore.
+     */
+    OptionalInt agreeOnLineage() {
+        int sum = own.lineage()
+                + latest.values().stream().mapToInt(Standing::share).sum();
+        Set<Integer> settled = lineages(latest.values().stream());
+        if (settled.isEmpty() ? latest.size() < peers.size() && !waived : !settled.equals(Set.of(sum))) {
+            return OptionalInt.empty();
+        }
+        own = new Standing(own.term(), own.last(), own.snapshotIndex(), sum, own.lost(), own.share());
+        return OptionalInt.of(sum);
     }
 
     /** Empty until the replica may take part. */
@@ -69,8 +97,11 @@ final class Rejoin {
         return term;
     }
 
-    /** The peer with the newest snapshot, among those that answered last. */
+    /** The peer with the newest snapshot, among those that answered last. A copy must not decide between two lineages. */
     Optional<Integer> snapshotSource() {
+        if (lineages(heard.values().stream()).size() > 1) {
+            return Optional.empty();
+        }
         return latest.entrySet().stream()
                 .filter(answer -> answer.getValue().hasSnapshot())
                 .max(Map.Entry.comparingByValue((a, b) -> Long.compare(a.snapshotIndex(), b.snapshotIndex())))
@@ -80,12 +111,7 @@ final class Rejoin {
     /** Why the replica may be stuck, and what the operator can do; empty if it only needs time. */
     String obstacle(String recoverCommand) {
         String risk = ", run `" + recoverCommand + "`, which gives up whatever only the lost disks held";
-        if (Stream.concat(Stream.of(own), latest.values().stream())
-                        .filter(Standing::hasSnapshot)
-                        .map(Standing::lineage)
-                        .distinct()
-                        .count()
-                > 1) {
+        if (lineages(Stream.concat(Stream.of(own), heard.values().stream())).size() > 1) {
             return "the replicas were founded from different data, as after a restore on only some of them; restore all three, or empty the data directory of the odd one";
         }
         if (!own.hasSnapshot()
@@ -106,6 +132,10 @@ final class Rejoin {
             }
         }
         return "";
+    }
+
+    private static Set<Integer> lineages(Stream<Standing> standings) {
+        return standings.filter(Standing::hasSnapshot).map(Standing::lineage).collect(Collectors.toSet());
     }
 
     private void lower(int peer, TermIndex last) {

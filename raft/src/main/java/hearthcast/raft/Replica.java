@@ -1,12 +1,20 @@
 package hearthcast.raft;
 
 import hearthcast.BadInput;
+import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Health;
+import hearthcast.common.process.Resources;
+import hearthcast.raft.Provenance.Founding;
 import hearthcast.raft.ReplicaUnavailable.Reason;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,18 +29,45 @@ public final class Replica implements AutoCloseable {
     public static final int MAX_COMMAND_BYTES = 4 << 20;
 
     private final Supervisor supervisor;
-    private final PeerServer server;
+    private final Resources resources;
 
-    private Replica(Supervisor supervisor, PeerServer server) {
+    private Replica(Supervisor supervisor, Resources resources) {
         this.supervisor = supervisor;
-        this.server = server;
+        this.resources = resources;
     }
 
     /**
-     * Founds one replica of a new group, offline. Give all three an initial state that writes the same bytes. Nothing else founds a group: a
-     * replica that starts without data takes the others'.
+     * Founds one replica of a new group, offline. Give all three an initial state that writes the same bytes. A replica that
+     * starts without data never founds a group, but takes the others'.
+     *
+     * @param mark the same for all three, and for no other cluster
      */
-    public static void create(Path dir, String group, int index, StateMachine initial) {
+    public static void create(Path dir, UUID mark, String group, int index, StateMachine initial) {
+        found(dir, group, index, initial, mark.hashCode());
+    }
+
+    /**
+     * The same for a group that has run before. At their first start the three agree on a lineage that no other restore
+     * has, even of the same state, so that they take no log from before it.
+     */
+    public static void createAnew(Path dir, String group, int index, StateMachine restored) {
+        int share = new SecureRandom().nextInt(1, Integer.MAX_VALUE);
+        try {
+            new Provenance(dir).write(new Founding(share, found(dir, group, index, restored, share)));
+        } catch (IOException e) {
+            throw new BadInput("cannot create a replica in " + dir + ": " + e, e);
+        }
+    }
+
+    /** Ratis makes its files as the umask has it, and a log may hold keys. */
+    public static void makePrivate(Path dir) throws IOException {
+        Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
+        if (!ownerOnly.containsAll(Files.getPosixFilePermissions(dir))) {
+            Files.setPosixFilePermissions(dir, ownerOnly);
+        }
+    }
+
+    private static int found(Path dir, String group, int index, StateMachine initial, int salt) {
         try {
             try (Stream<Path> files = Files.isDirectory(dir) ? Files.list(dir) : Stream.empty()) {
                 if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
@@ -41,9 +76,10 @@ public final class Replica implements AutoCloseable {
             }
             DataDir data = new DataDir(dir, group, index);
             data.layOut();
+            makePrivate(dir);
             StateMachine.Snapshot snapshot = initial.capture();
             try {
-                new SnapshotFile(data.snapshot()).writeFirst(snapshot::writeTo);
+                return new SnapshotFile(data.snapshot()).writeFirst(salt, snapshot::writeTo);
             } finally {
                 snapshot.release();
             }
@@ -54,14 +90,17 @@ public final class Replica implements AutoCloseable {
 
     /** Binds the port and returns. The replica joins its group in the background, once both others have answered. */
     public static Replica start(ReplicaConfig config, StateMachine machine) {
-
         DataDir dir = new DataDir(config.dir(), config.group(), config.index());
         try {
             dir.checkIdentity();
-            Supervisor supervisor = new Supervisor(config, machine, dir);
-            PeerServer server = new PeerServer(config, supervisor);
-            supervisor.start();
-            return new Replica(supervisor, server);
+            new Provenance(config.dir()).checkCluster(config.cluster());
+            return Resources.opening(resources -> {
+                resources.add(FolderLock.take(config.dir()));
+                Supervisor supervisor = new Supervisor(config, machine, dir);
+                resources.add(new PeerServer(config, supervisor));
+                supervisor.start();
+                return new Replica(supervisor, resources);
+            });
         } catch (IOException e) {
             throw new BadInput("cannot start " + config.name() + " in " + config.dir() + ": " + e, e);
         }
@@ -121,6 +160,12 @@ public final class Replica implements AutoCloseable {
         return session == null ? -1 : session.leader();
     }
 
+    /** The same on all three, and another after each restore. Empty until this replica takes part. */
+    public OptionalInt history() {
+        RatisSession session = supervisor.sessionIfAny();
+        return session == null ? OptionalInt.empty() : OptionalInt.of(session.lineage());
+    }
+
     public Health health() {
         return supervisor.health();
     }
@@ -132,10 +177,8 @@ public final class Replica implements AutoCloseable {
 
     @Override
     public void close() {
-        try (server) {
+        try (resources) {
             supervisor.stop();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

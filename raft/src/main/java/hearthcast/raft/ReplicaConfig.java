@@ -4,11 +4,13 @@ import hearthcast.BadInput;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import javax.net.ssl.SSLContext;
 
 /**
  * One replica's settings.
  *
+ * @param cluster the id of the cluster, without which all groups of one name would look alike
  * @param dir holds data only, and may come back empty or old
  * @param members where this replica dials each member, by index; its own entry is unused
  * @param tls presents this server's certificate, and trusts the cluster's authority alone
@@ -16,6 +18,7 @@ import javax.net.ssl.SSLContext;
  * @param recoverCommand the command line that calls {@link Replica#recover} for this replica, for messages
  */
 public record ReplicaConfig(
+        UUID cluster,
         String group,
         int index,
         Path dir,

@@ -42,7 +42,7 @@ final class ReplicaConnection implements AutoCloseable {
     enum Kind {
         /** Opens a connection, and is not answered: the caller's lineage, and whom it means to reach. */
         HELLO,
-        /** Asks for a {@link Standing}. */
+        /** Asks for a {@link Standing}, with its share unless the body is empty. */
         STANDING,
         VOTE,
         APPEND,

@@ -43,15 +43,23 @@ final class SnapshotFile {
 
     /**
      * @param last the last entry in the snapshot
-     * @param lineage a checksum of the state that the group was founded with, handed down from snapshot to snapshot.
-     *     Logs alone cannot show that one replica was founded again from a backup and the others were not.
+     * @param lineage names the founding of the group, and is handed down from snapshot to snapshot. Logs alone cannot
+     *     show that one replica was founded again from a backup, or in another cluster, and the others were not.
      */
     record Head(TermIndex last, int lineage) {
         static final Head NONE = new Head(Standing.NOTHING, 0);
+
+        boolean isFirst() {
+            return last.equals(GENESIS);
+        }
     }
 
     interface Content {
         void writeTo(OutputStream out) throws IOException;
+    }
+
+    private interface Reader {
+        void readFrom(InputStream in) throws IOException;
     }
 
     SnapshotFile(Path file) {
@@ -67,16 +75,23 @@ final class SnapshotFile {
         return verify(file);
     }
 
-    void writeFirst(Content state) throws IOException {
-        write(GENESIS, checksum -> checksum, state);
+    /** Returns the lineage, which is the state's checksum plus the salt. */
+    int writeFirst(int salt, Content state) throws IOException {
+        return write(GENESIS, checksum -> checksum + salt, state);
+    }
+
+    /** Writes the same state, which {@link #inspect} has checked, under another head. */
+    void relabel(Head head) throws IOException {
+        readState(state -> write(head, state::transferTo));
     }
 
     void write(Head head, Content state) throws IOException {
         write(head.last, _ -> head.lineage, state);
     }
 
-    private void write(TermIndex last, IntUnaryOperator lineageFromChecksum, Content state) throws IOException {
+    private int write(TermIndex last, IntUnaryOperator lineageFromChecksum, Content state) throws IOException {
         try {
+            int lineage;
             try (OutputStream out = new SyncingStream(draft)) {
                 CRC32C checksum = new CRC32C();
                 DataOutputStream checked =
@@ -90,11 +105,13 @@ final class SnapshotFile {
                 checked.writeLong(last.getIndex());
                 state.writeTo(checked);
                 checked.flush();
-                checked.writeInt(lineageFromChecksum.applyAsInt((int) checksum.getValue()));
+                lineage = lineageFromChecksum.applyAsInt((int) checksum.getValue());
+                checked.writeInt(lineage);
                 checked.flush();
                 new DataOutputStream(out).writeInt((int) checksum.getValue());
             }
             promoteDraft();
+            return lineage;
         } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(draft);
             Files.deleteIfExists(retiring);
@@ -129,10 +146,14 @@ final class SnapshotFile {
 
     /** Hands the state, which {@link #inspect} has checked, to the machine. */
     void restore(StateMachine machine) throws IOException {
+        readState(machine::restore);
+    }
+
+    private void readState(Reader reader) throws IOException {
         try (InputStream in = open()) {
             in.skipNBytes(HEADER_BYTES);
             long stateBytes = Files.size(file) - HEADER_BYTES - TRAILER_BYTES;
-            machine.restore(new BufferedInputStream(new Prefix(in, stateBytes), BUFFER_BYTES));
+            reader.readFrom(new BufferedInputStream(new Prefix(in, stateBytes), BUFFER_BYTES));
         }
     }
 

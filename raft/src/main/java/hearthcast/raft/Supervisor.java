@@ -2,6 +2,7 @@ package hearthcast.raft;
 
 import hearthcast.common.process.Health;
 import hearthcast.common.process.Health.State;
+import hearthcast.raft.Provenance.Founding;
 import hearthcast.raft.SnapshotFile.Head;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +33,7 @@ final class Supervisor {
     private final StateMachine machine;
     private final OtherReplicas peers;
     private final DataDir dir;
+    private final Provenance provenance;
     private final SnapshotFile snapshots;
     private final AtomicLong snapshotsWritten = new AtomicLong();
     private final CountDownLatch stopping = new CountDownLatch(1);
@@ -49,6 +51,7 @@ final class Supervisor {
     private volatile String trouble = "";
     private volatile boolean lost;
     private volatile boolean loading;
+    private volatile Founding founding = Founding.NONE;
     private Head snapshot = Head.NONE;
 
     Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir) {
@@ -56,6 +59,7 @@ final class Supervisor {
         this.machine = machine;
         peers = new OtherReplicas(config, Head.NONE.lineage());
         this.dir = dir;
+        provenance = new Provenance(dir.root());
         snapshots = new SnapshotFile(dir.snapshot());
         thread = Thread.ofPlatform().name("replica-supervisor").daemon().unstarted(this::run);
     }
@@ -96,7 +100,7 @@ final class Supervisor {
 
     Standing standing() throws IOException {
         Standing resting = atRest;
-        return resting != null ? resting : session().standing(lost);
+        return resting != null ? resting : session().standing(lost, founding.share());
     }
 
     InputStream openSnapshot() throws IOException {
@@ -159,6 +163,17 @@ final class Supervisor {
         try (Inquiry asking = new Inquiry(config, peers, own)) {
             loading = false;
             inquiry = asking;
+            while (founding.isOpen(snapshot)) {
+                OptionalInt lineage = asking.agreeOnLineage();
+                if (lineage.isEmpty()) {
+                    pause(TICK);
+                } else {
+                    loading = true;
+                    snapshots.relabel(new Head(snapshot.last(), lineage.getAsInt()));
+                    own = inspect();
+                    break;
+                }
+            }
             OptionalInt source = OptionalInt.empty();
             while (true) {
                 Optional<TermIndex> floor = asking.floor();
@@ -172,7 +187,7 @@ final class Supervisor {
                     own = inspect();
                 }
                 if (floor.isPresent() && own.hasSnapshot()) {
-                    source = OptionalInt.of(runSession(asking, Math.max(own.term(), asking.term()), floor.get()));
+                    source = runSession(asking, Math.max(own.term(), asking.term()), floor.get());
                     own = inspect();
                 } else {
                     pause(TICK);
@@ -184,10 +199,13 @@ final class Supervisor {
     /** Repairs the directory, and tells peers what is in it from now on. */
     private Standing inspect() throws IOException {
         dir.layOut();
+        Replica.makePrivate(dir.root());
+        founding = provenance.readFounding();
         Optional<Head> found = snapshots.inspect();
         snapshot = found.orElse(Head.NONE);
         LogRepair log = new LogRepair(dir.segments(), snapshot.last());
-        if ((found.isEmpty() || log.isDamaged()) && !dir.isLost()) {
+        boolean isLogGone = dir.readTerm() == 0 && (provenance.hasRun() || !snapshot.isFirst());
+        if ((found.isEmpty() || isLogGone || log.isDamaged()) && !dir.isLost()) {
             LOG.warn("{}: {} is empty or damaged; refilling it from the other replicas", config.name(), dir.root());
             dir.markLost();
         }
@@ -198,8 +216,9 @@ final class Supervisor {
                 log.last(),
                 snapshot.last().getIndex(),
                 snapshot.lineage(),
-                lost);
-        atRest = own;
+                lost,
+                founding.share());
+        atRest = founding.isOpen(snapshot) ? Standing.ofNothing(founding.share()) : own;
         return own;
     }
 
@@ -219,9 +238,11 @@ final class Supervisor {
         pause(RETRY);
     }
 
-    /** Runs Ratis until the replica needs a snapshot, and returns the peer that has one. */
-    private int runSession(Inquiry asking, long term, TermIndex floor) throws IOException, InterruptedException {
+    /** Runs Ratis until the replica needs a snapshot, and returns the peer that has one; or until it must leap to a later term. */
+    private OptionalInt runSession(Inquiry asking, long term, TermIndex floor)
+            throws IOException, InterruptedException {
         dir.writeTerm(term, OtherReplicas.id(config.index()).toString());
+        provenance.markRunIn(config.cluster());
         try {
             snapshots.restore(machine);
         } catch (IOException e) {
@@ -236,7 +257,12 @@ final class Supervisor {
             while (current.snapshotSource().isEmpty()) {
                 current.check();
                 if (!asking.isSettled()) {
-                    catchUp(current, asking);
+                    // In this order, since a floor that the operator's word has lowered holds only in the new term.
+                    TermIndex lower = asking.floor().orElseThrow();
+                    if (asking.term() / Health.TERMS_PER_RECOVERY > current.term() / Health.TERMS_PER_RECOVERY) {
+                        break;
+                    }
+                    catchUp(current, asking, lower);
                 }
                 if (current.leader() != leader) {
                     leader = current.leader();
@@ -248,7 +274,7 @@ final class Supervisor {
                 }
                 pause(TICK);
             }
-            return current.snapshotSource().getAsInt();
+            return current.snapshotSource();
         } finally {
             session = null;
             asking.onProgress(false);
@@ -256,8 +282,7 @@ final class Supervisor {
         }
     }
 
-    private void catchUp(RatisSession current, Inquiry asking) throws IOException {
-        TermIndex floor = asking.floor().orElseThrow();
+    private void catchUp(RatisSession current, Inquiry asking, TermIndex floor) throws IOException {
         current.lowerFloor(floor);
         asking.onProgress(current.hasLeader());
         if (current.applied().compareTo(floor) >= 0) {

@@ -11,6 +11,7 @@ import java.security.KeyPair;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import javax.net.ssl.SSLContext;
 
 /** Three replicas in this process, on real sockets and disks. */
 final class Group implements AutoCloseable {
+    static final UUID CLUSTER = new UUID(0, 1);
     static final String NAME = "ids";
     static final String RECOVER = "ids recover";
 
@@ -35,7 +37,7 @@ final class Group implements AutoCloseable {
         this.root = root;
         tls = tlsOf("cluster");
         for (int index = 0; index < 3; index++) {
-            Replica.create(dir(index), NAME, index, new IdList());
+            Replica.create(dir(index), CLUSTER, NAME, index, new IdList());
         }
     }
 
@@ -60,7 +62,7 @@ final class Group implements AutoCloseable {
 
     ReplicaConfig config(int index) {
         return new ReplicaConfig(
-                NAME, index, dir(index), wires.listen(index), wires.dials(index), tls, 1L << 30, RECOVER);
+                CLUSTER, NAME, index, dir(index), wires.listen(index), wires.dials(index), tls, 1L << 30, RECOVER);
     }
 
     Replica replica(int index) {

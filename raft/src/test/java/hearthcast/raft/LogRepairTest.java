@@ -62,6 +62,31 @@ class LogRepairTest {
     }
 
     @Example
+    void anyFlippedBitBeforeTheOpenSegmentsLastEntryIsALoss() throws IOException {
+        Path open = dir.resolve("log_inprogress_21");
+        byte[] sound = Files.readAllBytes(open);
+        for (int bit = 0; bit < 8 * (HEADER_BYTES + 9 * ENTRY_BYTES); bit++) {
+            byte[] bytes = Arrays.copyOf(sound, 4_096);
+            bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+            Files.write(open, bytes);
+
+            assertThat(new LogRepair(dir, GENESIS).isDamaged())
+                    .as("bit %d", bit)
+                    .isTrue();
+        }
+    }
+
+    @Example
+    void lastEntryThatWasWrittenWholeAndHasGoneBadIsALoss() throws IOException {
+        Path open = dir.resolve("log_inprogress_21");
+        byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);
+        bytes[HEADER_BYTES + 9 * ENTRY_BYTES + 20] ^= 1;
+        Files.write(open, bytes);
+
+        expect(GENESIS, 29, true);
+    }
+
+    @Example
     void missingSegmentIsALossUnlessTheSnapshotCoversIt() throws IOException {
         Files.delete(dir.resolve("log_11-20"));
 

@@ -136,6 +136,38 @@ class LostDiskTest {
         Replica.recover(group.dir(first));
 
         group.awaitAgreement(0, 1, 2);
+        assertThat(group.replica(group.awaitLeader()).health().recoveries()).isOne();
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void twoOldDisksTakeWhatTheThirdKept() throws Exception {
+        for (int index : new int[] {leader, first}) {
+            Disks.copy(group.dir(index), root.resolve("copy-" + index));
+        }
+        group.commit(20);
+        group.awaitAgreement(0, 1, 2);
+        group.stop(0, 1, 2);
+        for (int index : new int[] {leader, first}) {
+            Disks.copy(root.resolve("copy-" + index), group.dir(index));
+        }
+
+        group.start(leader, first);
+        group.awaitDetail(first, "replica " + second + " does not answer");
+        group.start(second);
+
+        group.awaitAgreement(0, 1, 2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void logThatIsGoneBesideItsSnapshotIsALoss() throws Exception {
+        group.stop(0, 1, 2);
+        Disks.wipe(group.dir(first).resolve("log"));
+        Disks.wipe(group.dir(second).resolve("log"));
+        group.start(0, 1, 2);
+
+        group.awaitDetail(first, "have both lost data");
     }
 
     @Test
@@ -178,7 +210,7 @@ class LostDiskTest {
     void replicaFoundedAgainFromABackupIsNotFedTheOthersLog() throws Exception {
         group.stop(first);
         Disks.wipe(group.dir(first));
-        Replica.create(group.dir(first), Group.NAME, first, group.machine(first));
+        Replica.create(group.dir(first), Group.CLUSTER, Group.NAME, first, group.machine(first));
         List<Long> backup = group.machine(first).ids();
         group.start(first);
 

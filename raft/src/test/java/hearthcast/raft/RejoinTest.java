@@ -2,6 +2,8 @@ package hearthcast.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.common.process.Health;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -65,11 +67,46 @@ class RejoinTest {
         assertThat(whole.floor()).isEmpty();
     }
 
+    @Test
+    void operatorsWordLeapsPastAnyTermThatOnlyALostDiskSaw() {
+        wiped.onAnswers(Map.of(2, sound(Health.TERMS_PER_RECOVERY + 3, 3, 80)));
+
+        wiped.waive();
+
+        assertThat(wiped.term()).isEqualTo(2 * Health.TERMS_PER_RECOVERY);
+    }
+
+    @Test
+    void emptyReplicaCopiesNeitherOfTwoLineages() {
+        wiped.onAnswers(Map.of(1, sound(3, 3, 80), 2, new Standing(9, TermIndex.valueOf(9, 5), 0, 8, false, 0)));
+        wiped.onAnswers(Map.of(1, sound(3, 3, 80)));
+
+        assertThat(wiped.snapshotSource()).isEmpty();
+        assertThat(wiped.obstacle("recover")).contains("founded from different data");
+    }
+
+    @Test
+    void restoredReplicaAddsBothSharesOrGoesOnAtTheOperatorsWord() {
+        whole.onAnswers(Map.of(1, Standing.ofNothing(10)));
+        assertThat(whole.agreeOnLineage()).isEmpty();
+
+        whole.waive();
+
+        assertThat(whole.agreeOnLineage()).hasValue(17);
+    }
+
+    @Test
+    void standingIsExchangedWithReleasesThatKnowNoShare() throws IOException {
+        assertThat(Standing.ofNothing(5).toBytes(false)).hasSize(37);
+        assertThat(Standing.fromBytes(Standing.ofNothing(5).toBytes(false))).isEqualTo(Standing.ofNothing(0));
+        assertThat(Standing.fromBytes(Standing.ofNothing(5).toBytes(true))).isEqualTo(Standing.ofNothing(5));
+    }
+
     private static Standing sound(long term, long lastTerm, long lastIndex) {
-        return new Standing(term, TermIndex.valueOf(lastTerm, lastIndex), 0, 7, false);
+        return new Standing(term, TermIndex.valueOf(lastTerm, lastIndex), 0, 7, false, 0);
     }
 
     private static Standing lost() {
-        return new Standing(0, Standing.NOTHING, -1, 0, true);
+        return Standing.ofNothing(0);
     }
 }

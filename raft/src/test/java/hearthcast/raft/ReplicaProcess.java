@@ -38,6 +38,7 @@ final class ReplicaProcess {
         };
         Replica replica = Replica.start(
                 new ReplicaConfig(
+                        Group.CLUSTER,
                         Group.NAME,
                         index,
                         root.resolve("data-" + index),

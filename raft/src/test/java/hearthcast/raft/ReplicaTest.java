@@ -146,7 +146,15 @@ class ReplicaTest {
         InetSocketAddress one = right.members().get(1);
         group.start(1);
         group.start(new ReplicaConfig(
-                Group.NAME, 0, right.dir(), right.listen(), List.of(one, one, one), right.tls(), 1, Group.RECOVER));
+                Group.CLUSTER,
+                Group.NAME,
+                0,
+                right.dir(),
+                right.listen(),
+                List.of(one, one, one),
+                right.tls(),
+                1,
+                Group.RECOVER));
 
         group.awaitDetail(0, "that address is replica 1");
 
@@ -159,7 +167,7 @@ class ReplicaTest {
         Disks.copy(group.dir(1), group.dir(0));
 
         assertThatThrownBy(() -> group.start(0)).isInstanceOf(BadInput.class).hasMessageContaining("replica 1 of ids");
-        assertThatThrownBy(() -> Replica.create(group.dir(1), Group.NAME, 1, new IdList()))
+        assertThatThrownBy(() -> Replica.create(group.dir(1), Group.CLUSTER, Group.NAME, 1, new IdList()))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining("not empty");
         assertThatThrownBy(() -> Replica.recover(group.dir(1))).hasMessageContaining("no replica is waiting");

@@ -16,6 +16,9 @@ public record Health(
         long appliedIndex,
         long snapshotIndex,
         long snapshots) {
+    /** `recover` moves the term to the next multiple of this, which elections alone would take decades to reach. */
+    public static final long TERMS_PER_RECOVERY = 1_000_000_000;
+
     public enum State {
         /** Takes no part: it has not heard from both other replicas, or its disk cannot be written. */
         WAITING,
@@ -25,6 +28,11 @@ public record Health(
         LEADER,
         /** Stopped for good. */
         FAILED
+    }
+
+    /** Rises before any leader serves that may lack acknowledged entries. A restore sets it back to 0. */
+    public long recoveries() {
+        return term / TERMS_PER_RECOVERY;
     }
 
     /** Whether this replica is a full member of a group that has a leader. */

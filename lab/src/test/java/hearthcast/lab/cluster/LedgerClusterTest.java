@@ -163,7 +163,7 @@ class LedgerClusterTest {
         Files.writeString(cluster.specFile(), ClusterFile.write(grown));
         control.control().apply(grown);
         cluster = ClusterDir.open(cluster.path());
-        grown.ledgerGroup(1).forEach(server -> Replicas.create(server, cluster.dataDir(server)));
+        grown.ledgerGroup(1).forEach(server -> Replicas.create(cluster.clusterId(), server, cluster.dataDir(server)));
         startLedger();
         credit(BEN, 0);
         Files.delete(cluster.payoutsDir().resolve("2027-01.zip"));

@@ -6,8 +6,11 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.KeyFolder;
+import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
 import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** Makes a cluster's folder: its configuration, its keys, and the first state of each replica. */
 public final class NewCluster {
@@ -20,7 +23,7 @@ public final class NewCluster {
 
     /** The same, keeping the operator's own text as {@code cluster.toml}. */
     public static ClusterDir init(Path path, String toml) {
-        return ClusterDir.create(path, toml, _ -> KeyFolder.randomSecret(), Replicas::create);
+        return ClusterDir.create(path, toml, _ -> KeyFolder.randomSecret(), replicas(UUID.randomUUID()));
     }
 
     /** For drills only: anyone who knows the seed has every key, which lets hosts agree without talking. */
@@ -29,6 +32,10 @@ public final class NewCluster {
                 path,
                 ClusterFile.write(spec),
                 purpose -> Sha256.of((seed + "/" + purpose).getBytes(UTF_8)),
-                Replicas::create);
+                replicas(new UUID(0, seed)));
+    }
+
+    private static BiConsumer<Server, Path> replicas(UUID mark) {
+        return (server, dataDir) -> Replicas.create(mark, server, dataDir);
     }
 }

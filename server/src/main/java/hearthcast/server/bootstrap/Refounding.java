@@ -3,6 +3,8 @@ package hearthcast.server.bootstrap;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.process.FolderLock;
+import hearthcast.common.process.Resources;
 import hearthcast.raft.Replica;
 import hearthcast.raft.StateMachine;
 import java.io.IOException;
@@ -27,11 +29,13 @@ public final class Refounding {
     public static List<Path> found(Map<Server, Path> dataDirs, Function<Server, StateMachine> state)
             throws IOException {
         List<Path> dirs = dataDirs.values().stream().map(Replicas::dir).toList();
-        try {
+        try (Resources locks = new Resources()) {
+            // A replica that is paused, or refuses the caller's token, answers no question but is not stopped.
+            dirs.stream().filter(Files::exists).forEach(dir -> locks.add(FolderLock.take(dir)));
             dataDirs.forEach((server, dataDir) -> {
                 Path draft = draft(Replicas.dir(dataDir));
                 IoUtil.delete(draft.toFile(), true);
-                Replica.create(
+                Replica.createAnew(
                         draft, Replicas.group(server), server.index() % ClusterSpec.REPLICAS, state.apply(server));
             });
             return swapIn(dirs);
@@ -45,6 +49,7 @@ public final class Refounding {
         String suffix = ".before-restore-" + System.currentTimeMillis();
         for (Path dir : dirs) {
             if (Files.exists(dir)) {
+                Replica.makePrivate(dir);
                 earlier.add(Files.move(dir, dir.resolveSibling(dir.getFileName() + suffix)));
             }
             DurableFiles.rename(draft(dir), dir);

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 
 /** Places ledger and control servers in their replica groups. Every group starts from a snapshot of zero bytes. */
 public final class Replicas {
@@ -21,9 +22,9 @@ public final class Replicas {
         return dataDir.resolve("replica");
     }
 
-    /** Only for a group that has never run. */
-    public static void create(Server server, Path dataDir) {
-        Replica.create(dir(dataDir), group(server), server.index() % ClusterSpec.REPLICAS, new Blank());
+    /** Only for a group that has never run. The mark is the same for its three replicas, and for no other cluster. */
+    public static void create(UUID mark, Server server, Path dataDir) {
+        Replica.create(dir(dataDir), mark, group(server), server.index() % ClusterSpec.REPLICAS, new Blank());
     }
 
     /** The group's members are dialled as {@code cluster.toml} says, unless {@code peers} lists other addresses. */
@@ -33,6 +34,7 @@ public final class Replicas {
                 ? cluster.spec().controls()
                 : cluster.spec().ledgerGroup(me.index() / ClusterSpec.REPLICAS);
         return new ReplicaConfig(
+                cluster.clusterId(),
                 group(me),
                 me.index() % ClusterSpec.REPLICAS,
                 dir(dataDir),

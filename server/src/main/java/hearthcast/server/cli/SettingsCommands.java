@@ -78,7 +78,7 @@ public final class SettingsCommands {
             for (Server ledger :
                     spec.ledgers().subList(was.ledgers().size(), spec.ledgers().size())) {
                 if (!Files.exists(Replicas.dir(cluster.dataDir(ledger)))) {
-                    Replicas.create(ledger, cluster.dataDir(ledger));
+                    Replicas.create(cluster.clusterId(), ledger, cluster.dataDir(ledger));
                     say("Made " + cluster.dataDir(ledger) + ": start " + ledger.name() + " from it.");
                 }
             }

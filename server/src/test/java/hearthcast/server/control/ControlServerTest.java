@@ -161,6 +161,18 @@ class ControlServerTest {
     }
 
     @Test
+    void aRestoreWithAnOutdatedTokenLeavesRunningReplicasAlone() throws Exception {
+        Path backup = temp.resolve("control.backup");
+        ControlBackup.save(control, backup);
+        Files.writeString(dir.path().resolve("keys/admin.token"), ClusterDir.randomToken());
+        Server replica = dir.spec().controls().getFirst();
+
+        assertThatThrownBy(() -> ControlBackup.restore(backup, dir, Map.of(replica, dir.dataDir(replica))))
+                .isInstanceOf(BadInput.class);
+        assertThat(dir.dataDir(replica)).isDirectoryNotContaining("glob:**.before-restore-*");
+    }
+
+    @Test
     void aDamagedOrForeignBackupRestoresNothing() throws Exception {
         Path backup = temp.resolve("control.backup");
         ControlBackup.save(control, backup);
