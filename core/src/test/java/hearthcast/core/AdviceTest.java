@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.protocol.auth.Rank;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
@@ -67,15 +68,62 @@ class AdviceTest {
     }
 
     @Test
-    void aRequestThatThePlayerHasLeftForALowerRungEndsAtOnce() {
+    void aRequestThatThePlayerHasLeftForALowerRungStandsAsideAtOnce() {
         play(0, (_, advised) -> advised);
         stage.transport.script = _ -> {};
         Ending left = new Ending();
         viewer.request(SEGMENT + 5, 20_000_000, false, false, left);
         stage.runMs(2_000);
-        viewer.request(SegmentKey.of(0, 1, 5), 20_000_000, false, false, new Ending());
+        stage.transport.transfers.clear();
+        stage.transport.script = transfer -> {
+            if (SegmentKey.track(transfer.ticket.segment()) == 1) {
+                transfer.flow();
+            }
+        };
+        for (int sequence = 5; sequence < 10; sequence++) {
+            Ending next = new Ending();
+            viewer.request(SegmentKey.of(0, 1, sequence), 4_000_000, false, false, next);
+            stage.runMs(4_000);
+            assertThat(next.ends).containsExactly("PLAYED");
+        }
+
+        assertThat(stage.transport.transfers)
+                .filteredOn(transfer -> transfer.ticket.segment() == SEGMENT + 5)
+                .isNotEmpty()
+                .allMatch(transfer -> transfer.ticket.plea().rank() == Rank.AHEAD);
+        assertThat(left.ends).containsExactly("TOO_SLOW");
+    }
+
+    @Test
+    void oneSegmentThatIsAskedForOnTwoRungsIsPlayedOnBoth() {
+        play(0, (_, advised) -> advised);
+        Ending upper = new Ending();
+        Ending lower = new Ending();
+        viewer.request(SEGMENT + 5, 30_000_000, false, false, upper);
+        viewer.request(Stage.LOW + 5, 30_000_000, false, false, lower);
+        stage.runMs(4_000);
+        assertThat(List.of(upper.played, lower.played)).containsExactly(SEGMENT + 5, Stage.LOW + 5);
+    }
+
+    @Test
+    void aRequestThatTakesAnyRungStaysInsuredWhenAnotherPlayerNamesItsOwn() {
+        play(0, (_, advised) -> advised);
+        stage.transport.script =
+                transfer -> transfer.flow(SegmentKey.track(transfer.ticket.segment()) == 0 ? 20_000 : 2_000_000);
+        Ending any = Ending.request(viewer, SEGMENT + 5);
+        viewer.request(Stage.LOW + 2, 4_000_000, false, false, new Ending());
+        stage.runMs(4_000);
+        assertThat(any.played).isEqualTo(Stage.LOW + 5);
+    }
+
+    @Test
+    void aDeadlineThatEndsWhileAFreeBoxIsAnsweringIsNotBlamedOnCapacity() {
+        viewer.request(SEGMENT, 4_000_000, false, false, new Ending());
+        stage.runMs(4_000);
+        Ending hasty = new Ending();
+        viewer.request(SEGMENT + 1, 3_000, false, false, hasty);
         stage.runMs(10);
-        assertThat(left.ends).hasSize(1);
+        assertThat(hasty.ends).containsExactly("TOO_SLOW");
     }
 
     @Test

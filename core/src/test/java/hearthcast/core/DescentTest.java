@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A player that needs several segments to change rung, while sources have no room for some rungs. */
 class DescentTest {
@@ -78,6 +80,40 @@ class DescentTest {
 
         refuse(_ -> false);
         assertThat(play(LOWEST, 3)).endsWith(TOP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {MIDDLE, LOWEST})
+    void anotherPlayerFurtherBackDoesNotMoveItsOpenRequestToAnotherRung(int otherTrack) {
+        play(TOP, 8);
+        runShort();
+        play(TOP, 4);
+        Ending open = new Ending();
+        viewer.request(SEGMENT + 40, 20_000_000, false, false, open);
+        play(otherTrack, 2);
+        refuse(_ -> false);
+        stage.runMs(12_000);
+
+        assertThat(open.played).isEqualTo(SEGMENT + 40);
+    }
+
+    @Test
+    void nothingIsFetchedOnceItHasLeftInTheMidstOfAShortage() {
+        play(TOP, 8);
+        refuse(_ -> true);
+        play(TOP, 4);
+        stage.runMs(40_000);
+        stage.transport.transfers.clear();
+        stage.runMs(1_000);
+        Ending other = new Ending();
+        viewer.request(SEGMENT + 50, 4_000_000, true, false, other);
+        refuse(_ -> false);
+        stage.runMs(4_000);
+
+        assertThat(stage.transport.transfers)
+                .allMatch(transfer -> transfer.ticket.segment() >= SEGMENT + 50
+                        && SegmentKey.track(transfer.ticket.segment()) == TOP);
+        assertThat(other.played).isEqualTo(SEGMENT + 50);
     }
 
     /** The top is never to be had, and each other segment only at the second try. */

@@ -76,6 +76,9 @@ final class Descent {
         boolean starved = false;
         int missing = position + 1;
         for (Want want : wants) {
+            if (want.hasYielded()) {
+                continue;
+            }
             starved |= isStarved(want.best, reel, nowUs) || isStarved(want.low, reel, nowUs);
             Fetch fetch = want.best;
             if (fetch != null && !fetch.isDone() && fetch.holders() == 0) {
@@ -121,7 +124,7 @@ final class Descent {
         boolean inOrder = true;
         for (Want want : wants) {
             int rung = rung(want, own);
-            if (want.sequence <= position || want.best == null) {
+            if (want.sequence <= position || want.best == null || want.requester != null) {
                 continue;
             }
             Fetch fetch = rung < own && want.holds(own)

@@ -46,6 +46,9 @@ final class Fetch extends Download {
     /** Whether a player is waiting for it. */
     boolean requested;
 
+    /** Whether it is probably no longer wanted, and so takes only the line and the slots that others leave. */
+    boolean yields;
+
     /** Whether it has its turn on the line, and a source. */
     boolean active;
 
@@ -75,6 +78,13 @@ final class Fetch extends Download {
         dueUs = atUs;
     }
 
+    void standAside() {
+        yields = true;
+        must = false;
+        hurried = false;
+        eager = false;
+    }
+
     double bytes() {
         return heldBytes() + missingBytes();
     }
@@ -85,7 +95,7 @@ final class Fetch extends Download {
     }
 
     boolean isUrgent(long nowUs) {
-        return dueUs - nowUs <= turns.urgentUs();
+        return !yields && dueUs - nowUs <= turns.urgentUs();
     }
 
     /** Whether the line could still carry the rest in this time, and has so far had most of what it can carry. */
@@ -105,6 +115,9 @@ final class Fetch extends Download {
     protected Rank rank(long nowUs) {
         long leftUs = dueUs - nowUs;
         boolean lowered = rung == 0 && pool.reel.top() > 0;
+        if (yields) {
+            return Rank.AHEAD;
+        }
         // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
         if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
             return Rank.SOON;
@@ -171,7 +184,7 @@ final class Fetch extends Download {
             return false;
         } else if (boxAtHand) {
             return must && late && waitedUs > Math.max(2 * home.roundTripUs(), leftUs / 4);
-        } else if (!must && (live ? leftUs > URGENT_US : nowUs < home.origins.restsUntilUs())) {
+        } else if (!must && (live ? leftUs > URGENT_US && !yields : nowUs < home.origins.restsUntilUs())) {
             return false;
         } else if (pool.isConnecting()) {
             return must && waitedUs > leftUs / 4;

@@ -10,7 +10,7 @@ public enum Refusal {
     NO_SCHEDULER,
     /** No box, neighbour or share of central was free. */
     NO_CAPACITY,
-    /** Sources were granted but did not deliver in time. */
+    /** Sources were asked, or had begun to send, but did not finish in time. */
     TOO_SLOW,
     /** No box was found, and the origins lack the segment or cannot read it. */
     UNAVAILABLE,

@@ -54,7 +54,7 @@ final class Stream {
     /** The highest rung that the player could take. */
     private int top;
 
-    /** Whether the player takes only the rung that it names, and whether it is told which to name. */
+    /** Whether the latest request took only the rung that it named, and whether the player is told which to name. */
     private boolean pinned;
 
     private boolean steered;
@@ -131,20 +131,17 @@ final class Stream {
         for (Want other : List.copyOf(wants)) {
             if (other.requester == null && (other.sequence < sequence || other.sequence > sequence + segmentsAhead())) {
                 drop(other);
-            } else if (steered && pinned && other.isLeftFor(rung, sequence)) {
-                other.deadline = new Deadline(0, now);
+            } else if (steered && pinned && other.sequence == sequence) {
+                other.yieldTo(rung);
             }
         }
         Want want = want(sequence);
         if (descent.isOn() && want.low != null && want.low.rung < rung) {
             wants.add(wants.indexOf(want) + 1, want.split());
         }
-        want.requester = requester;
-        want.deadline = deadline;
         want.dueAt(now + allowedUs);
-        if (pinned) {
-            want.fix(rung);
-        } else if (want.best == null || want.best.rung > rung) {
+        want.ask(rung, mayDowngrade, requester, deadline);
+        if (want.best == null || want.best.rung > rung) {
             want.take(choose(want, 0, false));
         }
         Fetch fetch = Objects.requireNonNull(want.best);
@@ -176,7 +173,7 @@ final class Stream {
         plan();
         double queuedBytes = 0;
         for (Want open : wants) {
-            if (open.sequence < sequence && open.best != null && !open.best.isDone()) {
+            if (open.sequence < sequence && open.best != null && !open.best.isDone() && !open.hasYielded()) {
                 queuedBytes += open.best.missingBytes();
             }
         }
@@ -223,13 +220,14 @@ final class Stream {
                 }
             }
             Fetch best = want.best;
-            if (best != null && !pinned && !want.fixed && best.rung > 0 && !best.isDone()) {
+            if (best != null && want.takesAny(!pinned) && best.rung > 0 && !best.isDone()) {
                 want.insure(best, aheadUs > 0, now);
                 best = Objects.requireNonNull(want.best);
             }
             if (!settle(want, now, endings)
                     && best != null
                     && !best.isDone()
+                    && !best.yields
                     && (best.isMoving() || best.holders() > 0 || best.pool.isNew())) {
                 open++;
                 queuedBytes += best.missingBytes();
@@ -262,6 +260,8 @@ final class Stream {
         for (Want want : List.copyOf(wants)) {
             if (want.requester == null && want.playable(false) == null) {
                 drop(want);
+            } else if (want.requester == null) {
+                want.stopSpare();
             }
         }
         resting = true;
@@ -451,7 +451,7 @@ final class Stream {
             return false;
         }
         Refusal reason = played != null ? null : missing ? Refusal.UNAVAILABLE : reason(best);
-        if (!best.isDone() && !missing && reason != Refusal.NOT_PUBLISHED) {
+        if (!best.isDone() && !best.yields && !missing && reason != Refusal.NOT_PUBLISHED) {
             steering.giveUp(best);
         }
         drop(want);
@@ -466,8 +466,8 @@ final class Stream {
 
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;
+        boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
         if (fetch.wasLeased()) {
-            boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
             return capped ? Refusal.NO_CAPACITY : Refusal.TOO_SLOW;
         } else if (pool.isUnanswered()) {
             return Refusal.NO_SCHEDULER;
@@ -478,8 +478,11 @@ final class Stream {
                 && fetch.sequence > pool.edge.sequence()
                 && fetch.originRefusals() == 0) {
             return Refusal.NOT_PUBLISHED;
+        } else if (fetch.isMissing()) {
+            return Refusal.UNAVAILABLE;
         }
-        return fetch.isMissing() ? Refusal.UNAVAILABLE : Refusal.NO_CAPACITY;
+        boolean wasAwaited = fetch.isMoving() && fetch.turnedAway() == 0;
+        return wasAwaited && !capped ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY;
     }
 
     /** The want that reads this segment ahead. It is made if there is none that could still be of use. */

@@ -20,6 +20,9 @@ final class Turns {
     private static final long URGENT_TICK_US = 125_000;
     private static final long CALM_TICK_US = 350_000;
 
+    private static final Comparator<Fetch> IN_TURN =
+            Comparator.comparingLong(fetch -> fetch.yields ? Times.NEVER : fetch.dueUs());
+
     private final Pools home;
     private final Steering steering;
     private final List<Fetch> fetches = new ArrayList<>(2);
@@ -87,7 +90,7 @@ final class Turns {
     void dial() {
         long now = home.nowUs();
         Line line = home.line;
-        fetches.sort(Comparator.comparingLong(Fetch::dueUs));
+        fetches.sort(IN_TURN);
         long tickUs = Times.NEVER;
         int moving = 0;
         boolean reserved = false;

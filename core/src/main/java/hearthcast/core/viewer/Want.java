@@ -38,6 +38,11 @@ final class Want {
 
     boolean upgraded;
 
+    /** What its request named, and whether a lower rung will do. Planning cannot take it outside these. */
+    private int askedRung;
+
+    private boolean mayDowngrade;
+
     private final Pools home;
     private final Steering steering;
     private final Turns turns;
@@ -50,6 +55,22 @@ final class Want {
         this.sequence = sequence;
     }
 
+    /** Makes it a request. One that will take no other rung is put on its own. */
+    void ask(int rung, boolean orLower, Requester by, Deadline until) {
+        askedRung = rung;
+        mayDowngrade = orLower;
+        requester = by;
+        deadline = until;
+        if (!orLower) {
+            fix(rung);
+        }
+    }
+
+    /** Whether the lowest rung may stand in. For what is only read ahead, that goes by the player's habit. */
+    boolean takesAny(boolean asUsual) {
+        return !fixed && (requester == null ? asUsual : mayDowngrade);
+    }
+
     void dueAt(long atUs) {
         dueUs = atUs;
         if (best != null) {
@@ -60,8 +81,9 @@ final class Want {
         }
     }
 
-    /** Fetches this rung and no other, keeping whatever it has of it. */
-    Fetch take(int rung) {
+    /** Fetches this rung and no other, keeping whatever it has of it. A request stays within what it asked for. */
+    Fetch take(int wished) {
+        int rung = requester == null ? wished : mayDowngrade ? Math.min(wished, askedRung) : askedRung;
         Fetch kept = best != null && best.rung == rung ? best : low != null && low.rung == rung ? low : null;
         if (best != null && best.rung != rung) {
             turns.stop(best);
@@ -85,6 +107,9 @@ final class Want {
 
     /** Tries for a better rung than the one that it holds. */
     void upgrade(int rung) {
+        if (low != null) {
+            turns.stop(low);
+        }
         low = best;
         best = turns.start(pool, rung, sequence, dueUs);
         upgraded = true;
@@ -107,9 +132,19 @@ final class Want {
         return other;
     }
 
-    /** Whether this is a request that the player has given up, now that it asks for the same segment on this rung. */
-    boolean isLeftFor(int rung, int other) {
-        return requester != null && sequence == other && best != null && best.rung > rung;
+    /**
+     * The same segment has been asked for on this rung. If that is lower, the player has probably given this request up. It
+     * may as well be another player's, so it goes on, behind all others.
+     */
+    void yieldTo(int rung) {
+        if (deadline != null && best != null && best.rung > rung) {
+            best.standAside();
+            dueAt(deadline.endUs());
+        }
+    }
+
+    boolean hasYielded() {
+        return best != null && best.yields;
     }
 
     /** Whether it has this very rung whole. */
@@ -121,7 +156,16 @@ final class Want {
     /** The fetch that would be played now, if any. */
     @Nullable
     Fetch playable(boolean lastChance) {
-        return best != null && best.isDone() ? best : lastChance && low != null && low.isDone() ? low : null;
+        boolean lowWillDo = lastChance && mayDowngrade;
+        return best != null && best.isDone() ? best : lowWillDo && low != null && low.isDone() ? low : null;
+    }
+
+    /** Gives up a spare that is still under way. */
+    void stopSpare() {
+        if (low != null && !low.isDone()) {
+            turns.stop(low);
+            low = null;
+        }
     }
 
     void stop() {
