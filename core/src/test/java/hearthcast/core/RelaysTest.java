@@ -116,6 +116,18 @@ class RelaysTest {
     }
 
     @Test
+    void aRelayKeepsNoMoreRealBytesThanItsLimitHoweverSmallTheListedSizesAre() {
+        stage.transport.content = new byte[3 << 20];
+        join(8);
+        for (int segment = 0; segment < 12; segment++) {
+            publish(1, 4_000);
+            assertThat(caches).allMatch(cache -> cache.relayed.size() <= 8);
+        }
+        assertThat(caches).anyMatch(cache -> cache.relayed.size() >= 6);
+        assertThat(endings).allMatch(ending -> ending.played >= 0);
+    }
+
+    @Test
     void segmentsThatComeEarlyLateOrTogetherAreAllPlayedAndMostlyFromRelays() {
         join(30);
         publish(4, 4_000);

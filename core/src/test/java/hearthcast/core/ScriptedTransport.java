@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 
 /** Transfers that bid for their lease over the stage's paths, and then move only when a test says so. */
 final class ScriptedTransport implements Transport, Assembly {
@@ -146,7 +147,7 @@ final class ScriptedTransport implements Transport, Assembly {
         }
 
         private int segmentBytes() {
-            return stage.catalog.track(ticket.segment()).segmentBytes();
+            return sizes.applyAsInt(ticket.segment());
         }
     }
 
@@ -158,10 +159,17 @@ final class ScriptedTransport implements Transport, Assembly {
 
     LongPredicate originLacks = _ -> false;
 
+    /** Segments' real sizes, which are their tracks' means unless a test says otherwise. */
+    LongToIntFunction sizes;
+
+    /** What each segment or part holds once it is in. */
+    byte[] content = {};
+
     private final Stage stage;
 
     ScriptedTransport(Stage stage) {
         this.stage = stage;
+        sizes = segment -> stage.catalog.track(segment).segmentBytes();
     }
 
     @Override
@@ -186,6 +194,6 @@ final class ScriptedTransport implements Transport, Assembly {
 
     @Override
     public Segment segment() {
-        return new Segment(new byte[0], new byte[0]);
+        return new Segment(new byte[0], content);
     }
 }

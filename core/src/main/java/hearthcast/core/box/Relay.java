@@ -19,6 +19,7 @@ final class Relay extends Copy {
     private static final int MOST_KEPT = 24;
 
     private static final int USUALLY_KEPT = 8;
+    private static final int LEAST_KEPT = 3;
     private static final double MOST_BYTES = 24 << 20;
 
     /** A relay's segment is due this soon, which sets how long it stays with a slow source. */
@@ -36,6 +37,9 @@ final class Relay extends Copy {
     private final Cache cache;
     private final long[] wantedUs;
     private final double patience;
+
+    /** The real bytes that it holds of each segment, on all rungs, by sequence number modulo the length. */
+    private final int[] heldBytes = new int[Integer.SIZE];
 
     /** How far behind the edge its viewers are. */
     private int behind;
@@ -118,7 +122,7 @@ final class Relay extends Copy {
         boolean news = collect(this::store, nowUs);
         pool.like(rungs);
         pool.expect(Math.max(0, edge.sequence() - behind), nowUs, Times.NEVER);
-        slide(edge.sequence() + 1 - kept());
+        slide(Math.max(edge.sequence() + 1 - kept(), oldestThatFits(edge.sequence())));
         // Beyond the newest that is known, it expects only as many as the clock suggests, and few of those.
         for (; next <= edge.sequence() || (next <= edge.sequence() + 2 && edge.publishedUs(next) <= nowUs); next++) {
             for (int rung = 0; rung < held.length; rung++) {
@@ -157,6 +161,19 @@ final class Relay extends Copy {
 
     private void store(Copying download, Segment part) {
         cache.relay(download.segment, Chunks.first(download.wanted()), Chunks.rangeEnd(download.wanted()), part);
+        heldBytes[download.sequence % heldBytes.length] += part.content().length;
+    }
+
+    /** Listed sizes only plan. A busy scene, or a channel that opened on a still picture, has far larger segments. */
+    private int oldestThatFits(int newest) {
+        long bytes = 0;
+        for (int place = heldBytes.length - 1; place >= 0; place--) {
+            bytes += heldBytes[Math.floorMod(first + place, heldBytes.length)];
+            if (bytes > MOST_BYTES) {
+                return Math.min(first + place + 1, newest + 1 - LEAST_KEPT);
+            }
+        }
+        return first;
     }
 
     private int kept() {
@@ -168,7 +185,7 @@ final class Relay extends Copy {
         for (int rung = 0; rung < held.length; rung++) {
             bytes += (rungs >>> rung & 1) * Chunks.bytes((int) reel.bytes(rung), reel.chunks(rung, stripe));
         }
-        return Math.clamp((long) (MOST_BYTES / bytes), 3, MOST_KEPT);
+        return Math.clamp((long) (MOST_BYTES / bytes), LEAST_KEPT, MOST_KEPT);
     }
 
     /** Forgets the segments before this one. */
@@ -177,6 +194,9 @@ final class Relay extends Copy {
         for (int rung = 0; rung < held.length && by > 0; rung++) {
             forget(rung, by >= Integer.SIZE ? -1 : Chunks.mask(0, by));
             held[rung] = by >= Integer.SIZE ? 0 : held[rung] >>> by;
+        }
+        for (int place = 0; place < Math.min(by, heldBytes.length); place++) {
+            heldBytes[Math.floorMod(first + place, heldBytes.length)] = 0;
         }
         first = Math.max(first, newFirst);
         next = Math.max(next, first);

@@ -63,16 +63,13 @@ final class Answers implements Holdings.Issuer {
         segment = reel.segment(rung, reel.first());
         long left = Math.max(1L, reel.end() - ask.sequence());
         int leases = (int) Math.min(Run.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
-        int largest =
-                reel.track(rung).largestBytes() > 0 ? reel.track(rung).largestBytes() : Worth.UNKNOWN_SEGMENT_BYTES;
         for (granted = 0; granted < list.size(); granted++) {
             Member box = list.box(granted);
             int number = box.nextGrant++;
             box.grants++;
             Reputation.onGrant(box);
             roster.rescore(box, ask.nowUs);
-            // A stripe's box may carry the lowest rung whole.
-            int worth = Worth.of(largest, rung == 0 ? Chunks.COUNT : Integer.bitCount(list.stripe(granted)));
+            int worth = worth(reel, rung, list.stripe(granted));
             mac.useMasterKey(link.keyring(), ask.epoch);
             long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy);
             long startByUs = ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US;
@@ -151,6 +148,18 @@ final class Answers implements Holdings.Issuer {
             link.begin(withdrawal).holder(account < 0 ? ~account : account).startByUs(startByUs);
             link.send(box.candidates.address, box.id, box.epoch, withdrawal);
         }
+    }
+
+    /** Covers the largest lease on any rung that is granted. A lower rung's peak can outweigh a higher one's. */
+    private static int worth(Reel reel, int granted, int stripe) {
+        int worth = 0;
+        for (int rung = 0; rung <= granted; rung++) {
+            int largest = reel.track(rung).largestBytes();
+            // A stripe's box may carry a small rung whole.
+            int chunks = granted == 0 ? Chunks.COUNT : Integer.bitCount(reel.chunks(rung, stripe));
+            worth = Math.max(worth, Worth.of(largest > 0 ? largest : Worth.UNKNOWN_SEGMENT_BYTES, chunks));
+        }
+        return worth;
     }
 
     /** A box may be open to hosts that it has sent to and to no others, so a viewer that has met trouble gets a punch anyway. */

@@ -19,8 +19,11 @@ public final class Fetcher implements Viewer {
     /** The most requests that one home has open. */
     public static final int MAX_OPEN = 64;
 
-    /** Only so many streams read ahead, which bounds the memory: those that began last. */
+    /** Only so many streams read ahead: those that began last. */
     private static final int MOST_READING_AHEAD = 4;
+
+    /** All streams together hold no more of what they have read ahead, resting ones included. */
+    private static final long MOST_AHEAD_BYTES = MOST_READING_AHEAD * Stream.MOST_AHEAD_BYTES;
 
     private final HomeLink link;
     private final Asker asker;
@@ -28,6 +31,10 @@ public final class Fetcher implements Viewer {
     private final Steering steering;
     private final Turns turns;
     private final List<Stream> streams = new ArrayList<>(0);
+
+    /** The same streams, in the order in which they were last asked of. The last has first call on memory. */
+    private final List<Stream> byUse = new ArrayList<>(0);
+
     private final List<EdgeProbe> probes = new ArrayList<>(0);
     private int aheadUs;
 
@@ -121,6 +128,10 @@ public final class Fetcher implements Viewer {
     private void advance() {
         List<Runnable> endings = new ArrayList<>(0);
         turns.review();
+        double roomBytes = MOST_AHEAD_BYTES;
+        for (int at = byUse.size() - 1; at >= 0; at--) {
+            roomBytes -= byUse.get(at).fitInto(roomBytes);
+        }
         for (Stream stream : List.copyOf(streams)) {
             if (!stream.advance(endings)) {
                 close(stream);
@@ -150,12 +161,15 @@ public final class Fetcher implements Viewer {
             stream = new Stream(home, steering, turns, reel);
             streams.add(stream);
         }
+        byUse.remove(stream);
+        byUse.add(stream);
         stream.readAhead(streams.size() - streams.indexOf(stream) <= MOST_READING_AHEAD ? aheadUs : 0);
         return stream;
     }
 
     private void close(Stream stream) {
         streams.remove(stream);
+        byUse.remove(stream);
         stream.rest();
     }
 

@@ -16,7 +16,7 @@ import java.util.Objects;
  * become of shards and sources.
  */
 final class Stream {
-    private static final long MOST_AHEAD_BYTES = 24 << 20;
+    static final long MOST_AHEAD_BYTES = 24 << 20;
 
     /** Relays keep a channel's newest few segments only. */
     private static final int LIVE_AHEAD = 3;
@@ -46,6 +46,7 @@ final class Stream {
     private final Descent descent;
     private Reel reel;
     private int aheadUs;
+    private double roomBytes = MOST_AHEAD_BYTES;
     private int position = -1;
     private long positionUs;
     private long allowedUs;
@@ -107,6 +108,23 @@ final class Stream {
 
     void readAhead(int durationUs) {
         aheadUs = durationUs;
+    }
+
+    /** Lets go of what it has read ahead beyond so many real bytes, the furthest first. Returns how many it still has. */
+    double fitInto(double mostBytes) {
+        roomBytes = Math.min(MOST_AHEAD_BYTES, mostBytes);
+        double bytes = aheadBytes();
+        for (int at = wants.size() - 1; at >= 0 && bytes > roomBytes; at--) {
+            Want want = wants.get(at);
+            if (want.requester == null) {
+                bytes -= want.bytes();
+                want.shed();
+                if (resting) {
+                    wants.remove(at);
+                }
+            }
+        }
+        return bytes;
     }
 
     /** @param at the segment's reel, from the latest catalogue */
@@ -211,11 +229,15 @@ final class Stream {
         long now = home.nowUs();
         double queuedBytes = 0;
         int open = 0;
+        boolean hasRoom = true;
+        double swell = 1;
         for (Want want : List.copyOf(wants)) {
-            if (want.best == null && mayBegin(want, open, now)) {
+            swell = want.swellLike(swell);
+            if (want.best == null && hasRoom && mayBegin(want, open, now)) {
                 int rung = choose(want, queuedBytes, open == 0 && want.equals(wants.getLast()));
+                hasRoom = aheadBytes() + want.bytesOn(rung) <= roomBytes;
                 // A player that names its rung may never come down to this one.
-                if (!pinned || rung >= ownRung || want.sequence - position <= CHANGING_AHEAD) {
+                if (hasRoom && (!pinned || rung >= ownRung || want.sequence - position <= CHANGING_AHEAD)) {
                     want.take(rung);
                 }
             }
@@ -424,6 +446,7 @@ final class Stream {
                     && !want.fixed
                     && !want.upgraded
                     && !resting
+                    && aheadBytes() + want.bytesOn(rung) <= roomBytes
                     && reel.bytes(rung) < bytesPerS * (double) (want.dueUs - spareUs(want) - nowUs) / 1e6
                     && pools.contains(want.pool)
                     && want.pool.holders(rung, want.sequence, -1) > 0) {
@@ -520,6 +543,15 @@ final class Stream {
         wants.remove(want);
     }
 
+    private double aheadBytes() {
+        double bytes = 0;
+        for (Want want : wants) {
+            bytes += want.requester == null ? want.bytes() : 0;
+        }
+        return bytes;
+    }
+
+    /** As planned by mean sizes. */
     private int segmentsAhead() {
         long most = Math.min(aheadUs / reel.periodUs(), (long) (MOST_AHEAD_BYTES / reel.bytes(reel.top())));
         return reel.isOfKeys()

@@ -43,6 +43,11 @@ final class Want {
 
     private boolean mayDowngrade;
 
+    /** How many times its track's mean it is taken to be, until a chunk shows its size. */
+    private double swell = 1;
+
+    private boolean wasShed;
+
     private final Pools home;
     private final Steering steering;
     private final Turns turns;
@@ -166,6 +171,40 @@ final class Want {
             turns.stop(low);
             low = null;
         }
+    }
+
+    /** Takes it to be as much over its track's mean as the segment before it, unless it knows better. Returns how much. */
+    double swellLike(double before) {
+        if (best != null && best.heldBytes() > 0) {
+            swell = Math.max(1, best.bytes() / pool.reel.bytes(best.rung));
+        } else if (best == null && !wasShed) {
+            swell = before;
+        }
+        return swell;
+    }
+
+    /** The memory that its fetches take, or are about to. */
+    double bytes() {
+        return bytes(best) + bytes(low);
+    }
+
+    private double bytes(@Nullable Fetch fetch) {
+        return fetch == null ? 0 : fetch.heldBytes() > 0 ? fetch.bytes() : bytesOn(fetch.rung);
+    }
+
+    /** What it would take to begin on this rung. */
+    double bytesOn(int rung) {
+        return swell * pool.reel.bytes(rung);
+    }
+
+    /** Lets go of what it has read ahead. It may begin again when there is room. */
+    void shed() {
+        swellLike(swell);
+        wasShed |= best != null && best.heldBytes() > 0;
+        stop();
+        best = null;
+        low = null;
+        fixed = false;
     }
 
     void stop() {
