@@ -73,6 +73,13 @@ class ChannelTest {
     }
 
     @Test
+    void aChannelThatOpensOnAStillPictureIsListedAtHalfItsDeclaredRates() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        assertThat(cluster.titles.get("tv").tracks()).extracting(Track::kbps).endsWith(HIGH / 2, LOW / 2);
+    }
+
+    @Test
     void aRungThatNeverComesIsLeftOutAndALadderThatNeverComesIsRefused() throws Exception {
         start(encoder, "top.m3u8", false);
         assertThatThrownBy(() -> pass(61_000))

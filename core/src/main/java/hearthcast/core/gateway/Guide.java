@@ -132,7 +132,7 @@ public final class Guide {
         long spareUs = track == top ? bufferUs - KEPT_ON_TOP * segmentUs : (bufferUs - 2 * segmentUs) / SPARE_PARTS;
         long timeUs = HandOver.delayUs(title, track, next, bytes, isBrowser ? Math.max(0, spareUs) : 0);
         if (isBrowser && bufferUs < LONG_BUFFER_US) {
-            timeUs = Math.max(timeUs, HandOver.briskUs(title.tracks().get(top).kbps(), bytes));
+            timeUs = Math.max(timeUs, HandOver.briskUs(title.tracks().get(top).kbps(), bytes, segmentUs));
         }
         return new Pace(timeUs, next != top);
     }

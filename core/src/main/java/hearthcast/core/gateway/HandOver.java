@@ -46,9 +46,11 @@ final class HandOver {
     /**
      * The least time for a player that averages its throughput over time. Having measured a
      * gigabit, it would need more time to believe in a shortage than its buffer and the segments in hand last.
+     *
+     * <p>The listed rate is only a mean, so a segment that is larger than that goes as much faster than it plays.
      */
-    static int briskUs(int topKbps, int bytes) {
-        return (int) Math.min(Integer.MAX_VALUE, bytes * 8_000L / BRISK_TIMES_TOP / Math.max(1, topKbps));
+    static long briskUs(int topKbps, int bytes, long playingUs) {
+        return Math.min(playingUs, bytes * 8_000L / Math.max(1, topKbps)) / BRISK_TIMES_TOP;
     }
 
     private static int above(Title title, int track) {

@@ -75,6 +75,16 @@ class HandOverTest {
     }
 
     @Test
+    void withoutAShortageABrowserGetsEvenAFarLargerSegmentThanListedInAQuarterOfItsPlayingTime() {
+        for (Title title : List.of(FILM, CHANNEL)) {
+            Guide guide = new Guide(TOP, _ -> TOP, () -> 0);
+            ask(guide, title, TOP, 0);
+            assertThat(guide.pace(title, TOP, 0, 1_000_000, true).timeUs()).isEqualTo(500_000);
+            assertThat(guide.pace(title, TOP, 0, 16_000_000, true).timeUs()).isEqualTo(1_000_000);
+        }
+    }
+
+    @Test
     void theLastByteComesWithinThePlayingTime() {
         assertThat(delayUs(TOP, LOWEST)).isBetween(3_800_000, 3_999_999);
     }

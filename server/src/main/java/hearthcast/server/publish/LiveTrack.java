@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -248,16 +249,21 @@ final class LiveTrack {
                         those.stream().map(one -> one.segment).toList());
     }
 
+    /**
+     * A track is sized once, by its first segments, which may be a still picture. So a rung counts as at least half of its
+     * declared bandwidth: that is a peak, and a programme's mean is seldom less.
+     */
     Track describe(int lower) {
-        double meanBytes = run.values().stream()
+        int meanMs = Edition.meanSegmentMs(
+                run.values().stream().map(one -> one.segment).toList());
+        long leastBytes = grade == null ? 1 : (long) grade.kbps() * meanMs / Byte.SIZE / 2;
+        OptionalDouble meanBytes = run.values().stream()
                 .map(one -> one.placed)
                 .filter(Objects::nonNull)
                 .mapToInt(Placed::size)
-                .average()
-                .orElse(1);
-        int meanMs = Edition.meanSegmentMs(
-                run.values().stream().map(one -> one.segment).toList());
-        return Edition.track((long) meanBytes, TrackLayout.MAX_PIECE_BYTES, meanMs, 0, lower);
+                .average();
+        long bytes = meanBytes.isEmpty() ? 1 : Math.max(leastBytes, (long) meanBytes.getAsDouble());
+        return Edition.track(bytes, TrackLayout.MAX_PIECE_BYTES, meanMs, 0, lower);
     }
 
     /** Null if it cannot be read. */
