@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * Calls a server's HTTP port, from any thread. A refusal of the request itself is thrown as {@link BadInput}; anything that
- * another try or another server might cure is an {@link IOException}.
+ * Calls a server's HTTP port, from any thread. A refusal of the request itself is thrown as {@link BadInput}, and one of
+ * the caller as {@link Unauthorized}. Anything else that another try or another server might cure is an {@link IOException}.
  */
 public final class AdminClient implements AutoCloseable {
     public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
@@ -48,20 +48,23 @@ public final class AdminClient implements AutoCloseable {
 
     private final Connections http;
     private final @Nullable TrustStore trust;
-    private final @Nullable String token;
+    private final @Nullable AdminTokens tokens;
     private final Duration timeout;
 
-    private AdminClient(Connections http, @Nullable TrustStore trust, @Nullable String token, Duration timeout) {
+    private AdminClient(Connections http, @Nullable TrustStore trust, @Nullable AdminTokens tokens, Duration timeout) {
         this.http = http;
         this.trust = trust;
-        this.token = token;
+        this.tokens = tokens;
         this.timeout = timeout;
     }
 
     /** Shows the admin token. */
     public static AdminClient operator(ClusterDir cluster) {
         return new AdminClient(
-                new Connections(cluster.trust().tls()), cluster.trust(), cluster.adminToken(), DEFAULT_TIMEOUT);
+                new Connections(cluster.trust().tls()),
+                cluster.trust(),
+                new AdminTokens(cluster::adminToken),
+                DEFAULT_TIMEOUT);
     }
 
     /** Shows the server certificate. */
@@ -75,7 +78,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public static AdminClient of(Tls tls, @Nullable String token) {
-        return new AdminClient(new Connections(tls), null, token, DEFAULT_TIMEOUT);
+        return new AdminClient(
+                new Connections(tls), null, token == null ? null : new AdminTokens(() -> token), DEFAULT_TIMEOUT);
     }
 
     public static String encode(String queryValue) {
@@ -84,7 +88,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** The result shares this client's connections. */
     public AdminClient withTimeout(Duration limit) {
-        return new AdminClient(http, trust, token, limit);
+        return new AdminClient(http, trust, tokens, limit);
     }
 
     public <T> T get(Server server, String path, Class<T> type) throws IOException {
@@ -134,14 +138,15 @@ public final class AdminClient implements AutoCloseable {
         http.close();
     }
 
-    /** If either side distrusts the other's certificate, this node may have missed a rotation. */
+    /** If either side distrusts the other's certificate, this node may have missed a rotation. A token, too, may have been replaced. */
     private <T> HttpResponse<T> exchange(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
             throws IOException {
         int known = trust == null ? 0 : trust.now().rotations().size();
+        String shown = tokens == null ? "" : tokens.of(uri);
         try {
             HttpResponse<T> response = attempt(uri, method, body, reader);
-            boolean isOutdated =
-                    response.statusCode() == 401 && token == null && trust != null && learnsMoreThan(known, trust);
+            boolean isOutdated = response.statusCode() == 401
+                    && (tokens != null ? tokens.onRefused(uri, shown) : trust != null && learnsMoreThan(known, trust));
             return isOutdated ? attempt(uri, method, body, reader) : response;
         } catch (IOException e) {
             if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust)) {
@@ -174,8 +179,8 @@ public final class AdminClient implements AutoCloseable {
             throws IOException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-        if (token != null) {
-            request.header("Authorization", "Bearer " + token);
+        if (tokens != null) {
+            request.header("Authorization", "Bearer " + tokens.of(uri));
         }
         Future<HttpResponse<T>> response = http.send(request.build(), reader);
         try {
@@ -198,6 +203,9 @@ public final class AdminClient implements AutoCloseable {
         String message = new String(body, 0, Math.min(body.length, MAX_MESSAGE_BYTES), UTF_8).strip();
         if (status == 400) {
             throw new BadInput(message);
+        }
+        if (status == 401) {
+            throw new Unauthorized(uri.getAuthority() + ": " + message);
         }
         if (status < 500) {
             throw new BadInput(uri.getAuthority() + ": " + message);

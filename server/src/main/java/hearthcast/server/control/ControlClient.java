@@ -2,6 +2,7 @@ package hearthcast.server.control;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
@@ -17,6 +18,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -261,22 +263,39 @@ public final class ControlClient implements AutoCloseable {
         return atLeader(control -> client.post(control, path, command, Outcome.class));
     }
 
+    /** A replica that refuses the admin token may only have yet to restart, so it takes most of them to settle that. */
     private <T> T atLeader(Call<T> call) throws IOException {
         long untilNs = System.nanoTime() + patience.toNanos();
         int first = leader;
+        Map<Integer, Unauthorized> refusals = new HashMap<>();
         for (int tried = 0; ; tried++) {
             int index = (first + tried) % controls.size();
+            Exception failure;
             try {
                 T result = call.on(controls.get(index));
                 leader = index;
                 return result;
+            } catch (Unauthorized e) {
+                refusals.put(index, e);
+                failure = e;
             } catch (IOException e) {
-                if (tried >= controls.size() - 1 && System.nanoTime() - untilNs >= 0) {
-                    throw new IOException(
-                            "control has no leader in reach (" + e.getMessage() + "); see `hearthcast status`", e);
-                }
-                Pause.of(tried < controls.size() ? Duration.ZERO : PAUSE);
+                refusals.remove(index);
+                failure = e;
             }
+            if (tried >= controls.size() - 1) {
+                failure = refusals.isEmpty()
+                        ? failure
+                        : refusals.values().iterator().next();
+                if (failure instanceof Unauthorized refusal && refusals.size() > controls.size() / 2) {
+                    throw refusal;
+                }
+                if (System.nanoTime() - untilNs >= 0) {
+                    throw new IOException(
+                            "control has no leader in reach (" + failure.getMessage() + "); see `hearthcast status`",
+                            failure);
+                }
+            }
+            Pause.of(tried < controls.size() ? Duration.ZERO : PAUSE);
         }
     }
 }
