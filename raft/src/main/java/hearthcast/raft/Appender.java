@@ -162,6 +162,7 @@ final class Appender extends LogAppenderBase {
         probing = false;
         session.onFollowerHeard();
         if (count > 0) {
+            session.onFollowerStored(OtherReplicas.index(getFollower().getId()), first + count - 1);
             getFollower().updateMatchIndex(first + count - 1);
             getFollower().setNextIndex(first + count);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());

@@ -7,8 +7,10 @@ import hearthcast.raft.SnapshotFile.Head;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,6 +45,7 @@ final class RatisSession {
     /** A leader that no follower has answered for this long steps down. Ratis checks only while it is idle. */
     private static final Duration LONELY = Duration.ofSeconds(2);
 
+    private static final Duration ASIDE = Duration.ofSeconds(5);
     private static final int PURGE_STEPS = 64;
     private static final Duration CLOSING = Duration.ofSeconds(30);
 
@@ -57,6 +60,14 @@ final class RatisSession {
 
     /** Ratis checks an append's term and writes its entries in two steps. A vote must not come between them. */
     private final ReentrantLock peerCalls = new ReentrantLock();
+
+    /** A beat in a new term waits for the disk, and more must not pile up behind it. */
+    private final ReentrantLock beats = new ReentrantLock();
+
+    private final Stall stall = new Stall();
+    private final Map<Integer, Long> storedAtFollowers = new ConcurrentHashMap<>();
+    private volatile long mayStandAtNs = System.nanoTime();
+    private volatile long leadersCommitIndex = -1;
 
     private final AtomicReference<@Nullable Throwable> diskFault = new AtomicReference<>();
     private volatile @Nullable RuntimeException failure;
@@ -120,12 +131,46 @@ final class RatisSession {
             throw new IOException("the log has closed itself");
         }
         purgeALittle();
+        stall.look(
+                storedIndex(),
+                info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : leadersCommitIndex,
+                System.nanoTime());
         if (!info.isLeader()) {
             onFollowerHeard();
-        } else if (System.nanoTime() - followerHeardNs > LONELY.toNanos()) {
-            var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
-                    requests.client(), server.getId(), division.getGroup().getGroupId(), 0, null, LONELY.toMillis()));
+            storedAtFollowers.clear();
+        } else if (isInTheWay() || System.nanoTime() - followerHeardNs > LONELY.toNanos()) {
+            stepDown();
         }
+    }
+
+    /** Ratis would let it win the next election nearly every time, so it sits that out. */
+    void standAside() throws IOException {
+        mayStandAtNs = System.nanoTime() + ASIDE.toNanos();
+        stepDown();
+    }
+
+    private void stepDown() throws IOException {
+        var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+                requests.client(), server.getId(), division.getGroup().getGroupId(), 0, null, LONELY.toMillis()));
+    }
+
+    /** Whether its disk hangs, or entries do not reach it though beats do. */
+    boolean isStalled() {
+        return stall.isOverLimit();
+    }
+
+    /** A leader commits nothing that it has not stored. If the others' disks are no faster, an election would not help. */
+    private boolean isInTheWay() {
+        long own = storedIndex();
+        return isStalled()
+                && storedAtFollowers.values().stream()
+                                .filter(index -> index > own)
+                                .count()
+                        == ReplicaConfig.MEMBERS - 1;
+    }
+
+    private long storedIndex() {
+        return Math.max(division.getRaftLog().getFlushIndex(), applied().getIndex());
     }
 
     /** Returns once nothing touches the machine or the directory any more. */
@@ -234,24 +279,34 @@ final class RatisSession {
 
     /** Before this replica asks for a vote. Asking counts its own, which must be allowed and durable. */
     void beforeStanding(RequestVoteRequestProto request) throws IOException {
+        if (System.nanoTime() - mayStandAtNs < 0) {
+            throw new IOException("standing aside");
+        }
         checkFloor(request);
         DurableFiles.sync(dir.segments());
     }
 
     RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
         checkFloor(request);
-        RequestVoteReplyProto reply = alone(() -> server.requestVote(request));
+        RequestVoteReplyProto reply = alone(peerCalls, () -> server.requestVote(request));
         DurableFiles.sync(dir.segments());
         return reply;
     }
 
     AppendEntriesReplyProto onAppend(AppendEntriesRequestProto request) throws IOException {
+        if (request.getLeaderTerm() >= term()) {
+            request.getCommitInfosList().stream()
+                    .filter(each -> each.getServer()
+                            .getId()
+                            .equals(request.getServerRequest().getRequestorId()))
+                    .forEach(leaders -> leadersCommitIndex = leaders.getCommitIndex());
+        }
         if (!request.hasPreviousLog()
                 && request.getEntriesCount()
                         == 0) { // A beat acknowledges nothing, and must not wait behind the append that it covers for.
-            return server.appendEntries(request);
+            return alone(beats, () -> server.appendEntries(request));
         }
-        return alone(() -> {
+        return alone(peerCalls, () -> {
             AppendEntriesReplyProto reply = server.appendEntries(request);
             // Ratis acknowledges a resent entry that it has in memory, even if writing it failed or has not finished.
             if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
@@ -271,6 +326,10 @@ final class RatisSession {
         followerHeardNs = System.nanoTime();
     }
 
+    void onFollowerStored(int follower, long index) {
+        storedAtFollowers.put(follower, index);
+    }
+
     void onDiskFault(Throwable cause) {
         diskFault.compareAndSet(null, cause);
     }
@@ -285,9 +344,9 @@ final class RatisSession {
         }
     }
 
-    private <T> T alone(PeerCall<T> call) throws IOException {
+    private <T> T alone(ReentrantLock lock, PeerCall<T> call) throws IOException {
         try {
-            if (closing || !peerCalls.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+            if (closing || !lock.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
                 throw new IOException("busy");
             }
         } catch (InterruptedException e) {
@@ -297,7 +356,7 @@ final class RatisSession {
         try {
             return call.run();
         } finally {
-            peerCalls.unlock();
+            lock.unlock();
         }
     }
 

@@ -148,6 +148,14 @@ public final class Replica implements AutoCloseable {
                 : session.snapshot().copy();
     }
 
+    /** Gives the other two the first chance to lead, if this replica does. */
+    public void standAside() throws IOException {
+        RatisSession session = supervisor.sessionIfAny();
+        if (session != null && session.isLeader()) {
+            session.standAside();
+        }
+    }
+
     /** A hint: leadership can be lost at any moment. */
     public boolean isLeader() {
         RatisSession session = supervisor.sessionIfAny();

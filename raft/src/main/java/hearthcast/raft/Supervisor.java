@@ -125,11 +125,17 @@ final class Supervisor {
                     snapshotsWritten.get());
         }
         State state = current.isLeader() ? State.LEADER : asking.isSettled() ? State.FOLLOWER : State.CATCHING_UP;
+        String detail = state != State.CATCHING_UP
+                ? current.snapshotter().trouble()
+                : obstacle.isEmpty() ? "applying the log" : obstacle;
+        if (state != State.CATCHING_UP && current.isStalled()) {
+            state = State.WAITING;
+            detail = "it has stored no entry for over " + Stall.LIMIT.toSeconds() + " s; check the disk under "
+                    + dir.root() + " and the link to the leader";
+        }
         return new Health(
                 state,
-                state != State.CATCHING_UP
-                        ? current.snapshotter().trouble()
-                        : obstacle.isEmpty() ? "applying the log" : obstacle,
+                detail,
                 current.leader(),
                 current.term(),
                 current.commitIndex(),
