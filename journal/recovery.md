@@ -55,6 +55,9 @@ backup stays the operator's act, as it should: it vouches for whatever a stolen 
 
 ## What is still lost
 
+This was the list at the time. For control, [`recover`](bugs/recover_reuses_home_id.md), [stale servers](bugs/restored_control_undoes_cap.md) and
+[epochs](bugs/known_forced_epoch_collides.md) have since been dealt with.
+
 - While only stale servers are up, a restored control serves their state. Nobody in reach knows better.
 - An epoch started with `--force` in that time can collide with one that the late server knows.
 - `recover` opens no gap. A server that was away is merged only if control has made no later change.

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
         name = "control",
         description =
                 "Runs one of the three replicas that keep the catalogue, settings and keys; or, with a command, backs them up.",
-        subcommands = {ControlCommand.TakeBackup.class, RestoreCommand.OfControl.class})
+        subcommands = {ControlCommand.TakeBackup.class, RestoreCommand.OfControl.class, ControlCommand.Resume.class})
 public final class ControlCommand extends ReplicaCommand {
     ControlCommand() {
         super(Role.CONTROL);
@@ -27,6 +27,19 @@ public final class ControlCommand extends ReplicaCommand {
         ControlServer server = ControlServer.start(cluster, index, data, peers);
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.failure().join();
+    }
+
+    @Command(
+            name = "resume",
+            description = {
+                "Lets a restored or recovered control go on, though most other servers have not answered.",
+                "Only for servers that are gone for good: an old cap, key or revocation is in force until one that knows better returns."
+            })
+    static final class Resume extends OperatorCommand {
+        @Override
+        int run(ClusterDir cluster, ControlClient control) throws IOException {
+            return spread(control, control.resume(), "Control has resumed.");
+        }
     }
 
     @Command(

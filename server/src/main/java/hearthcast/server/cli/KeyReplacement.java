@@ -74,6 +74,10 @@ final class KeyReplacement {
         requireReady("is down, or runs a version that cannot rotate keys", lacking(spec.servers(), _ -> true));
         boolean onlyRetire =
                 kind != KeyKind.MANIFEST && trust().accepted(kind).size() > 1 && newest().equals(trust().inUse(kind));
+        if (kind != KeyKind.MANIFEST && trust().accepted(kind).size() > 1) {
+            command.warn("carrying on with " + newFile()
+                    + " from an earlier run; if a server has been taken since, replace that key too");
+        }
         if (!onlyRetire) {
             if (newest().equals(trust().inUse(kind))) {
                 take(

@@ -74,6 +74,9 @@ final class CatalogRules {
         switch (command) {
             case Command.CatchUpPage(int number, CatalogPage theirs) -> catchUp(number, theirs);
             case Command.Relist(List<Title> later) -> later.forEach(this::relist);
+            case Command.RelistKeeping(List<Title> later) -> later.forEach(this::relistKeeping);
+            case Command.KeepPlayable(List<Title> editions) -> editions.forEach(this::keepPlayable);
+            case Command.Refresh refresh -> refresh(refresh);
             case Command.Allocate(int count) -> allocate(count);
             case Command.Begin begin ->
                 id = begin(new Publication(begin.name(), begin.fingerprint(), begin.inPlace(), nowMs));
@@ -114,6 +117,42 @@ final class CatalogRules {
             edit(later.id()).withdrawn.remove(later.id());
             put(later);
             nextId = Math.max(nextId, later.id() + 1);
+        }
+    }
+
+    private void relistKeeping(Title later) {
+        Title old = named.get(later.name());
+        relist(later);
+        if (old != null && !old.equals(named.get(later.name()))) {
+            edit(later.id()).replaced.remove(later.id());
+            edit(old.id()).replaced.put(old.id(), withAudience(old, 0, 0));
+        }
+    }
+
+    /** One that is known here to be unpublished or purged stays so. */
+    private void keepPlayable(Title edition) {
+        int id = edition.id();
+        CatalogPage page = page(id);
+        if (named.containsKey(edition.name())
+                && !page.titles().containsKey(id)
+                && !page.purged().contains(id)
+                && (page.replaced().containsKey(id) || !page.withdrawn().containsKey(id))) {
+            edit(id).drafts.remove(id);
+            edit(id).withdrawn.put(id, edition.name());
+            edit(id).replaced.put(id, withAudience(edition, 0, 0));
+            nextId = Math.max(nextId, id + 1);
+        }
+    }
+
+    private void refresh(Command.Refresh later) {
+        Map<String, String> urls = new HashMap<>(later.fallbacks());
+        urls.keySet().retainAll(named.keySet());
+        putFallbacks(urls);
+        for (Title title : later.live()) {
+            Title old = named.get(title.name());
+            if (old != null && old.id() == title.id() && old.live()) {
+                put(inherit(old, withAudience(title, 0, 0)));
+            }
         }
     }
 
@@ -250,10 +289,14 @@ final class CatalogRules {
         });
     }
 
-    /** A replaced edition keeps its own URL for the players that are finishing it, unless the fallback is taken away. */
     private void setFallbacks(Map<String, String> urls) {
         urls.keySet().forEach(this::published);
         urls.values().stream().filter(url -> !url.isEmpty()).forEach(FallbackUrl::parse);
+        putFallbacks(urls);
+    }
+
+    /** A replaced edition keeps its own URL for the players that are finishing it, unless the fallback is taken away. */
+    private void putFallbacks(Map<String, String> urls) {
         urls.forEach((name, url) -> setFallback(published(name).id(), url));
         pages.values().stream()
                 .flatMap(page -> page.replaced().values().stream())

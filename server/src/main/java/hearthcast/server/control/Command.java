@@ -3,6 +3,7 @@ package hearthcast.server.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Rotation;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Title;
@@ -35,15 +36,44 @@ sealed interface Command {
     /** One page of a server's directory. */
     record CatchUpPage(int number, CatalogPage page) implements OfRecall, OfCatalog {}
 
-    /** Later editions from that directory, in place of those that cannot be played any more. */
+    /** Later editions from that directory, in place of those that cannot be played any more. Stored logs hold it. */
     record Relist(List<Title> titles) implements OfRecall, OfCatalog {
         public Relist {
             titles = List.copyOf(titles);
         }
     }
 
-    /** The rest of that directory. A restored control resumes with it. */
+    /** The same, but players may finish the editions that these replace. */
+    record RelistKeeping(List<Title> titles) implements OfRecall, OfCatalog {}
+
+    /** Editions that can be played in that directory, and that players may finish though their names lead elsewhere. */
+    record KeepPlayable(List<Title> titles) implements OfRecall, OfCatalog {}
+
+    /**
+     * What changes under one title id, from that directory: fallbacks by name, and titles that are live here.
+     *
+     * @param since what has been set here from this version on is left alone
+     */
+    record Refresh(long since, Map<String, String> fallbacks, List<Title> live) implements OfRecall, OfCatalog {
+        public Refresh {
+            fallbacks = Map.copyOf(fallbacks);
+            live = List.copyOf(live);
+        }
+    }
+
+    /** The rest of that directory, from a late server. In stored logs it also ends a restore. */
     record TakeIn(long version, ServerSettings settings) implements OfRecall {}
+
+    /** After {@code recover}, makes the state as doubtful as a restored one. */
+    record SetBack(long recoveries) implements OfRecall {}
+
+    /** Ends the doubt, with the settings of version {@code heard}. The leader has worked out the {@link Skips}. */
+    record Resume(
+            long heard, ServerSettings settings, long version, int nextTitle, long nextSerial, List<Server> unheard)
+            implements OfRecall {}
+
+    /** These servers follow control again, or have left the cluster. */
+    record Heard(List<Server> servers) implements OfRecall {}
 
     sealed interface OfCatalog extends Command {}
 
@@ -118,6 +148,9 @@ sealed interface Command {
 
     /** Makes servers accept the next epoch, before any home has a key in it. */
     record PrepareEpoch(Key master) implements OfSettings {}
+
+    /** What the leader makes of that. In stored logs, {@link PrepareEpoch} keeps a key that was prepared before. */
+    record PrepareFreshEpoch(Key master) implements OfSettings {}
 
     record UseEpoch(int epoch, int changeOverS) implements OfSettings {}
 

@@ -10,6 +10,7 @@ import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.Listing;
+import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Title;
@@ -198,6 +199,12 @@ public final class ControlClient implements AutoCloseable {
         });
         known = newest;
         return newest;
+    }
+
+    /** Lets a control that has lost changes go on with the servers that answer now. Returns the version in force. */
+    public long resume() throws IOException {
+        return atLeader(control ->
+                Json.MAPPER.readValue(client.send(control, "POST", ControlServer.RESUME, new byte[0]), Long.class));
     }
 
     /** The content of a {@link ControlBackup}, with every change made before this call. */

@@ -13,10 +13,13 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** Sees a command through the log. A refusal is {@link BadInput}; after an {@link IOException} it may yet commit. */
-record ControlLog(Replica replica) {
+record ControlLog(Replica replica, ControlState state) {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
     Outcome commit(long request, Command command) throws IOException, InterruptedException {
+        if (hasLostEntries() && !(command instanceof Command.SetBack)) {
+            throw new IOException("control has yet to take note of `recover`");
+        }
         byte[] entry = Json.MAPPER.writeValueAsBytes(
                 new ControlEntry(ControlEntry.FORMAT, request, System.currentTimeMillis(), command));
         if (entry.length > Replica.MAX_COMMAND_BYTES) {
@@ -27,6 +30,11 @@ record ControlLog(Replica replica) {
             throw new BadInput(outcome.refusal());
         }
         return outcome;
+    }
+
+    /** Whether the log may have lost entries to {@code recover}, and the state does not know it yet. */
+    boolean hasLostEntries() {
+        return replica.health().recoveries() > state.losses().recoveries();
     }
 
     /** Runs a query on the apply thread, where it sees every command that was answered before. */

@@ -14,6 +14,7 @@ import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
+import hearthcast.protocol.auth.Key;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +37,15 @@ import org.slf4j.LoggerFactory;
 public final class ControlServer implements AutoCloseable {
     static final String COMMAND = "/control/command";
     static final String VERSION = "/control/version";
+    static final String RESUME = "/control/resume";
     static final String BACKUP = "/control/backup";
 
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
     private static final String AWAITS_SERVERS =
-            "restored from a backup, and waiting for the other servers to say what has changed since; start them";
+            "restored or recovered, and waiting for the other servers to say what it has lost; start most of them,"
+                    + " or if they are gone for good, run `hearthcast control resume`";
     private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
+    private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
     /** One turn of a background thread. It is tried again after an {@link IOException}. */
@@ -66,6 +71,7 @@ public final class ControlServer implements AutoCloseable {
     private final Thread reconciler =
             Thread.ofPlatform().name("control-reconciler").daemon().unstarted(() -> repeat(this::reconcile));
     private volatile @Nullable Listing listing;
+    private long mayStepDownAtNs = System.nanoTime();
 
     private ControlServer(
             Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers)
@@ -86,11 +92,11 @@ public final class ControlServer implements AutoCloseable {
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
-        log = new ControlLog(started);
-        supply = new DirectorySupply(cluster.trust(), () -> started.health().isServing());
+        log = new ControlLog(started, state);
+        supply = new DirectorySupply(cluster.trust(), this::isInForce);
         lookups = new Lookups(log);
         resources.add(new Housekeeper(cluster, log, () -> listing));
-        recall = resources.add(new Recall(cluster, log, state::view));
+        recall = resources.add(new Recall(cluster, log));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
@@ -142,6 +148,7 @@ public final class ControlServer implements AutoCloseable {
         admin.route("POST", DirectorySync.CONFIRM_SHARE, Access.SERVER, 0, this::confirmShare);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
+        admin.route("POST", RESUME, Access.ADMIN, 0, _ -> resume());
         supply.serveServers(admin);
         supply.serveHomes(homes);
         homes.reportTo(admin.metrics(), "homes");
@@ -153,7 +160,9 @@ public final class ControlServer implements AutoCloseable {
     private AdminReply command(AdminRequest request) throws IOException, InterruptedException {
         Command command = request.json(Command.class);
         vet(command, view());
-        return AdminReply.json(log.commit(request.number("request"), command));
+        return AdminReply.json(log.commit(
+                request.number("request"),
+                command instanceof Command.PrepareEpoch(Key master) ? new Command.PrepareFreshEpoch(master) : command));
     }
 
     /** These refusals come before the log, since entries that are in it already must replay as they first did. */
@@ -169,7 +178,19 @@ public final class ControlServer implements AutoCloseable {
             }
         }
         if (command instanceof Command.Apply(ClusterSpec spec)) {
+            SettingsRules.checkReplicasKeepPlaces(view.settings().spec(), spec);
             lookups.prepare(view.settings(), spec);
+        }
+        if (command instanceof Command.RetireKeepingReceipts) {
+            Retirement.checkRoom(view.settings().keys(), Math.max(view.version(), System.currentTimeMillis()));
+        }
+        if (command instanceof Command.PrepareEpoch) {
+            List<Server> unheard = recall.stillUnheard(view);
+            if (!unheard.isEmpty()) {
+                throw new BadInput("control has lost changes, and these servers may know of a later epoch: "
+                        + unheard.stream().map(Server::name).collect(Collectors.joining(", "))
+                        + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
+            }
         }
         if (command instanceof Command.Revoke(long home, boolean _)
                 && !view.settings().keys().revoked().contains(home)
@@ -195,6 +216,12 @@ public final class ControlServer implements AutoCloseable {
         return AdminReply.json(version);
     }
 
+    /** Fails until control has resumed, so the caller keeps asking. */
+    private AdminReply resume() throws IOException, InterruptedException {
+        recall.waive(replica.isLeader() && state.restored() != null);
+        return version();
+    }
+
     private AdminReply backup() throws IOException, InterruptedException {
         view();
         return AdminReply.bytes(
@@ -203,12 +230,16 @@ public final class ControlServer implements AutoCloseable {
 
     /** A replica that is replaying its log, or is cut off, could give out keys and settings that no longer hold. */
     private ControlState.View view() throws IOException {
-        ControlState.View view = state.view();
-        if (view == null || !replica.health().isServing()) {
+        ControlState.View view = isInForce() ? state.view() : null;
+        if (view == null) {
             throw new IOException(
                     state.restored() == null ? "this control replica is not in a quorum" : AWAITS_SERVERS);
         }
         return view;
+    }
+
+    private boolean isInForce() {
+        return replica.health().isServing() && !log.hasLostEntries() && state.restored() == null;
     }
 
     private void repeat(Step step) {
@@ -245,22 +276,36 @@ public final class ControlServer implements AutoCloseable {
             cluster.trust().learn(view.settings().rotations());
             return cluster.directorySigningKey();
         } catch (BadInput | IllegalArgumentException notCopiedYet) {
+            // Every command waits for the leader's signature. If no replica has the key, they must not elect without
+            // end.
+            if (replica.isLeader() && System.nanoTime() - mayStepDownAtNs >= 0) {
+                mayStepDownAtNs = System.nanoTime() + STEP_DOWN_EVERY.toNanos();
+                LOG.warn("Stepping down, since this replica cannot sign: {}", notCopiedYet.getMessage());
+                replica.standAside();
+            }
             throw new IOException(notCopiedYet.getMessage(), notCopiedYet);
         }
     }
 
-    /** The leader founds a new cluster, resumes a restored one, and answers a server that is ahead of it. */
+    /** The leader founds a new cluster, resumes one that has lost changes, and answers a server that is ahead of it. */
     private void reconcile() throws IOException, InterruptedException {
         Thread.sleep(LOOK_EVERY);
+        ControlState.View view = state.view();
+        ControlState.Image restored = state.restored();
+        if (restored == null) {
+            recall.waive(false);
+        }
         if (!replica.isLeader()) {
             return;
         }
-        ControlState.View restored = state.restored();
         List<Rotation> rotations = cluster.trust().now().rotations();
         long newestAtServers = supply.takeNewestAtCallers();
-        ControlState.View view = state.view();
-        if (restored != null) {
-            recall.afterRestore(restored);
+        if (log.hasLostEntries()) {
+            log.commit(
+                    ControlEntry.REPEATABLE,
+                    new Command.SetBack(replica.health().recoveries()));
+        } else if (restored != null) {
+            recall.afterLoss(restored);
         } else if (view == null) {
             log.commit(ControlEntry.REPEATABLE, founding);
         } else if (newestAtServers > view.version()) {
@@ -269,6 +314,7 @@ public final class ControlServer implements AutoCloseable {
             log.commit(ControlEntry.REPEATABLE, new Command.Rotate(rotations));
         } else {
             lookups.refresh(view.settings());
+            recall.awaitUnheard(view);
         }
     }
 }

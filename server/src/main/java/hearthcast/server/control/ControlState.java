@@ -1,9 +1,11 @@
 package hearthcast.server.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
@@ -16,7 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -25,11 +29,7 @@ final class ControlState implements StateMachine {
     private static final String STARTING = "control is still starting";
     private static final int REMEMBERED_OUTCOMES = 4_096;
 
-    /**
-     * Ids given out after a backup are still in use, by homes and by bytes on origins and boxes. So a restored state skips
-     * this many, and more for the backup's age. That keeps two restores of one backup apart only while ids are given out
-     * more slowly than they are skipped.
-     */
+    /** For stored logs, in which a restore ends without {@link Command.Resume} and its {@link Skips}. */
     private static final long SKIPPED_SERIALS = 1L << 28;
 
     private static final long SKIPPED_SERIALS_PER_S = 512;
@@ -42,7 +42,7 @@ final class ControlState implements StateMachine {
     /** The state that goes into the directory. */
     record View(long version, ServerSettings settings, Map<Integer, CatalogPage> pages) {}
 
-    /** @param backedUpMs when a backup was taken, until a leader has resumed from it; otherwise 0 */
+    /** @param backedUpMs when a backup was taken or changes were lost, until a leader has resumed from it; otherwise 0 */
     record Image(
             int format,
             View view,
@@ -50,9 +50,24 @@ final class ControlState implements StateMachine {
             long nextSerial,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, byte[]> enrolled,
             List<Outcome> outcomes,
-            long backedUpMs) {
+            long backedUpMs,
+
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Optional<Losses> losses) {
         Image with(View changed, int titleId) {
-            return new Image(format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs);
+            return new Image(format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs, losses);
+        }
+
+        Image with(List<Outcome> remembered, Losses known) {
+            return new Image(
+                    format,
+                    view,
+                    nextTitle,
+                    nextSerial,
+                    enrolled,
+                    remembered,
+                    backedUpMs,
+                    Optional.of(known).filter(some -> !some.equals(Losses.NONE)));
         }
     }
 
@@ -62,28 +77,33 @@ final class ControlState implements StateMachine {
     private CatalogRules titles = new CatalogRules(Map.of(), 0);
     private Enrolled enrolled = new Enrolled();
     private volatile @Nullable Image backup;
+    private volatile Losses losses = Losses.NONE;
 
     ControlState(Runnable onChange) {
         this.onChange = onChange;
     }
 
-    /** It has no view until its first {@link Command.TakeIn}, which brings the time. */
+    /** It has no view until a {@link Command.Resume}. */
     static ControlState fromBackup(Image backup) {
         ControlState state = new ControlState(() -> {});
         state.backup = backup;
+        state.losses = Losses.NONE.setBack(0, backup.nextTitle);
         return state;
     }
 
     /** Call on the apply thread, once there is a view. */
     Image toBackup(long nowMs) {
-        return image(Objects.requireNonNull(view), List.of(), nowMs);
+        return image(Objects.requireNonNull(view), nowMs);
     }
 
-    /** The backup's directory, until control has resumed from it. */
+    /** What a backup or {@code recover} has left, until control has resumed from it. */
     @Nullable
-    View restored() {
-        Image image = backup;
-        return image == null ? null : image.view;
+    Image restored() {
+        return backup;
+    }
+
+    Losses losses() {
+        return losses;
     }
 
     /** Call on the apply thread. */
@@ -116,10 +136,11 @@ final class ControlState implements StateMachine {
     @Override
     public Snapshot capture() {
         View now = view;
-        Image image = now == null ? backup : image(now, List.copyOf(outcomes.values()), 0);
-        if (image == null) {
+        Image bare = now == null ? backup : image(now, 0);
+        if (bare == null) {
             return _ -> {};
         }
+        Image image = bare.with(List.copyOf(outcomes.values()), losses);
         return out -> out.write(Json.MAPPER.writeValueAsBytes(image));
     }
 
@@ -129,9 +150,10 @@ final class ControlState implements StateMachine {
         outcomes.clear();
         titles = new CatalogRules(Map.of(), 0);
         enrolled = new Enrolled();
+        view = null;
         backup = null;
+        losses = Losses.NONE;
         if (json.length == 0) {
-            view = null;
             return;
         }
         Image image;
@@ -143,31 +165,36 @@ final class ControlState implements StateMachine {
         if (image.format != ControlEntry.FORMAT) {
             throw new IOException("control's snapshot has format " + image.format + ": upgrade this replica");
         }
+        image.outcomes.forEach(this::remember);
+        losses = image.losses.orElse(Losses.NONE);
         if (image.backedUpMs != 0) {
-            view = null;
             backup = image;
             return;
         }
-        image.outcomes.forEach(this::remember);
         titles = new CatalogRules(image.view.pages, image.nextTitle);
         enrolled = new Enrolled(image.nextSerial, image.enrolled);
         view = image.view;
         onChange.run();
     }
 
-    private Image image(View now, List<Outcome> remembered, long backedUpMs) {
+    private Image image(View now, long backedUpMs) {
         return new Image(
                 ControlEntry.FORMAT,
                 now,
                 titles.nextId(),
                 enrolled.nextSerial(),
                 enrolled.marks(),
-                remembered,
-                backedUpMs);
+                List.of(),
+                backedUpMs,
+                Optional.empty());
     }
 
     /** Versions follow the calendar as well as rising by themselves, so that they stay apart if control is set back. */
     private Outcome decide(ControlEntry entry) {
+        if (entry.command() instanceof Command.SetBack(long recoveries)) {
+            setBack(recoveries, entry.atMs());
+            return new Outcome(entry.request(), 0, 0, "");
+        }
         Image restored = backup;
         if (restored != null) {
             return decideRestored(restored, entry);
@@ -179,10 +206,16 @@ final class ControlState implements StateMachine {
             ServerSettings settings = old == null ? found(entry.command(), version) : old.settings;
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _ -> {}
+                case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
+                case Command.Heard(List<Server> servers) ->
+                    losses = losses.withUnheard(losses.unheard().stream()
+                            .filter(server -> !servers.contains(server))
+                            .toList());
+                case Command.Refresh theirs -> titles.apply(losses.sparing(theirs), entry.atMs());
                 case Command.TakeIn(long seen, ServerSettings theirs) -> {
                     version = Math.max(version, seen + SKIPPED_VERSIONS);
-                    settings = Gaps.merged(settings, theirs, seen, version);
+                    ServerSettings spared = losses.sparing(theirs, Gaps.partedIn(settings, theirs));
+                    settings = Gaps.merged(settings, spared, seen, version);
                     old = null;
                 }
                 case Command.CatchUp(long seen, ServerSettings theirs) -> {
@@ -195,8 +228,12 @@ final class ControlState implements StateMachine {
                 case Command.Enrol(String region) -> value = enrol(settings.spec(), region);
                 case Command.OfCatalog command -> value = titles.apply(command, entry.atMs());
                 case Command.OfSettings command ->
-                    settings = Gaps.noted(settings, SettingsRules.apply(settings, command, version));
+                    settings = Gaps.noted(
+                            settings,
+                            SettingsRules.apply(settings, command, version),
+                            losses.unheard().isEmpty() ? Set.of() : Gaps.setBy(command));
             }
+            losses = losses.noting(entry.command(), version);
             if (new View(oldVersion, settings, titles.pages()).equals(old)) {
                 return new Outcome(entry.request(), oldVersion, value, "");
             }
@@ -208,10 +245,28 @@ final class ControlState implements StateMachine {
         }
     }
 
+    /** The count rises last, so that no thread sees it beside a view that is still in force. */
+    private void setBack(long recoveries, long nowMs) {
+        if (recoveries <= losses.recoveries()) {
+            return;
+        }
+        View now = view;
+        if (now != null) {
+            backup = image(now, Math.max(1, nowMs));
+            view = null;
+        }
+        losses = losses.setBack(recoveries, now == null ? losses.nextTitle() : titles.nextId());
+    }
+
     /** The servers' settings replace the backup's. The catalogue goes back, but cannot bring back what was deleted. */
     private Outcome decideRestored(Image image, ControlEntry entry) {
         View was = image.view;
         switch (entry.command()) {
+            case Command.Resume at -> {
+                losses = losses.withUnheard(at.unheard());
+                View next = new View(at.version(), Gaps.opened(at.settings(), at.heard(), at.version()), was.pages);
+                return resume(image, entry, next, Math.max(image.nextTitle, at.nextTitle()), at.nextSerial());
+            }
             case Command.Found _ -> {
                 return resume(image, entry, Math.max(was.version + 1, entry.atMs()), was.settings);
             }
@@ -239,12 +294,21 @@ final class ControlState implements StateMachine {
     private Outcome resume(Image image, ControlEntry entry, long version, ServerSettings settings) {
         long ageS = Math.max(0, entry.atMs() - image.backedUpMs) / 1_000;
         long nextTitle = image.nextTitle + SKIPPED_TITLES + ageS / SECONDS_PER_SKIPPED_TITLE;
-        titles = new CatalogRules(image.view.pages, (int) Math.min(nextTitle, SegmentKey.MAX_TITLES));
-        enrolled = new Enrolled(image.nextSerial + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S, image.enrolled);
-        view = new View(version, settings, titles.pages());
+        return resume(
+                image,
+                entry,
+                new View(version, settings, image.view.pages),
+                (int) Math.min(nextTitle, SegmentKey.MAX_TITLES),
+                image.nextSerial + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S);
+    }
+
+    private Outcome resume(Image image, ControlEntry entry, View next, int nextTitle, long nextSerial) {
+        titles = new CatalogRules(next.pages, nextTitle);
+        enrolled = new Enrolled(nextSerial, image.enrolled);
+        view = next;
         backup = null;
         onChange.run();
-        return new Outcome(entry.request(), version, 0, "");
+        return new Outcome(entry.request(), next.version, 0, "");
     }
 
     private static ServerSettings found(Command command, long version) {

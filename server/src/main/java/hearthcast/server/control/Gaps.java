@@ -17,15 +17,32 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** How settings come through a {@link Gap}. It goes by their JSON, so that a new setting needs no rule here. */
 final class Gaps {
+    static final long NEVER = Long.MAX_VALUE;
+
     private Gaps() {}
+
+    /** The first version of ours that the other settings cannot lead up to, or {@link #NEVER}. */
+    static long partedIn(ServerSettings ours, ServerSettings theirs) {
+        return ours.gapsSince(theirs).stream().mapToLong(Gap::resumedIn).min().orElse(NEVER);
+    }
+
+    /** What a command sets, which counts as a change even if control had that value: a late server may have another. */
+    static Set<String> setBy(Command.OfSettings command) {
+        return switch (command) {
+            case Command.SetCap _ -> Set.of("cap");
+            case Command.SetPeerUpload _ -> Set.of("peerUpload");
+            case Command.LeaveOut _ -> Set.of("leftOutPpm");
+            default -> Set.of();
+        };
+    }
 
     static ServerSettings opened(ServerSettings settings, long heard, long version) {
         return settings.withGaps(Stream.concat(settings.gaps().stream(), Stream.of(new Gap(version, heard, Set.of())))
                 .toList());
     }
 
-    /** Notes in each gap what a command has changed. */
-    static ServerSettings noted(ServerSettings before, ServerSettings after) {
+    /** Notes in each gap what a command has changed, and those other settings. */
+    static ServerSettings noted(ServerSettings before, ServerSettings after, Set<String> others) {
         if (after.gaps().isEmpty()) {
             return after;
         }
@@ -34,6 +51,7 @@ final class Gaps {
         Set<String> changed = new HashSet<>(was.propertyNames());
         changed.addAll(now.propertyNames());
         changed.removeIf(name -> Objects.equals(choice(was, name), choice(now, name)));
+        changed.addAll(others);
         return after.withGaps(each(
                 after.gaps(),
                 gap -> new Gap(

@@ -27,18 +27,20 @@ final class Leftovers {
 
     /** The editions that could go, each with how long it must be idle. An unpublished name keeps its bytes until purged. */
     static Map<Integer, Duration> of(Collection<CatalogPage> pages) {
-        Set<String> published = pages.stream()
+        Map<String, Integer> published = pages.stream()
                 .flatMap(page -> page.titles().values().stream())
-                .map(Title::name)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(Title::name, Title::id, Math::max));
         Map<Integer, Duration> candidates = new HashMap<>();
         for (CatalogPage page : pages) {
             page.withdrawn().forEach((id, name) -> {
-                if (published.contains(name)) {
+                if (published.containsKey(name)) {
                     candidates.put(id, LONGEST_PAUSE);
                 }
             });
-            page.replaced().forEach((id, title) -> candidates.put(id, pause(title)));
+            // One that is later than its name's was unlisted by a restore, not by the operator.
+            page.replaced()
+                    .forEach((id, title) -> candidates.put(
+                            id, id > published.getOrDefault(title.name(), id) ? LONGEST_PAUSE : pause(title)));
             page.drafts().keySet().forEach(id -> candidates.put(id, DRAFTS_KEPT));
         }
         return candidates;

@@ -9,21 +9,25 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.DirectoryFetcher;
+import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,58 +42,122 @@ final class Recall implements AutoCloseable {
     /** How long the last servers get to answer, once most have. */
     private static final Duration GRACE = Duration.ofSeconds(3);
 
-    /** The same if only a few have. They may be the stale ones, and until the rest come homes would follow them. */
-    private static final Duration GRACE_AFTER_FEW = Duration.ofSeconds(30);
-
+    private static final Duration ASK_UNHEARD_EVERY = Duration.ofSeconds(5);
     private static final int TITLES_PER_COMMAND = 100;
 
     private final ClusterSpec configured;
     private final ControlLog log;
     private final AdminClient client;
     private final DirectoryFetcher fetcher;
-    private final Supplier<ControlState.@Nullable View> current;
-    private @Nullable Duration waitingFor;
-    private long waitingSinceNs;
+    private volatile boolean isWaived;
+    private long askedUnheardAtNs = System.nanoTime();
+    private Quorum quorum = new Quorum();
 
-    Recall(ClusterDir cluster, ControlLog log, Supplier<ControlState.@Nullable View> current) {
-        this.current = current;
+    /** Says when enough servers have answered: all, or most for a while. */
+    static final class Quorum {
+        private boolean hasMost;
+        private long mostSinceNs;
+
+        boolean isMet(int heard, int asked, long nowNs) {
+            if (!hasMost) {
+                mostSinceNs = nowNs;
+            }
+            hasMost = 2 * heard > asked;
+            return heard == asked || (hasMost && nowNs - mostSinceNs >= GRACE.toNanos());
+        }
+    }
+
+    Recall(ClusterDir cluster, ControlLog log) {
         this.configured = cluster.spec();
         this.log = log;
         client = AdminClient.server(cluster);
         fetcher = new DirectoryFetcher(client, cluster.trust(), true);
     }
 
+    /** Any thread may pass on the operator's word that the servers which answer now must do, or take it back. */
+    void waive(boolean given) {
+        isWaived = given;
+    }
+
     /**
-     * Resumes from the newest directory that the servers have, or from the backup if most have none. Servers that it has
-     * not heard keep theirs until {@link #afterSetback} has taken it in, so how long it waits decides nothing for good.
+     * Resumes from the newest directory that the servers have, or from its own if they have no newer. A few may be the
+     * stale ones, so it waits for most. The rest keep theirs until {@link #afterSetback} has taken it in.
      */
-    void afterRestore(ControlState.View backup) throws IOException, InterruptedException {
-        ServerSurvey<ServerStatus> survey = survey(backup);
-        int asked = survey.answers().size() + survey.failures().size();
-        List<ServerStatus> heard = survey.answers().values().stream()
-                .filter(status -> status.has(Rollout.VERSION))
-                .toList();
-        boolean isMost = 2 * heard.size() > asked;
-        Duration grace = isMost ? GRACE : GRACE_AFTER_FEW;
-        if (!isMost && heard.stream().allMatch(status -> status.sum(Rollout.VERSION) == 0)) {
-            grace = null;
-        }
-        if (!Objects.equals(grace, waitingFor)) {
-            waitingFor = grace;
-            waitingSinceNs = System.nanoTime();
-        }
-        if (grace == null || (heard.size() < asked && System.nanoTime() - waitingSinceNs < grace.toNanos())) {
+    void afterLoss(ControlState.Image left) throws IOException, InterruptedException {
+        ControlState.View ours = left.view();
+        ServerSurvey<ServerStatus> survey = survey(ours);
+        List<Server> unheard = new ArrayList<>(servers(ours));
+        int asked = unheard.size();
+        unheard.removeIf(server ->
+                Stream.ofNullable(survey.answers().get(server)).anyMatch(status -> status.has(Rollout.VERSION)));
+        if (!isWaived && !quorum.isMet(asked - unheard.size(), asked, System.nanoTime())) {
             return;
         }
+        long heard = ours.version();
+        ServerSettings settings = ours.settings();
         Listing newest = fetcher.newestAmong(survey);
-        if (newest != null && newest.version() > backup.version()) {
-            takeIn(newest, backup);
-        } else {
-            log.commit(ControlEntry.REPEATABLE, new Command.TakeIn(backup.version(), backup.settings()));
+        if (newest != null && newest.version() > heard) {
+            takeInCatalog(newest, ours, Gaps.NEVER);
+            heard = newest.version();
+            settings = newest.settings();
+        }
+        for (Map.Entry<Server, ServerStatus> answer : survey.answers().entrySet()) {
+            if (answer.getValue().sum(Rollout.VERSION) > (double) heard) {
+                unheard.add(answer.getKey());
+            }
+        }
+        settings.spec().servers().stream()
+                .filter(server ->
+                        server.role() != Role.CONTROL && !servers(ours).contains(server))
+                .forEach(unheard::add);
+        ControlState.Image now = log.read(log.state()::restored);
+        if (now != null) {
+            Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), new SecureRandom());
+            log.commit(
+                    ControlEntry.REPEATABLE,
+                    new Command.Resume(
+                            heard, settings, skips.version(heard), skips.nextTitle(), skips.nextSerial(), unheard));
+        }
+        quorum = new Quorum();
+    }
+
+    /** Now and then, strikes off the servers that have come back. */
+    void awaitUnheard(ControlState.View view) throws IOException, InterruptedException {
+        if (System.nanoTime() - askedUnheardAtNs > ASK_UNHEARD_EVERY.toNanos()) {
+            askedUnheardAtNs = System.nanoTime();
+            stillUnheard(view);
         }
     }
 
-    /** For a server or home that was away during a restore, or after {@code recover} has given up changes. */
+    /** The servers that may yet bring changes which control has lost. Any thread may ask. */
+    List<Server> stillUnheard(ControlState.View view) throws IOException, InterruptedException {
+        List<Server> were = log.state().losses().unheard();
+        if (were.isEmpty()) {
+            return were;
+        }
+        List<Server> listed = view.settings().spec().servers().stream()
+                .filter(server -> were.stream().anyMatch(server::isSameAs))
+                .collect(Collectors.toCollection(ArrayList::new));
+        long resumedIn =
+                view.settings().gaps().stream().mapToLong(Gap::resumedIn).max().orElse(0);
+        ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, listed, TIMEOUT);
+        long newest = Objects.requireNonNullElse(log.state().view(), view).version();
+        survey.answers().forEach((server, status) -> {
+            long version = (long) status.sum(Rollout.VERSION);
+            if (version >= resumedIn && version <= newest) {
+                listed.remove(server);
+            }
+        });
+        List<Server> heard = were.stream()
+                .filter(server -> listed.stream().noneMatch(server::isSameAs))
+                .toList();
+        if (!heard.isEmpty()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.Heard(heard));
+        }
+        return listed;
+    }
+
+    /** For a server or home that was away when control resumed. */
     void afterSetback(ControlState.View view) throws IOException, InterruptedException {
         Map<Server, ServerStatus> answers = survey(view).answers();
         SortedMap<Long, Server> byVersion = new TreeMap<>(Comparator.reverseOrder());
@@ -103,10 +171,12 @@ final class Recall implements AutoCloseable {
                 LOG.debug("No directory from {}: {}", server.name(), e.getMessage());
                 continue;
             }
-            // A server may have followed control past this view meanwhile.
-            ControlState.View now = Objects.requireNonNull(current.get());
-            if (theirs.version() > now.version() || now.settings().hasNotHeard(theirs)) {
-                takeIn(theirs, now);
+            // A server may have followed control past this view meanwhile, and even past this replica's apply thread.
+            ControlState.View now = log.read(log.state()::view);
+            if (now != null
+                    && (theirs.version() > now.version() || now.settings().hasNotHeard(theirs))) {
+                takeInCatalog(theirs, now, Gaps.partedIn(now.settings(), theirs.settings()));
+                log.commit(ControlEntry.REPEATABLE, new Command.TakeIn(theirs.version(), theirs.settings()));
                 return;
             }
         }
@@ -124,8 +194,9 @@ final class Recall implements AutoCloseable {
         client.close();
     }
 
-    /** Each step may be repeated, and only the last lets the server give up its copy. */
-    private void takeIn(Listing theirs, ControlState.View ours) throws IOException, InterruptedException {
+    /** Each step may be repeated, and the server keeps its copy until the settings have followed. */
+    private void takeInCatalog(Listing theirs, ControlState.View ours, long since)
+            throws IOException, InterruptedException {
         LOG.warn("Catching up with version {} of the directory, which other nodes hold", theirs.version());
         for (List<Title> later : ours.pages().values().stream()
                 .flatMap(page -> page.titles().values().stream())
@@ -134,23 +205,63 @@ final class Recall implements AutoCloseable {
                         Stream.ofNullable(theirs.titleNamed(title.name())).filter(edition -> edition.id() > title.id()))
                 .gather(Gatherers.windowFixed(TITLES_PER_COMMAND))
                 .toList()) {
-            log.commit(ControlEntry.REPEATABLE, new Command.Relist(later));
+            log.commit(ControlEntry.REPEATABLE, new Command.RelistKeeping(later));
+        }
+        Map<String, Integer> listed = new HashMap<>();
+        ours.pages().values().forEach(page -> page.titles().forEach((id, title) -> listed.put(title.name(), id)));
+        for (List<Title> editions : theirs.catalog().titles().stream()
+                .filter(title -> listed.containsKey(title.name())
+                        && (listed.getOrDefault(title.name(), -1) != title.id() || !theirs.isCurrent(title)))
+                .gather(Gatherers.windowFixed(TITLES_PER_COMMAND))
+                .toList()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.KeepPlayable(editions));
         }
         for (Map.Entry<Integer, CatalogPage> page : theirs.pagesByNumber().entrySet()) {
             if (!page.getValue().equals(ours.pages().get(page.getKey()))) {
                 log.commit(ControlEntry.REPEATABLE, new Command.CatchUpPage(page.getKey(), page.getValue()));
             }
+            List<Integer> purged = log.state().losses().purgedSince(page.getValue(), since);
+            if (!purged.isEmpty()) {
+                log.commit(ControlEntry.REPEATABLE, new Command.Discard(purged));
+            }
         }
-        log.commit(ControlEntry.REPEATABLE, new Command.TakeIn(theirs.version(), theirs.settings()));
+        for (CatalogPage page : ours.pages().values()) {
+            refresh(page, theirs, since);
+        }
+    }
+
+    /** A page's titles keep their ids when their fallbacks change, or the ladders of those that are live. */
+    private void refresh(CatalogPage ours, Listing theirs, long since) throws IOException, InterruptedException {
+        Map<String, String> fallbacks = new HashMap<>();
+        List<Title> live = new ArrayList<>();
+        for (Title title : ours.titles().values()) {
+            Title later = theirs.titleNamed(title.name());
+            if (later == null) {
+                continue;
+            }
+            String url = theirs.pageOf(later.id()).fallbacks().getOrDefault(later.id(), "");
+            if (!url.equals(ours.fallbacks().getOrDefault(title.id(), ""))) {
+                fallbacks.put(title.name(), url);
+            }
+            if (title.live() && later.id() == title.id() && !later.equals(title)) {
+                live.add(later);
+            }
+        }
+        if (!fallbacks.isEmpty() || !live.isEmpty()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.Refresh(since, fallbacks, live));
+        }
+    }
+
+    private ServerSurvey<ServerStatus> survey(ControlState.View view) {
+        return ServerSurvey.of(client, servers(view), TIMEOUT);
     }
 
     /** Servers may have been added or moved since the view was made, so this host's own file counts too. */
-    private ServerSurvey<ServerStatus> survey(ControlState.View view) {
-        List<Server> servers = Stream.of(configured, view.settings().spec())
+    private List<Server> servers(ControlState.View view) {
+        return Stream.of(configured, view.settings().spec())
                 .flatMap(spec -> spec.servers().stream())
                 .filter(server -> server.role() != Role.CONTROL)
                 .distinct()
                 .toList();
-        return ServerSurvey.of(client, servers, TIMEOUT);
     }
 }

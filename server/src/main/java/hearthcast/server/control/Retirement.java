@@ -1,9 +1,12 @@
 package hearthcast.server.control;
 
+import hearthcast.BadInput;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.RetiredKey;
 import hearthcast.protocol.auth.Key;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,24 @@ final class Retirement {
     private Retirement() {}
 
     static AdmissionKeys routine(AdmissionKeys keys, long nowMs) {
+        List<RetiredKey> kept = toKeep(keys, nowMs);
+        return afterTheft(keys).withRetired(kept.subList(Math.max(0, kept.size() - MAX_KEPT), kept.size()));
+    }
+
+    /** Refuses a retirement that would drop a key early. Stored logs may hold one, so this comes before the log. */
+    static void checkRoom(AdmissionKeys keys, long nowMs) {
+        List<RetiredKey> kept = toKeep(keys, nowMs);
+        if (kept.size() > MAX_KEPT) {
+            Instant room = Instant.ofEpochMilli(
+                            kept.get(kept.size() - MAX_KEPT - 1).retiredAtMs())
+                    .plus(KEPT_FOR);
+            throw new BadInput("only " + MAX_KEPT + " retired keys can be kept, and receipts may still need them all;"
+                    + " retire after " + room.truncatedTo(ChronoUnit.SECONDS).plusSeconds(1)
+                    + ", or add --stolen to let those receipts expire");
+        }
+    }
+
+    private static List<RetiredKey> toKeep(AdmissionKeys keys, long nowMs) {
         List<RetiredKey> kept = new ArrayList<>(keys.retired());
         kept.removeIf(key -> nowMs - key.retiredAtMs() > KEPT_FOR.toMillis());
         new TreeMap<>(keys.masters()).forEach((epoch, master) -> {
@@ -32,7 +53,7 @@ final class Retirement {
                 kept.add(new RetiredKey(epoch, master, nowMs));
             }
         });
-        return afterTheft(keys).withRetired(kept.subList(Math.max(0, kept.size() - MAX_KEPT), kept.size()));
+        return kept;
     }
 
     static AdmissionKeys afterTheft(AdmissionKeys keys) {

@@ -76,6 +76,7 @@ final class SettingsRules {
             case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
             case Command.Revoke(long home, boolean on) -> old.with(revoke(old, home, on));
             case Command.PrepareEpoch(Key master) -> old.with(prepareEpoch(keys, master));
+            case Command.PrepareFreshEpoch(Key master) -> old.with(prepareEpoch(withoutPrepared(keys), master));
             case Command.UseEpoch(int epoch, int changeOverS) -> {
                 require(changeOverS >= 0, "the time to change over cannot be negative");
                 require(
@@ -92,6 +93,19 @@ final class SettingsRules {
         };
     }
 
+    /** A replica's data belongs to its place in the list. Stored logs may hold such moves, so this comes before the log. */
+    static void checkReplicasKeepPlaces(ClusterSpec was, ClusterSpec spec) {
+        was.servers().stream()
+                .filter(server -> server.role().isReplicated())
+                .forEach(replica -> checkKeepsPlace(replica, spec));
+    }
+
+    private static void checkKeepsPlace(Server server, ClusterSpec spec) {
+        require(
+                spec.servers().stream().noneMatch(after -> after.isSameAs(server) && after.index() != server.index()),
+                server.name() + " cannot be moved in the list");
+    }
+
     /** Homes' ids hold region and ledger group by number, and an origin's share is held by number, so those only grow. */
     private static ServerSettings reshape(ServerSettings old, ClusterSpec spec, long version) {
         ClusterSpec was = old.spec();
@@ -105,12 +119,7 @@ final class SettingsRules {
         }
         require(spec.ledgerGroups() >= was.ledgerGroups(), "a ledger group cannot be removed");
         require(spec.origins().size() >= was.origins().size(), "an origin cannot be removed");
-        for (Server origin : was.origins()) {
-            require(
-                    spec.origins().stream()
-                            .noneMatch(after -> after.isSameAs(origin) && after.index() != origin.index()),
-                    origin.name() + " cannot be moved in the list");
-        }
+        was.origins().forEach(origin -> checkKeepsPlace(origin, spec));
         long cap = spec.capBytesPerS() == was.capBytesPerS() ? old.cap().bytesPerS() : spec.capBytesPerS();
         Set<String> drained = new HashSet<>();
         for (Server before : was.servers()) {
@@ -162,7 +171,13 @@ final class SettingsRules {
                 keys.masters(), keys.epoch(), keys.changeOverS(), revoked, keys.enrolmentTokenHash(), keys.retired());
     }
 
-    /** A rotation that was cut short carries on with the key that it had already spread. */
+    /** The key of a rotation that was cut short has been on servers since, and may have been taken. No home has used it. */
+    private static AdmissionKeys withoutPrepared(AdmissionKeys keys) {
+        Map<Integer, Key> masters = new HashMap<>(keys.masters());
+        masters.remove(keys.nextEpoch());
+        return keys.withMasters(masters);
+    }
+
     private static AdmissionKeys prepareEpoch(AdmissionKeys keys, Key master) {
         Map<Integer, Key> masters = new HashMap<>(keys.masters());
         masters.putIfAbsent(keys.nextEpoch(), master);

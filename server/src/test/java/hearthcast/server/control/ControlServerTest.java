@@ -9,6 +9,7 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
@@ -138,6 +139,7 @@ class ControlServerTest {
                 ControlBackup.restore(backup, dir, Map.ofEntries(host));
             }
             cluster.startControl();
+            control.resume();
 
             eventually(
                     "a running server goes back to the backup",
@@ -157,6 +159,48 @@ class ControlServerTest {
             cluster.stopControl();
             cluster.startControl();
             assertThat(control.allocateTitles(1)).isEqualTo(next + 1);
+        }
+    }
+
+    @Test
+    void aRotationNeverUsesTheKeyOfOneThatWasCutShort() throws Exception {
+        control.prepareEpoch();
+        Key spread = control.listing().settings().keys().masters().get(1);
+
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+
+        assertThat(control.listing().settings().keys().masters())
+                .containsOnlyKeys(0, 1)
+                .doesNotContainValue(spread);
+    }
+
+    @Test
+    void aRetirementThatWouldDropAYoungKeyIsRefused() throws Exception {
+        for (int epoch = 1; epoch <= Retirement.MAX_KEPT + 1; epoch++) {
+            control.retireEpochs(false);
+            control.prepareEpoch();
+            control.useEpoch(epoch, 0);
+        }
+
+        assertThatThrownBy(() -> control.retireEpochs(false)).hasMessageContaining("retire after");
+        assertThat(control.listing().settings().keys().retired().getFirst().epoch())
+                .isZero();
+        control.retireEpochs(true);
+    }
+
+    @Test
+    void replicasCannotChangePlaces() {
+        ClusterSpec was = dir.spec();
+        String toml = ClusterFile.write(was);
+        for (List<Server> replicas : List.of(was.ledgers(), was.controls())) {
+            String first = "\nport = " + replicas.getFirst().port() + "\n";
+            String last = "\nport = " + replicas.getLast().port() + "\n";
+            ClusterSpec swapped = ClusterFile.parse(
+                    "cluster.toml",
+                    toml.replace(first, "@@").replace(last, first).replace("@@", last));
+
+            assertThatThrownBy(() -> control.apply(swapped)).hasMessageContaining("cannot be moved in the list");
         }
     }
 

@@ -8,6 +8,7 @@ import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.auth.HomeId;
@@ -17,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -296,6 +298,51 @@ class ControlStateTest {
         boolean refused = !run(command).refusal().isEmpty();
         assertThat(!refused || before.equals(state.view())).isTrue();
         assertThat(settings().spec().topology(true).regions()).hasSize(2);
+    }
+
+    @Test
+    void aSecondRestoreOfOneBackupStartsAboveAllThatTheFirstGaveOut() {
+        long backedUpMs = 1_800_000_000_000L;
+        ControlState.Image backup = state.toBackup(backedUpMs);
+        Losses losses = ControlState.fromBackup(backup).losses();
+        Random random = new Random(1);
+        // Servers tell the first restore of later ids, and have lost their disks by the second.
+        Skips first = new Skips(backup.with(backup.view(), 5_000), losses, backedUpMs + 600_000, random);
+        Skips second = new Skips(backup, losses, backedUpMs + 660_000, random);
+
+        assertThat(second.nextTitle()).isGreaterThan(first.nextTitle() + 2_000);
+        assertThat(second.nextSerial()).isGreaterThan(first.nextSerial() + 1_000_000);
+        assertThat(second.version(0)).isGreaterThan(first.version(0) + 50_000);
+    }
+
+    @Test
+    void aWrongCalendarNeitherRepeatsIdsNorUsesThemUp() {
+        ControlState.Image backup = state.toBackup(1_000);
+        Random random = new Random(1);
+
+        assertThat(new Skips(backup, Losses.NONE, 0, random).nextTitle())
+                .isNotEqualTo(new Skips(backup, Losses.NONE, 0, random).nextTitle());
+        assertThat(new Skips(backup, Losses.NONE, Duration.ofDays(36_500).toMillis(), random).nextTitle())
+                .isLessThanOrEqualTo(SegmentKey.MAX_TITLES / 4);
+    }
+
+    @Test
+    void aSetBackOutlastsASnapshotAndTakesNoCommandUntilItResumes() throws IOException {
+        ControlState.View before = state.view();
+        run(new Command.SetBack(1));
+        ControlState twin = new ControlState(() -> {});
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        state.capture().writeTo(snapshot);
+        twin.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+
+        for (ControlState each : List.of(state, twin)) {
+            assertThat(apply(each, 100, new Command.Enrol("")).refusal()).isNotEmpty();
+            apply(each, 0, new Command.Resume(before.version(), before.settings(), 9, 70, 1L << 33, List.of()));
+            apply(each, 0, new Command.SetBack(1));
+            assertThat(apply(each, 101, new Command.Allocate(1)).value()).isEqualTo(70);
+        }
+        assertThat(twin.view()).isEqualTo(state.view());
+        assertThat(twin.losses()).isEqualTo(state.losses());
     }
 
     private static ClusterBuilder builder() {

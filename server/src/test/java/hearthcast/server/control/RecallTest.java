@@ -14,10 +14,14 @@ import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
 import hearthcast.protocol.auth.Key;
+import hearthcast.raft.Replica;
+import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.TestCaches;
 import java.io.IOException;
@@ -43,6 +47,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A control that has been set back, among servers that have not. */
 @Timeout(180)
 class RecallTest {
+    private static final String OLD_CDN = "https://old.example/a/";
+    private static final String NEW_CDN = "https://new.example/a/";
+
     private final Resources running = new Resources();
 
     @TempDir
@@ -149,7 +156,7 @@ class RecallTest {
             control.discard(0);
             control.leaveOut(5);
             long version = control.setCap(1_000);
-            eventually("it has all", () -> only.sync().listing().version() >= version);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
         }
         cluster.stopControl();
         DirectorySync stale = null;
@@ -214,6 +221,148 @@ class RecallTest {
             assertThat(problems.call()).contains("may be old");
             cluster.startControl();
             eventually("it is level", () -> !problems.call().contains("directory"));
+        }
+    }
+
+    @Test
+    void afterRecoverControlWaitsForTheServersKeepsWhatTheyKnowAndReusesNoId() throws Exception {
+        JoinFile join = cluster.dir().join();
+        List<Server> controls = cluster.dir().spec().controls();
+        Server origin = cluster.dir().spec().origins().getFirst();
+        cluster.stopControl(2);
+        long home = Enrolment.credentials(join, null, temp.resolve("home")).id();
+        int title = control.allocateTitles(1);
+        control.revoke(home);
+        long version = control.setCap(1_000);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.stopControl();
+        Path waiting = Replicas.dir(cluster.dir().dataDir(controls.get(0)));
+        DurableFiles.deleteTree(waiting);
+        DurableFiles.deleteTree(Replicas.dir(cluster.dir().dataDir(controls.get(1))));
+        cluster.startControl();
+        awaitProblem(controls.get(0), "have both lost data");
+
+        Replica.recover(waiting);
+
+        awaitProblem(controls.get(2), "waiting for the other servers");
+        control.resume();
+        control.leaveOut(7);
+        assertThat(Enrolment.credentials(join, null, temp.resolve("new")).id()).isGreaterThan(home);
+        assertThat(control.allocateTitles(1)).isGreaterThan(title);
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+        eventually("it follows control", () -> back.listing().settings().leftOutPpm() == 7);
+        assertThat(back.listing().settings().cap().bytesPerS()).isEqualTo(1_000);
+        assertThat(back.get().isRevoked(home)).isTrue();
+    }
+
+    @Test
+    void fallbacksAndLiveLaddersSinceTheBackupStayInForce() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        List<Track> ladder = TestCluster.title(0, "").tracks();
+        control.load(List.of(
+                TestCluster.title(0, "moved"),
+                TestCluster.title(1, "off"),
+                new Title(2, "channel", List.of(ladder.getLast()), true, 0, 0)));
+        control.fallbacks(Map.of("moved", OLD_CDN, "off", OLD_CDN));
+        ControlBackup.save(control, backup);
+        control.commit(new Title(2, "channel", ladder, true, 0, 0));
+        inForce(control.fallbacks(Map.of("moved", NEW_CDN, "off", "")));
+
+        cluster.restoreControl(backup);
+
+        inForce(control.listing().version());
+        assertThat(server.listing().pageOf(0).fallbacks()).isEqualTo(Map.of(0, NEW_CDN));
+        assertThat(server.titleNamed("channel").tracks()).isEqualTo(ladder);
+    }
+
+    @Test
+    void aLateServerOverrulesNothingThatWasSetSinceAndNoEpochBeginsWithoutIt() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long home = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("home"))
+                .id();
+        control.load(List.of(TestCluster.title(0, "early"), TestCluster.title(1, "late")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.revoke(home);
+            control.leaveOut(5);
+            long version = control.fallbacks(Map.of("early", OLD_CDN, "late", OLD_CDN));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume();
+        control.reinstate(home);
+        control.leaveOut(0);
+        long version = control.fallbacks(Map.of("late", NEW_CDN));
+        assertThatThrownBy(control::prepareEpoch).hasMessageContaining(origin.name());
+
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+
+        eventually("the origin is heard", () -> control.listing().fallback(0) != null);
+        inForce(Math.max(version, control.listing().version()));
+        assertThat(server.listing().pageOf(0).fallbacks()).isEqualTo(Map.of(0, OLD_CDN, 1, NEW_CDN));
+        assertThat(server.listing().settings().leftOutPpm()).isZero();
+        assertThat(server.get().isRevoked(home)).isFalse();
+        rotate(1);
+    }
+
+    @Test
+    void playersFinishEditionsThatARestoreUnlists() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        List<Track> ladder = TestCluster.title(0, "").tracks();
+        control.load(List.of(TestCluster.title(0, "film"), new Title(1, "event", ladder, true, 0, 0)));
+        ControlBackup.save(control, backup);
+        control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+        control.commit(new Title(control.allocateTitles(1), "event", ladder, true, 0, 0));
+        inForce(control.commit(new Title(control.allocateTitles(1), "event", ladder, true, 0, 0)));
+
+        cluster.restoreControl(backup);
+
+        inForce(control.listing().version());
+        assertThat(server.listing().titles()).extracting(Title::id).containsExactly(0, 4);
+        assertThat(server.catalog().titles()).extracting(Title::id).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void aPurgeCoversAnEditionThatOnlyALateServerKnew() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume();
+        long version = control.purge("film");
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.isPurged(1)).isTrue();
+    }
+
+    @Test
+    void aFewServersAreNotEnoughHoweverLongTheRestStayAway() {
+        Recall.Quorum quorum = new Recall.Quorum();
+        long hourNs = Duration.ofHours(1).toNanos();
+
+        assertThat(quorum.isMet(3, 6, 0)).isFalse();
+        assertThat(quorum.isMet(3, 6, hourNs)).isFalse();
+        assertThat(quorum.isMet(4, 6, 2 * hourNs)).isFalse();
+        assertThat(quorum.isMet(4, 6, 3 * hourNs)).isTrue();
+        assertThat(new Recall.Quorum().isMet(6, 6, 0)).isTrue();
+    }
+
+    private void awaitProblem(Server server, String text) throws Exception {
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
+            eventually(
+                    text,
+                    () -> admin.get(server, "/status", ServerStatus.class)
+                            .problems()
+                            .toString()
+                            .contains(text));
         }
     }
 

@@ -1,0 +1,106 @@
+package hearthcast.server.control;
+
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.ServerSettings;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What control keeps to itself about the changes that it has lost, to a restore or to {@code recover}.
+ *
+ * @param recoveries the replica group's count when control last took note of it
+ * @param nextTitle the first title id that the state did not know to be taken when it was set back
+ * @param unheard the servers that have not followed control since, and may know of what it lost
+ * @param changedIn the version in which each fallback, ladder, purge or revocation was last made meanwhile, which they must not overrule
+ */
+record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, Long> changedIn) {
+    static final Losses NONE = new Losses(0, 0, List.of(), Map.of());
+
+    Losses {
+        unheard = List.copyOf(unheard);
+        changedIn = unheard.isEmpty() ? Map.of() : Map.copyOf(changedIn);
+    }
+
+    Losses setBack(long count, int title) {
+        return new Losses(count, title, unheard, changedIn);
+    }
+
+    Losses withUnheard(List<Server> servers) {
+        return new Losses(recoveries, nextTitle, servers, changedIn);
+    }
+
+    Losses noting(Command command, long version) {
+        List<String> changed = switch (command) {
+            case Command.SetFallbacks(Map<String, String> urls) ->
+                urls.keySet().stream().map(Losses::fallback).toList();
+            case Command.Publish publish
+            when publish.title().live() -> List.of(ladder(publish.title().name()));
+            case Command.Revoke(long home, boolean _) -> List.of(revocation(home));
+            case Command.Purge(String name) -> List.of(purge(name));
+            default -> List.of();
+        };
+        if (unheard.isEmpty() || changed.isEmpty()) {
+            return this;
+        }
+        Map<String, Long> noted = new HashMap<>(changedIn);
+        changed.forEach(what -> noted.put(what, version));
+        return new Losses(recoveries, nextTitle, unheard, noted);
+    }
+
+    /** What is left of a server's word once later changes are spared. */
+    Command.Refresh sparing(Command.Refresh theirs) {
+        Map<String, String> fallbacks = new HashMap<>(theirs.fallbacks());
+        fallbacks.keySet().removeIf(name -> isChanged(fallback(name), theirs.since()));
+        return new Command.Refresh(
+                theirs.since(),
+                fallbacks,
+                theirs.live().stream()
+                        .filter(title -> !isChanged(ladder(title.name()), theirs.since()))
+                        .toList());
+    }
+
+    /** The same for its settings, of which {@link Gaps} would bring back every revocation. */
+    ServerSettings sparing(ServerSettings theirs, long since) {
+        AdmissionKeys keys = theirs.keys();
+        Set<Long> revoked = new LinkedHashSet<>(keys.revoked());
+        revoked.removeIf(home -> changedIn.getOrDefault(revocation(home), 0L) >= since);
+        return theirs.with(new AdmissionKeys(
+                keys.masters(), keys.epoch(), keys.changeOverS(), revoked, keys.enrolmentTokenHash(), keys.retired()));
+    }
+
+    /** The editions on a server's page that a purge would have covered, had control known of them. */
+    List<Integer> purgedSince(CatalogPage theirs, long since) {
+        Map<Integer, String> names = new TreeMap<>(theirs.withdrawn());
+        theirs.titles().forEach((id, title) -> names.put(id, title.name()));
+        theirs.drafts().forEach((id, draft) -> names.put(id, draft.name()));
+        names.values().removeIf(name -> changedIn.getOrDefault(purge(name), 0L) < since);
+        return List.copyOf(names.keySet());
+    }
+
+    /** No notes are kept once every server has been heard, so a disk that turns up after that overrules nothing. */
+    private boolean isChanged(String what, long since) {
+        return since != Gaps.NEVER && (unheard.isEmpty() || changedIn.getOrDefault(what, 0L) >= since);
+    }
+
+    private static String fallback(String name) {
+        return "fallback " + name;
+    }
+
+    private static String revocation(long home) {
+        return "revocation " + home;
+    }
+
+    private static String purge(String name) {
+        return "purge " + name;
+    }
+
+    private static String ladder(String name) {
+        return "ladder " + name;
+    }
+}
