@@ -58,5 +58,5 @@ backup stays the operator's act, as it should: it vouches for whatever a stolen 
 - While only stale servers are up, a restored control serves their state. Nobody in reach knows better.
 - An epoch started with `--force` in that time can collide with one that the late server knows.
 - `recover` opens no gap. A server that was away is merged only if control has made no later change.
-- Without `latest.backup`, a replay cannot be told from a new receipt. Nor can it after a restore that an earlier release made.
-- Restoring a backup, closing a period and then restoring a *newer* backup counts the credit between the two as paid. The first restore had given it up.
+- Without `latest.backup`, a replay cannot be told from a new receipt. The ledger [now refuses](bugs/known_replay_paid_twice.md) to close.
+- Restoring a backup, closing a period and then restoring a *newer* backup is [now refused](bugs/known_newer_backup_never_paid.md).

@@ -69,12 +69,17 @@ public final class Account {
                         words[at + PERIOD_COPY_BYTES + age]);
     }
 
+    /** Whether it has been credited in a later period. */
+    public boolean isAfter(int period) {
+        return half(PERIOD_HALF) > period;
+    }
+
     long box() {
         return words[at + BOX];
     }
 
     Credited credited() {
-        return new Credited(records, record, CREDITED, CREDITED_TOPS);
+        return new Credited(records, record, CREDITED, CREDITED_TOPS, false);
     }
 
     /** A cheap check that reads every cache line that a credit or a copy touches. */
@@ -94,10 +99,10 @@ public final class Account {
         if (isAccount()) {
             System.arraycopy(other.words, other.at + CREDITED, words, at + CREDITED, Credited.WORDS);
             words[at + CREDITED_TOPS] = other.words[other.at + CREDITED_TOPS];
-            records.olderMarks[record] = other.records.copyOfMarks(other.record);
         } else {
             System.arraycopy(other.words, other.at, words, at, WORDS);
         }
+        other.records.copyBeside(other.record, records, record);
     }
 
     void credit(int bytes, boolean isCopy, int period) {
@@ -112,11 +117,14 @@ public final class Account {
         }
     }
 
-    /** Takes credit out of the open period, which holds it, and leaves it in the totals. */
-    void markPaid(Earned paid) {
-        setHalf(PERIOD_RECEIPTS_HALF, half(PERIOD_RECEIPTS_HALF) - (int) paid.receipts());
-        words[at + PERIOD_BYTES] -= paid.bytes();
-        words[at + PERIOD_COPY_BYTES] -= paid.copyBytes();
+    void set(Earned total, Earned open, int period) {
+        advanceTo(period);
+        words[at + RECEIPTS] = total.receipts();
+        words[at + BYTES] = total.bytes();
+        words[at + COPY_BYTES] = total.copyBytes();
+        setHalf(PERIOD_RECEIPTS_HALF, (int) open.receipts());
+        words[at + PERIOD_BYTES] = open.bytes();
+        words[at + PERIOD_COPY_BYTES] = open.copyBytes();
     }
 
     private void advanceTo(int period) {

@@ -13,20 +13,29 @@ public final class Accounts {
     private final List<Scan> scans = new ArrayList<>();
     private final LedgerEntry.Decoded entry = new LedgerEntry.Decoded();
     private final int[] slots = new int[LedgerEntry.MAX_CLAIMS];
-    private Periods periods;
+    private final Reconciler reconciler = new Reconciler(this);
 
-    private Doubt doubt;
+    // The reconcilers change these two.
+    Periods periods;
+    Doubt doubt;
+
+    private List<History.Fork> forks;
+    private boolean keepsGaps;
     private long receipts;
     private long bytes;
 
+    /** As a new group is once its leader has written {@link LedgerEntry#keepingGaps}. */
     public Accounts() {
-        this(Periods.NONE, Doubt.none());
+        this(Preamble.founding());
+        keepsGaps = true;
     }
 
     /** Starts from a {@link Scan}; hand each of its chunks to {@link #restore}. */
-    public Accounts(Periods periods, Doubt doubt) {
-        this.periods = periods;
-        this.doubt = doubt;
+    public Accounts(Preamble preamble) {
+        this.periods = preamble.periods();
+        this.doubt = preamble.doubt();
+        this.forks = preamble.forks();
+        this.keepsGaps = preamble.keepsGaps();
     }
 
     public void restore(Records chunk) {
@@ -41,42 +50,27 @@ public final class Accounts {
     }
 
     /**
-     * For accounts from a backup. No period closes until an {@link LedgerEntry#reconciling} entry says what was paid since.
+     * For accounts from a backup. No period closes until a {@link Settlement} says what was paid since.
      *
-     * @param knowsPaidLeases whether {@link #rememberPaid} is about to be given the latest close, if there was a later one
+     * @param hasLatestClose whether the restore saw the latest close, and these accounts are no older
+     * @param isCaughtUp see {@link Doubt.Basis}
      */
-    public Accounts doubted(boolean knowsPaidLeases) {
-        Doubt.Limit limit = knowsPaidLeases ? Doubt.Limit.FORGET : Doubt.Limit.WAIT;
-        List<Earned> open = accounts()
-                .map(account -> account.in(periods.open()))
-                .filter(earned -> earned.receipts() > 0)
-                .toList();
-        doubt = periods.inDoubt() ? doubt.carriedOver(open, limit) : new Doubt(open, limit, List.of());
-        periods = periods.doubted();
+    public Accounts doubted(boolean hasLatestClose, boolean isCaughtUp) {
+        reconciler.doubt(hasLatestClose, isCaughtUp);
+        keepsGaps = true;
         return this;
     }
 
-    /**
-     * While it takes notes, adopts the memory of leases from the accounts as a forgotten close left them. What that close paid is
-     * not credited again, and if it has been already, it leaves the open period.
-     */
-    public void rememberPaid(Records closed) {
-        for (int record = 0; doubt.takesNotes() && record < closed.size(); record++) {
-            Account theirs = new Account(closed, record);
-            long key = theirs.box();
-            List<Doubt.Note> notes = doubt.of(key);
-            if (notes.isEmpty() || notes.getFirst().term() != Doubt.Note.NO_TERM) {
-                int slot = table.findOrOpen(key);
-                beforeChange(slot);
-                table.at(slot).rememberAs(theirs);
-                doubt.keepOnly(key, unpaid(slot, notes));
-            }
-        }
+    public Standing standing() {
+        return reconciler.standing();
     }
 
-    /** Whether {@link #rememberPaid} has any use. */
-    public boolean takesNotes() {
-        return doubt.takesNotes();
+    public History history() {
+        return new History(forks, receipts);
+    }
+
+    public boolean keepsGaps() {
+        return keepsGaps;
     }
 
     /** Whether it credits nothing more until it is reconciled. */
@@ -88,16 +82,10 @@ public final class Accounts {
     public byte[] apply(ByteBuffer committed) {
         entry.read(committed);
         scans.removeIf(Scan::hasPassedAll);
-        if (entry.closing != null) {
-            int open = periods.open();
-            periods = periods.close(entry.closing);
-            doubt = periods.open() == open ? doubt : Doubt.none();
-        }
-        if (entry.paid != null) {
-            reconcile(entry.paid, entry.carried);
-        }
-        if (entry.closed != null) {
-            rememberPaid(entry.closed);
+        if (entry.order != null) {
+            obey(entry.order);
+        } else if (entry.claims > 0 && !forks.isEmpty() && forks.getLast().name() == History.Fork.UNNAMED) {
+            fork(new History(forks, forks.getLast().receipts()), entry.fingerprint() | 1);
         }
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
@@ -116,7 +104,10 @@ public final class Accounts {
             int slot = table.find(entry.recalled[recall]);
             long highest =
                     slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm();
-            highestTerms.putLong(highest + (doubt.takesNotes() ? TermIds.RESTORE_LEAP : 0));
+            highestTerms.putLong(highest + (doubt.takesNotes() && reconciler.isUnsure() ? TermIds.RESTORE_LEAP : 0));
+        }
+        if (!reconciler.recallsRestore()) {
+            doubt = Doubt.none();
         }
         return result;
     }
@@ -134,7 +125,7 @@ public final class Accounts {
     }
 
     public Scan scan() {
-        Scan scan = new Scan(table, periods, doubt.copy());
+        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks, keepsGaps));
         scans.add(scan);
         return scan;
     }
@@ -155,6 +146,84 @@ public final class Accounts {
         return bytes;
     }
 
+    /** Each box's credit in the open period. */
+    List<Earned> open() {
+        return accounts()
+                .map(account -> account.in(periods.open()))
+                .filter(earned -> earned.receipts() > 0)
+                .toList();
+    }
+
+    void fork(History from, long name) {
+        forks = Stream.concat(from.forks().stream(), Stream.of(new History.Fork(from.receipts(), name)))
+                .toList();
+    }
+
+    /** That of the latest fork which has one. */
+    long forkName() {
+        List<History.Fork> named = history().forks();
+        return named.isEmpty() ? 1 : named.getLast().name();
+    }
+
+    void rememberAs(Account theirs) {
+        table.at(toChange(theirs.box())).rememberAs(theirs);
+    }
+
+    /** Has a record remember a note's lease. False if it did already. */
+    boolean remembersAnew(Doubt.Note note) {
+        return table.remember(toChange(note.key()), note.term(), note.depth(), note.number(), note.ofRun(), keepsGaps)
+                == Account.Outcome.FRESH;
+    }
+
+    /** Gives a box the credit of another account, and some more. What it has been paid never falls. */
+    void adopt(Earned theirTotal, Earned theirOpen, Earned more) {
+        Account ours = table.at(toChange(theirTotal.box()));
+        Earned paid = ours.total().less(ours.in(periods.open())).atLeast(theirTotal.less(theirOpen));
+        set(ours, paid, theirOpen.plus(more));
+    }
+
+    /** Takes credit out of the open period and the totals, which have it twice. */
+    void takeBack(Earned credit) {
+        Account account = table.at(toChange(credit.box()));
+        Earned open = account.in(periods.open());
+        set(account, account.total().less(open), open.less(credit));
+    }
+
+    /** Takes credit out of the open period, and leaves it in the totals. */
+    void markPaid(Earned credit) {
+        Account account = table.at(toChange(credit.box()));
+        Earned open = account.in(periods.open()).less(credit);
+        set(account, account.total().less(open), open);
+    }
+
+    private void obey(Order order) {
+        switch (order) {
+            case Order.Close(Periods.Closed period, int after) -> {
+                if (after == periods.open() && !reconciler.isUnsure()) {
+                    close(period);
+                }
+            }
+            case Order.Adopt(Records closed, int openPeriod) -> reconciler.adopt(closed, openPeriod);
+            case Order.Settle(Settlement told) -> reconciler.settle(told);
+            case Order.RollBack _ -> {
+                if (!reconciler.recallsRestore()) {
+                    reconciler.doubt(false, false);
+                }
+            }
+            case Order.KeepGaps _ -> keepsGaps = true;
+            case Order.EarlierClose(Periods.Closed period) -> close(period);
+            case Order.EarlierRemember(Records closed) -> new EarlierReconciler(this).rememberPaid(closed);
+            case Order.EarlierReconcile(List<String> paid, Doubt.Carried carried) ->
+                new EarlierReconciler(this).reconcile(paid, carried);
+        }
+    }
+
+    private void close(Periods.Closed period) {
+        int open = periods.open();
+        periods = periods.close(period);
+        doubt = periods.open() == open ? doubt : Doubt.none();
+    }
+
     private Account.Outcome credit(int run, int claim) {
         long term = entry.terms[run];
         int slot = slots[run];
@@ -163,7 +232,8 @@ public final class Accounts {
             beforeChange(slot);
         }
         int number = entry.number(claim);
-        Account.Outcome outcome = table.remember(slot, term, entry.depths[run], number, entry.isOfRun(claim));
+        Account.Outcome outcome =
+                table.remember(slot, term, entry.depths[run], number, entry.isOfRun(claim), keepsGaps);
         if (outcome == Account.Outcome.FRESH) {
             int earned = entry.bytes(claim);
             table.at(slots[run]).credit(earned, entry.isCopy(claim), periods.open());
@@ -177,47 +247,17 @@ public final class Accounts {
         return outcome;
     }
 
-    /** Has a record remember the notes' leases. Those that it does already were paid. */
-    private List<Doubt.Note> unpaid(int slot, List<Doubt.Note> notes) {
-        List<Doubt.Note> unpaid = new ArrayList<>();
-        for (Doubt.Note note : notes) {
-            if (table.remember(slot, note.term(), note.depth(), note.number(), note.ofRun()) == Account.Outcome.FRESH) {
-                unpaid.add(note);
-            } else {
-                markPaid(note.credit());
-            }
-        }
-        return unpaid;
+    private void set(Account account, Earned paid, Earned open) {
+        Earned total = paid.plus(open);
+        receipts += total.receipts() - account.total().receipts();
+        bytes += total.bytes() - account.total().bytes();
+        account.set(total, open, periods.open());
     }
 
-    /**
-     * Changes nothing unless it is told enough. A group that is told of a period that it has forgotten, without being in
-     * doubt, was rolled back by other means.
-     */
-    private void reconcile(List<String> paid, Doubt.Carried carried) {
-        if (!paid.stream().allMatch(periods::knows)) {
-            boolean wasRestored = periods.inDoubt();
-            if (!wasRestored) {
-                doubted(false);
-            }
-            if (!doubt.isSettledBy(carried)) {
-                return;
-            }
-            doubt.open().forEach(this::markPaid);
-            if (carried == Doubt.Carried.PAID) {
-                doubt.takeCarried().forEach(this::markPaid);
-            }
-            doubt = wasRestored && carried != Doubt.Carried.CHECKED ? doubt.afterWord() : Doubt.none();
-        } else if (periods.inDoubt()) {
-            doubt = Doubt.none();
-        }
-        periods = periods.reconciled(paid);
-    }
-
-    private void markPaid(Earned credit) {
-        int slot = table.find(credit.box());
+    private int toChange(long key) {
+        int slot = table.findOrOpen(key);
         beforeChange(slot);
-        table.at(slot).markPaid(credit);
+        return slot;
     }
 
     private void beforeChange(int slot) {

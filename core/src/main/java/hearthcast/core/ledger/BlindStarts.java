@@ -2,13 +2,14 @@ package hearthcast.core.ledger;
 
 import hearthcast.core.ledger.Account.Outcome;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * The memory of credited leases for a box's blind starts (see {@link TermIds}): it lies in a record that only a box
  * with such a start has, stored among the accounts under {@link #key}.
  *
- * <p>The two starts that came last each have a {@link Credited}. Of those before them it lists the highest, and has a floor
- * for the rest. Any other start above the floor is new, so starts may come in any order.
+ * <p>The two starts that came last each have a {@link Credited}. Those before them are listed, beside the record or in it,
+ * and any other start is new, so starts may come in any order. Only when both lists are full does the lowest become a floor.
  */
 final class BlindStarts {
     private static final int LIVE_WORDS = Credited.WORDS + 1;
@@ -18,7 +19,10 @@ final class BlindStarts {
     /** In rising order; the first is the floor. */
     private static final int ENDED = PREVIOUS + LIVE_WORDS;
 
-    /** How many starts may be higher than a new one. */
+    /** Bounds what a box that invents starts can take: 32 KB. */
+    static final int MOST_BESIDE = 4_096;
+
+    /** How many starts may be higher than a new one, besides those. */
     static final int KEPT = 2 + Account.WORDS - ENDED - 1;
 
     private BlindStarts() {}
@@ -28,21 +32,35 @@ final class BlindStarts {
         return ~box;
     }
 
-    static Outcome remember(Records records, int record, long term, int number, boolean ofRun) {
+    static Outcome remember(Records records, int record, long term, int number, boolean ofRun, boolean keepsGaps) {
         long[] words = records.words;
         int at = record * Account.WORDS;
         long start = TermIds.start(term);
         int live = start(records, record, PREVIOUS) == start ? PREVIOUS : LATEST;
         if (start(records, record, live) != start) {
-            if (start <= words[at + ENDED] || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0) {
+            if (start <= words[at + ENDED]
+                    || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0
+                    || Arrays.binarySearch(records.endedStarts[record], start) >= 0) {
                 return Outcome.TOO_OLD;
             }
-            words[at + ENDED] = Math.max(words[at + ENDED], start(records, record, PREVIOUS));
-            Arrays.sort(words, at + ENDED, at + Account.WORDS);
+            end(records, record, start(records, record, PREVIOUS), keepsGaps);
+            Gaps.onNewStart(records, record);
             System.arraycopy(words, at + live, words, at + PREVIOUS, LIVE_WORDS);
             Arrays.fill(words, at + live, at + live + LIVE_WORDS, 0);
         }
-        return credited(records, record, live).remember(term, 0, number, ofRun);
+        return credited(records, record, live).remember(term, 0, number, ofRun, keepsGaps);
+    }
+
+    private static void end(Records records, int record, long start, boolean keepsGaps) {
+        long[] beside = records.endedStarts[record];
+        if (keepsGaps && start != 0 && beside.length < MOST_BESIDE) {
+            records.endedStarts[record] = Records.words(LongStream.concat(Arrays.stream(beside), LongStream.of(start))
+                    .sorted());
+        } else {
+            int at = record * Account.WORDS;
+            records.words[at + ENDED] = Math.max(records.words[at + ENDED], start);
+            Arrays.sort(records.words, at + ENDED, at + Account.WORDS);
+        }
     }
 
     private static long start(Records records, int record, int live) {
@@ -50,6 +68,6 @@ final class BlindStarts {
     }
 
     private static Credited credited(Records records, int record, int live) {
-        return new Credited(records, record, live, live + Credited.WORDS);
+        return new Credited(records, record, live, live + Credited.WORDS, live == PREVIOUS);
     }
 }

@@ -9,13 +9,13 @@ import hearthcast.protocol.auth.Run;
  *
  * <ul>
  *   <li>For runs: that term, the top grant, and for each of the {@link #GRANTS} up to it, how far its leases have been
- *       credited. A box sends a run's receipts in order, so one at or below that mark has come before. The
+ *       credited. One at or below that mark has come before, unless it is among the {@link Gaps}. The
  *       marks of as many earlier grants as the box's {@link Depth} asks for lie beside the record, a byte each, newest first.
  *   <li>For single leases: the {@link #TERMS} highest terms, each with its top number and a bit for each of the
  *       {@link #NUMBERS} up to it.
  * </ul>
  *
- * Every bound only rises, so a lease that was credited never again looks new, whatever the box sends and in whatever order.
+ * Every bound only rises and no gap opens below one, so a lease that was credited never again looks new, whatever the box sends and in whatever order.
  */
 final class Credited {
     static final int WORDS = 4;
@@ -33,14 +33,16 @@ final class Credited {
 
     private final long[] words;
     private final byte[][] olderMarks;
+    private final Gaps gaps;
     private final int record;
     private final int at;
     private final int topHalf;
 
     /** The two places count from the record's first word. */
-    Credited(Records records, int record, int word, int topsWord) {
+    Credited(Records records, int record, int word, int topsWord, boolean isOfPreviousStart) {
         this.words = records.words;
         this.olderMarks = records.olderMarks;
+        this.gaps = new Gaps(records, record, isOfPreviousStart);
         this.record = record;
         this.at = record * Account.WORDS + word;
         this.topHalf = 2 * (record * Account.WORDS + topsWord);
@@ -50,17 +52,18 @@ final class Credited {
         return words[at];
     }
 
-    Outcome remember(long term, int depth, int number, boolean ofRun) {
+    Outcome remember(long term, int depth, int number, boolean ofRun, boolean keepsGaps) {
         boolean holdsRuns = top(1) == HOLDS_RUNS;
         if (ofRun) {
             if (term > highestTerm()) {
                 setSingles(0, term, Run.grant(number), 0);
                 setSingles(1, 0, HOLDS_RUNS, 0);
                 olderMarks[record] = Records.marks(Depth.grants(depth) - GRANTS);
+                gaps.clear();
             } else if (term < highestTerm() || !holdsRuns) {
                 return Outcome.TOO_OLD;
             }
-            return rememberOfRun(Run.grant(number), Run.index(number) + 1, depth);
+            return rememberOfRun(Run.grant(number), Run.index(number) + 1, depth, keepsGaps);
         }
         if (holdsRuns) {
             if (term <= highestTerm()) {
@@ -69,11 +72,12 @@ final class Credited {
             // Leaves the term of runs with every number below what is remembered.
             setSingles(0, highestTerm(), Integer.MAX_VALUE, 1);
             olderMarks[record] = Records.NO_MARKS;
+            gaps.clear();
         }
         return rememberSingle(term, number);
     }
 
-    private Outcome rememberOfRun(int grant, int mark, int depth) {
+    private Outcome rememberOfRun(int grant, int mark, int depth, boolean keepsGaps) {
         if (grant > top(0)) {
             advanceTo(grant, depth);
         }
@@ -82,8 +86,12 @@ final class Credited {
             return Outcome.TOO_OLD;
         }
         long reached = older < 0 ? markOf(grant) : olderMarks[record][older];
+        int number = Run.number(grant, mark - 1);
         if (mark <= reached) {
-            return Outcome.REPEAT;
+            return gaps.fill(number) ? Outcome.FRESH : Outcome.REPEAT;
+        }
+        if (keepsGaps && mark > reached + 1) {
+            gaps.add(Run.number(grant, (int) reached), number, top(0) - GRANTS - olderMarks[record].length + 1);
         }
         if (older < 0) {
             words[markWord(grant)] += (mark - reached) << markShift(grant);

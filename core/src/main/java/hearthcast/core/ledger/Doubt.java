@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restored group may have paid already, in periods that it has forgotten. Any such period paid all that the backup
  * held open. Credit given since was paid just if the accounts saved at that close remember its lease, so the group notes
- * each lease until it has seen those, or closes a period.
+ * each lease. Those accounts may turn up late, so it goes on until it closes a period itself, or has no more room.
  */
 public final class Doubt {
     /** About 100 MB. */
@@ -18,7 +21,7 @@ public final class Doubt {
     public enum Limit {
         /** Receipts wait on their boxes. */
         WAIT,
-        /** The notes go. They were a second check: the restore read which leases were paid, or the operator has spoken. */
+        /** The notes go. They were a second check: the group has seen the latest close, or the operator has spoken. */
         FORGET,
         /** There are no notes, and none are taken. */
         FORGOTTEN
@@ -27,7 +30,7 @@ public final class Doubt {
     /** What is known of credit that was given after one restore, and came back in the backup of the next. */
     public enum Carried {
         UNKNOWN,
-        /** The notes have been held against the latest close. */
+        /** The notes have been held against the latest close. Only in entries of earlier releases. */
         CHECKED,
         PAID,
         UNPAID
@@ -37,14 +40,32 @@ public final class Doubt {
     public record Note(Earned credit, long term, int depth, int number, boolean ofRun, boolean isCarried) {
         static final long NO_TERM = -1;
 
+        boolean hasLease() {
+            return term != NO_TERM;
+        }
+
         /** The record that remembers its lease. */
         long key() {
             return TermIds.isBlind(term) ? BlindStarts.key(credit.box()) : credit.box();
         }
     }
 
+    /**
+     * What the notes rest on.
+     *
+     * @param history of the backup, or of the close that has been adopted since
+     * @param unchecked periods that count as paid, but whose leases the group has not seen
+     * @param isCaughtUp the restore took the latest close in place of an older backup, and so has what that lacked
+     */
+    public record Basis(History history, List<String> unchecked, boolean acceptsReplays, boolean isCaughtUp) {
+        public boolean awaitsLeases() {
+            return !unchecked.isEmpty() && !acceptsReplays;
+        }
+    }
+
     private final List<Earned> open;
     private final Map<Long, List<Note>> notes = new LinkedHashMap<>();
+    private @Nullable Basis basis;
     private Limit limit;
     private int size;
 
@@ -58,7 +79,7 @@ public final class Doubt {
         return new Doubt(List.of(), Limit.FORGOTTEN, List.of());
     }
 
-    /** The open period as the first of the unreconciled backups had it. */
+    /** What the next period after its basis would have paid. While there are notes, it is all open credit but theirs. */
     public List<Earned> open() {
         return open;
     }
@@ -72,8 +93,24 @@ public final class Doubt {
         return notes.values().stream().flatMap(List::stream).toList();
     }
 
+    /** Null if there is no doubt, or an earlier release began it. */
+    public @Nullable Basis basis() {
+        return basis;
+    }
+
+    /** Changes this one. */
+    public Doubt with(@Nullable Basis newBasis, Limit newLimit) {
+        basis = newBasis;
+        limit = newLimit;
+        return this;
+    }
+
     Doubt copy() {
-        return new Doubt(open, limit, notes());
+        return new Doubt(open, limit, notes()).with(basis, limit);
+    }
+
+    boolean isEmpty() {
+        return size == 0;
     }
 
     boolean takesNotes() {
@@ -103,13 +140,26 @@ public final class Doubt {
         kept.forEach(this::put);
     }
 
-    /** Whether this much is enough to say of all carried credit if it was paid. */
-    boolean isSettledBy(Carried known) {
-        return switch (known) {
-            case UNKNOWN -> notes().stream().noneMatch(Note::isCarried);
-            case CHECKED -> notes().stream().noneMatch(note -> note.term == Note.NO_TERM);
-            case PAID, UNPAID -> true;
-        };
+    /** All of a box's, whichever record remembers them. */
+    Earned noted(long box) {
+        return Stream.concat(of(box).stream(), of(BlindStarts.key(box)).stream())
+                .map(Note::credit)
+                .reduce(new Earned(box, 0, 0, 0), Earned::plus);
+    }
+
+    List<Earned> withoutNoted(List<Earned> openNow) {
+        return openNow.stream()
+                .map(earned -> earned.less(noted(earned.box())))
+                .filter(earned -> earned.receipts() > 0)
+                .toList();
+    }
+
+    Standing.Carry carry() {
+        List<Note> carried = notes().stream().filter(Note::isCarried).toList();
+        if (carried.isEmpty()) {
+            return Standing.Carry.NONE;
+        }
+        return carried.stream().allMatch(Note::hasLease) ? Standing.Carry.NOTED : Standing.Carry.UNNOTED;
     }
 
     /** This doubt in a backup that has been restored in turn, given its open period. */
@@ -129,21 +179,23 @@ public final class Doubt {
         return carried;
     }
 
-    /** What is left once the operator has named the forgotten periods: their accounts may yet turn up. */
-    Doubt afterWord() {
-        return takesNotes() && notes().stream().noneMatch(note -> note.term == Note.NO_TERM)
-                ? new Doubt(List.of(), Limit.FORGET, notes())
-                : none();
+    /** What is left once the group is reconciled. Carried credit is never dropped alone: the rest would pass for all. */
+    Doubt settled(List<Earned> stillOpen, Basis next) {
+        if (!next.awaitsLeases() && carry() != Standing.Carry.NONE) {
+            return none();
+        }
+        Limit whenFull = next.awaitsLeases() ? Limit.WAIT : Limit.FORGET;
+        return new Doubt(stillOpen, limit, notes()).with(next, takesNotes() ? whenFull : Limit.FORGOTTEN);
     }
 
-    /** Gives up the notes of carried credit, and returns that credit. */
-    List<Earned> takeCarried() {
-        List<Earned> carried =
-                notes().stream().filter(Note::isCarried).map(Note::credit).toList();
+    /** Gives up some notes of carried credit, and returns that credit. */
+    List<Earned> takeCarried(Predicate<Note> which) {
+        Predicate<Note> isTaken = which.and(Note::isCarried);
+        List<Earned> taken = notes().stream().filter(isTaken).map(Note::credit).toList();
         for (long key : List.copyOf(notes.keySet())) {
-            keepOnly(key, of(key).stream().filter(note -> !note.isCarried).toList());
+            keepOnly(key, of(key).stream().filter(isTaken.negate()).toList());
         }
-        return carried;
+        return taken;
     }
 
     private void put(Note note) {

@@ -6,6 +6,18 @@ public record Earned(long box, long receipts, long bytes, long copyBytes) {
         return new Balance(box, receipts, bytes);
     }
 
+    Earned plus(Earned more) {
+        return new Earned(box, receipts + more.receipts, bytes + more.bytes, copyBytes + more.copyBytes);
+    }
+
+    Earned atLeast(Earned other) {
+        return new Earned(
+                box,
+                Math.max(receipts, other.receipts),
+                Math.max(bytes, other.bytes),
+                Math.max(copyBytes, other.copyBytes));
+    }
+
     Earned less(Earned part) {
         return new Earned(box, receipts - part.receipts, bytes - part.bytes, copyBytes - part.copyBytes);
     }

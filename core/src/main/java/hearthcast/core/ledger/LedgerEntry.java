@@ -2,8 +2,10 @@ package hearthcast.core.ledger;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,29 +15,38 @@ import org.jspecify.annotations.Nullable;
  * CLAIMS     runs of: box i64, term i64, count u8, then count times: number i32, bytes i32
  *            The top bit of the number marks a lease of a granted run, and that of the bytes a copy.
  *            The top bit of the box says that a {@link Depth}, u8, comes before the count.
- * CLOSE      atMs i64, groups i32 (not in version 1), then the period's name in UTF-8
- * RECONCILE  {@link Doubt.Carried} u8 (from version 3), then the names of the periods that were paid, in UTF-8 with a
- *            space between them
- * REMEMBER   encoded {@link Records}, as a forgotten close left them
+ * CLOSE      atMs i64, groups i32 (from version 2), periods closed before it i32 (from version 4), then its name in UTF-8
+ * ADOPT      their open period i32, then encoded {@link Records}, as a forgotten close left them
+ * SETTLE     a {@link Settlement}: carried u8, acceptsReplays u8, receipts i64, a count i32 of forks, each two i64, a count
+ *            i32 of names shown, then all names in UTF-8 with a space between them
+ * ROLL_BACK, KEEP_GAPS  nothing
+ * RECONCILE  up to version 3: {@link Doubt.Carried} u8 (from version 3), then names
+ * REMEMBER   up to version 3: encoded {@link Records}
  * </pre>
  *
- * Claims with neither mark nor a blind term are written as version 1, and those without a depth as version 2, so that replicas can be upgraded one at a time.
+ * Claims with neither mark nor a blind term are written as version 1, those without a depth as version 2 and the rest as
+ * version 3, so that replicas can be upgraded one at a time.
  *
  * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
  * changes nothing, and asks for the box's highest term. An entry's result is an outcome byte for each claim, then that
  * term for each recall.
  */
 public final class LedgerEntry {
-    public static final byte VERSION = 3;
+    public static final byte VERSION = 4;
 
     static final int MAX_CLAIMS = 8_192;
 
     private static final byte FIRST_VERSION = 1;
     private static final byte SECOND_VERSION = 2;
+    private static final byte THIRD_VERSION = 3;
     private static final byte CLAIMS = 1;
     private static final byte CLOSE = 2;
     private static final byte RECONCILE = 3;
     private static final byte REMEMBER = 4;
+    private static final byte ADOPT = 5;
+    private static final byte SETTLE = 6;
+    private static final byte ROLL_BACK = 7;
+    private static final byte KEEP_GAPS = 8;
     private static final int MARK = Integer.MIN_VALUE;
     private static final int HEADER_BYTES = 2;
     private static final int RUN_BYTES = 2 * Long.BYTES + 2;
@@ -53,42 +64,69 @@ public final class LedgerEntry {
 
     LedgerEntry() {}
 
-    /** The entry that closes the open payout period. */
-    public static byte[] closing(Periods.Closed period) {
+    /**
+     * Closes the open payout period, if so many are closed already. The accounts hold only the last two, so whoever closes
+     * another must have saved those that it pushes out.
+     */
+    public static byte[] closing(Periods.Closed period, int after) {
         byte[] name = period.name().getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(HEADER_BYTES + Long.BYTES + Integer.BYTES + name.length)
-                .put(SECOND_VERSION)
-                .put(CLOSE)
+        return begin(CLOSE, Long.BYTES + 2 * Integer.BYTES + name.length)
                 .putLong(period.atMs())
                 .putInt(period.groups())
+                .putInt(after)
                 .put(name)
                 .array();
     }
 
-    /** The entry that tells a restored group which periods were closed and paid. Those that it knows count for nothing. */
-    public static byte[] reconciling(List<String> paid, Doubt.Carried carried) {
-        byte[] names = String.join(" ", paid).getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(HEADER_BYTES + 1 + names.length)
-                .put(VERSION)
-                .put(RECONCILE)
-                .put((byte) carried.ordinal())
-                .put(names)
-                .array();
-    }
-
-    /** The entry for {@link Accounts#rememberPaid}. */
-    public static byte[] remembering(Records closed) {
+    /** Gives a restored group some of the accounts that a forgotten close saved. {@link #settling} follows the last. */
+    public static byte[] adopting(Records closed, int theirOpenPeriod) {
         byte[] encoded = closed.encode();
-        return ByteBuffer.allocate(HEADER_BYTES + encoded.length)
-                .put(VERSION)
-                .put(REMEMBER)
+        return begin(ADOPT, Integer.BYTES + encoded.length)
+                .putInt(theirOpenPeriod)
                 .put(encoded)
                 .array();
     }
 
+    public static byte[] settling(Settlement told) {
+        List<History.Fork> forks = told.adopted().forks();
+        byte[] names = String.join(
+                        " ",
+                        Stream.concat(told.shown().stream(), told.said().stream())
+                                .toList())
+                .getBytes(StandardCharsets.UTF_8);
+        ByteBuffer pairs = ByteBuffer.allocate(2 * forks.size() * Long.BYTES);
+        forks.forEach(fork -> pairs.putLong(fork.receipts()).putLong(fork.name()));
+        return begin(SETTLE, 2 + Long.BYTES + 2 * Integer.BYTES + pairs.capacity() + names.length)
+                .put((byte) told.carried().ordinal())
+                .put((byte) (told.acceptsReplays() ? 1 : 0))
+                .putLong(told.adopted().receipts())
+                .putInt(forks.size())
+                .put(pairs.flip())
+                .putInt(told.shown().size())
+                .put(names)
+                .array();
+    }
+
+    /** Says that a group lost a close by other means than a restore. It goes on as if restored from its present state. */
+    public static byte[] rollingBack() {
+        return begin(ROLL_BACK, 0).array();
+    }
+
+    /**
+     * From here on the group remembers {@link Gaps}, and lists all {@link BlindStarts}. Claims mean something else to a replica
+     * that does neither, so this waits until all three can read it.
+     */
+    public static byte[] keepingGaps() {
+        return begin(KEEP_GAPS, 0).array();
+    }
+
+    private static ByteBuffer begin(byte kind, int bodyBytes) {
+        return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put(VERSION).put(kind);
+    }
+
     void claim(long box, long term, int depth, int number, int bytes, boolean ofRun, boolean isCopy) {
         if (depth > 0) {
-            out.put(0, VERSION);
+            out.put(0, THIRD_VERSION);
         } else if (out.get(0) == FIRST_VERSION && (ofRun || isCopy || TermIds.isBlind(term))) {
             out.put(0, SECOND_VERSION);
         }
@@ -137,15 +175,10 @@ public final class LedgerEntry {
         int recalls;
         int runs;
         int claims;
-        Periods.@Nullable Closed closing;
 
+        /** Null for claims. */
         @Nullable
-        List<String> paid;
-
-        Doubt.Carried carried = Doubt.Carried.UNKNOWN;
-
-        @Nullable
-        Records closed;
+        Order order;
 
         int number(int claim) {
             return numbers[claim] & ~MARK;
@@ -163,34 +196,28 @@ public final class LedgerEntry {
             return (bytes[claim] & MARK) != 0;
         }
 
+        /** Differs between any two entries that claim different leases, but for chance. */
+        long fingerprint() {
+            long print = 0;
+            for (int run = 0; run < runs; run++) {
+                print = mix(mix(mix(print, boxes[run]), terms[run]), numbers[ends[run] - 1]);
+            }
+            return print;
+        }
+
         void read(ByteBuffer entry) {
             ByteBuffer in = entry.slice();
             byte version = in.get();
             byte kind = in.get();
-            if (version < FIRST_VERSION || version > VERSION || kind < CLAIMS || kind > REMEMBER) {
+            if (version < FIRST_VERSION || version > VERSION || kind < CLAIMS || kind > KEEP_GAPS) {
                 throw new IllegalStateException("the ledger's log holds an entry of version " + version + ", kind "
                         + kind + "; upgrade this replica");
             }
-            closing = null;
-            paid = null;
-            closed = null;
-            if (kind == CLOSE) {
-                long atMs = in.getLong();
-                int groups = version == FIRST_VERSION ? 0 : in.getInt();
-                closing = new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups);
-            } else if (kind == REMEMBER) {
-                closed = Records.decode(in);
-                in.position(in.limit());
-            } else if (kind == RECONCILE) {
-                carried = version < VERSION ? Doubt.Carried.UNKNOWN : Doubt.Carried.values()[in.get()];
-                paid = in.hasRemaining()
-                        ? List.of(StandardCharsets.UTF_8.decode(in).toString().split(" "))
-                        : List.of();
-            }
+            order = kind == CLAIMS ? null : readOrder(version, kind, in);
             claims = 0;
             recalls = 0;
             runs = 0;
-            while (in.hasRemaining()) {
+            while (order == null && in.hasRemaining()) {
                 long box = in.getLong();
                 long term = in.getLong();
                 int depth = box < 0 ? in.get() : 0;
@@ -208,6 +235,66 @@ public final class LedgerEntry {
                     bytes[claims] = in.getInt();
                 }
             }
+        }
+
+        private static Order readOrder(byte version, byte kind, ByteBuffer in) {
+            return switch (kind) {
+                case CLOSE -> readClose(version, in);
+                case ADOPT -> {
+                    int openPeriod = in.getInt();
+                    yield new Order.Adopt(Records.decode(in), openPeriod);
+                }
+                case SETTLE -> new Order.Settle(readSettlement(in));
+                case ROLL_BACK -> new Order.RollBack();
+                case KEEP_GAPS -> new Order.KeepGaps();
+                case REMEMBER -> new Order.EarlierRemember(Records.decodeWithoutGaps(in));
+                case RECONCILE -> {
+                    Doubt.Carried carried = version < THIRD_VERSION ? Doubt.Carried.UNKNOWN : readCarried(in);
+                    yield new Order.EarlierReconcile(readNames(in), carried);
+                }
+                default -> throw new IllegalArgumentException("an entry of kind " + kind + " is no order");
+            };
+        }
+
+        private static Order readClose(byte version, ByteBuffer in) {
+            long atMs = in.getLong();
+            int groups = version == FIRST_VERSION ? 0 : in.getInt();
+            int after = version <= THIRD_VERSION ? 0 : in.getInt();
+            Periods.Closed period =
+                    new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups);
+            return version <= THIRD_VERSION ? new Order.EarlierClose(period) : new Order.Close(period, after);
+        }
+
+        private static Settlement readSettlement(ByteBuffer in) {
+            Doubt.Carried carried = readCarried(in);
+            boolean acceptsReplays = in.get() != 0;
+            long receipts = in.getLong();
+            List<History.Fork> forks = new ArrayList<>();
+            for (int left = in.getInt(); left > 0; left--) {
+                forks.add(new History.Fork(in.getLong(), in.getLong()));
+            }
+            int shown = in.getInt();
+            List<String> names = readNames(in);
+            return new Settlement(
+                    names.subList(0, shown),
+                    new History(forks, receipts),
+                    names.subList(shown, names.size()),
+                    carried,
+                    acceptsReplays);
+        }
+
+        private static Doubt.Carried readCarried(ByteBuffer in) {
+            return Doubt.Carried.values()[in.get()];
+        }
+
+        private static List<String> readNames(ByteBuffer in) {
+            return in.hasRemaining()
+                    ? List.of(StandardCharsets.UTF_8.decode(in).toString().split(" "))
+                    : List.of();
+        }
+
+        private static long mix(long print, long more) {
+            return Long.rotateLeft((print ^ more) * 0x9E3779B97F4A7C15L, Integer.SIZE);
         }
     }
 }

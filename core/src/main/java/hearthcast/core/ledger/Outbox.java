@@ -188,6 +188,7 @@ public final class Outbox {
         store.remove(answered);
         scheduleNextBatch();
         if (verdicts.contains(Verdict.EXPIRED)) {
+            terms.onExpired(answered.get(verdicts.indexOf(Verdict.EXPIRED)).term());
             recall.startBy(env.nowUs());
         }
         recall.onWake();

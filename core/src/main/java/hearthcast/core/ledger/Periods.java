@@ -1,8 +1,6 @@
 package hearthcast.core.ledger;
 
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,16 +32,20 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
 
     /** The number of the closed period with this name, or -1. */
     public int find(String name) {
-        return closed.stream().map(Closed::name).toList().indexOf(name);
+        return closedNames().indexOf(name);
     }
 
     public boolean knows(String name) {
         return find(name) >= 0 || forgotten.contains(name);
     }
 
-    public boolean hasMoreThan(Periods other) {
-        Set<String> others = other.names().collect(Collectors.toSet());
-        return !names().allMatch(others::contains);
+    public List<String> closedNames() {
+        return closed.stream().map(Closed::name).toList();
+    }
+
+    /** The closed, then the forgotten. */
+    public List<String> names() {
+        return Stream.concat(closedNames().stream(), forgotten.stream()).toList();
     }
 
     public boolean isKept(int period) {
@@ -56,10 +58,6 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
             return this;
         }
         return new Periods(Stream.concat(closed.stream(), Stream.of(period)).toList(), forgotten, false);
-    }
-
-    private Stream<String> names() {
-        return Stream.concat(closed.stream().map(Closed::name), forgotten.stream());
     }
 
     Periods doubted() {

@@ -17,8 +17,7 @@ public final class Scan {
     private static final int CHUNK_ACCOUNTS = 1_024;
 
     private final AccountTable table;
-    private final Periods periods;
-    private final Doubt doubt;
+    private final Preamble preamble;
     private final int size;
     private final BitSet copied;
     private final Deque<Records> ready = new ArrayDeque<>();
@@ -26,10 +25,9 @@ public final class Scan {
     private int filled;
     private int cursor;
 
-    Scan(AccountTable table, Periods periods, Doubt doubt) {
+    Scan(AccountTable table, Preamble preamble) {
         this.table = table;
-        this.periods = periods;
-        this.doubt = doubt;
+        this.preamble = preamble;
         this.size = table.size();
         this.copied = new BitSet(size);
     }
@@ -39,12 +37,8 @@ public final class Scan {
         return size;
     }
 
-    public Periods periods() {
-        return periods;
-    }
-
-    public Doubt doubt() {
-        return doubt;
+    public Preamble preamble() {
+        return preamble;
     }
 
     /** Some more accounts, in no particular order; empty at the end. */
@@ -57,7 +51,7 @@ public final class Scan {
         if (!ready.isEmpty()) {
             return ready.remove();
         }
-        Records rest = filling.first(filled);
+        Records rest = filling.range(0, filled);
         filled = 0;
         return rest;
     }

@@ -8,7 +8,7 @@ import hearthcast.protocol.Env;
  * <p>Ordinary ids count up from the highest that the box knows of, as {@link Account} needs. Its disk may be old or
  * empty, so only the ledger's word is enough. A box that must lend without it makes a <em>blind start</em>, and counts in
  * a range of its own, which the ledger remembers apart (see {@link BlindStarts}). A calendar picks that range, but
- * decides only which start the ledger forgets first.
+ * decides only which start the ledger forgets first, after thousands.
  *
  * <p>So a term's id may be lower than the one before. Compare ids only for equality.
  */
@@ -34,6 +34,7 @@ public final class TermIds {
     private long highest;
     private long highestBlind;
     private long last;
+    private long expiredStart;
     private boolean recalled;
 
     public TermIds(Env env, long highestOnDisk) {
@@ -69,9 +70,15 @@ public final class TermIds {
         return last;
     }
 
-    /** Whether the ledger has turned out to know a higher term than the latest, which should therefore end. */
+    /** Whether the latest term should end: the ledger has turned out to know a higher one, or to take its start for an old one. */
     public boolean isOutranked() {
-        return highest > last;
+        return highest > last || (recalled && isBlind(last) && start(last) == expiredStart);
+    }
+
+    void onExpired(long term) {
+        if (start(term) == start(last)) {
+            expiredStart = start(term);
+        }
     }
 
     void onDisk(long term) {

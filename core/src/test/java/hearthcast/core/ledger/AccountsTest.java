@@ -69,14 +69,14 @@ class AccountsTest {
             Accounts accounts = new Accounts();
             close(accounts, "old");
             claim(accounts, 1, 1, 0);
-            claim(accounts.doubted(false), 1, 1, 1);
+            claim(EarlierRelease.doubted(accounts, false), 1, 1, 1);
             accounts = copy(accounts);
             close(accounts, "next");
             assertThat(accounts.periods().knows("next")).isFalse();
 
-            accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(paid, Doubt.Carried.UNKNOWN)));
+            accounts.apply(ByteBuffer.wrap(EarlierRelease.reconciling(paid, Doubt.Carried.UNKNOWN)));
             claim(accounts, 1, 1, 2);
-            accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(paid, Doubt.Carried.UNKNOWN)));
+            accounts.apply(ByteBuffer.wrap(EarlierRelease.reconciling(paid, Doubt.Carried.UNKNOWN)));
             for (String name : paid) {
                 close(accounts, name);
             }
@@ -94,7 +94,7 @@ class AccountsTest {
     void noLeaseIsPaidTwiceAndNoneThatIsKeptGoesUnpaidThroughRestoresOfRestores(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         long term = random.nextBoolean() ? 7 : 1L << 62 | 1L << 20;
-        Accounts accounts = new Accounts();
+        Accounts accounts = EarlierRelease.founded();
         Accounts saved = copy(accounts);
         Accounts latestClose = copy(accounts);
         Set<Integer> open = new HashSet<>();
@@ -109,7 +109,7 @@ class AccountsTest {
                 }
                 case 1 -> {
                     boolean readsPayouts = random.nextBoolean();
-                    accounts = copy(saved).doubted(readsPayouts);
+                    accounts = EarlierRelease.doubted(copy(saved), readsPayouts);
                     open = new HashSet<>(openInBackup);
                     if (readsPayouts) {
                         teach(accounts, latestClose);
@@ -117,7 +117,7 @@ class AccountsTest {
                 }
                 case 2 -> {
                     teach(accounts, latestClose);
-                    accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(names, Doubt.Carried.CHECKED)));
+                    accounts.apply(ByteBuffer.wrap(EarlierRelease.reconciling(names, Doubt.Carried.CHECKED)));
                     names.add("p" + step);
                     close(accounts, names.getLast());
                     latestClose = copy(accounts);
@@ -143,17 +143,19 @@ class AccountsTest {
             for (Doubt.Carried word : List.of(Doubt.Carried.PAID, Doubt.Carried.UNPAID)) {
                 Accounts first = new Accounts();
                 claim(first, 1, 1, 0);
-                claim(first.doubted(false), 1, 1, 1);
+                claim(EarlierRelease.doubted(first, false), 1, 1, 1);
                 Scan scan = first.scan();
-                Doubt ofVersion2 = new Doubt(scan.doubt().open(), Doubt.Limit.FORGOTTEN, List.of());
-                Accounts second = new Accounts(scan.periods(), hadNotes ? scan.doubt() : ofVersion2);
+                Doubt doubt = scan.preamble().doubt();
+                Doubt ofVersion2 = new Doubt(doubt.open(), Doubt.Limit.FORGOTTEN, List.of());
+                Accounts second = new Accounts(
+                        new Preamble(scan.preamble().periods(), hadNotes ? doubt : ofVersion2, List.of(), false));
                 second.restore(scan.next());
-                claim(second.doubted(false), 1, 1, 2);
+                claim(EarlierRelease.doubted(second, false), 1, 1, 2);
 
                 Doubt.Carried tooLittle = hadNotes ? Doubt.Carried.UNKNOWN : Doubt.Carried.CHECKED;
-                second.apply(ByteBuffer.wrap(LedgerEntry.reconciling(List.of("lost"), tooLittle)));
+                second.apply(ByteBuffer.wrap(EarlierRelease.reconciling(List.of("lost"), tooLittle)));
                 assertThat(second.periods().inDoubt()).isTrue();
-                second.apply(ByteBuffer.wrap(LedgerEntry.reconciling(List.of("lost"), word)));
+                second.apply(ByteBuffer.wrap(EarlierRelease.reconciling(List.of("lost"), word)));
                 close(second, "next");
                 assertThat(receiptsIn(second, "next")).isEqualTo(word == Doubt.Carried.PAID ? 1 : 2);
             }
@@ -163,7 +165,7 @@ class AccountsTest {
     @Test
     void aRestoredLedgerThatCannotNoteMoreLeasesLetsThemWaitUnlessItKnowsWhichWerePaid() {
         for (boolean knows : List.of(true, false)) {
-            Accounts accounts = new Accounts().doubted(knows);
+            Accounts accounts = EarlierRelease.doubted(new Accounts(), knows);
             for (int number = 0; number < Doubt.MAX_NOTES; number++) {
                 entry.claim(1, 1, 0, number, 100, false, false);
                 if ((number + 1) % LedgerEntry.MAX_CLAIMS == 0) {
@@ -171,7 +173,7 @@ class AccountsTest {
                 }
             }
             assertThat(claim(accounts, 2, 1, 0)).isEqualTo(knows ? Outcome.FRESH : Outcome.NOT_NOW);
-            accounts.apply(ByteBuffer.wrap(LedgerEntry.reconciling(List.of(), Doubt.Carried.UNKNOWN)));
+            accounts.apply(ByteBuffer.wrap(EarlierRelease.reconciling(List.of(), Doubt.Carried.UNKNOWN)));
             assertThat(claim(accounts, 2, 1, 0)).isEqualTo(knows ? Outcome.REPEAT : Outcome.FRESH);
         }
     }
@@ -195,7 +197,7 @@ class AccountsTest {
     @Property(tries = 100, seed = "9")
     void marksOfAnyDepthAgreeWithAFullMemoryThroughSnapshots(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Accounts accounts = new Accounts();
+        Accounts accounts = EarlierRelease.founded();
         Map<Integer, Integer> reached = new HashMap<>();
         int top = -1;
         int floor = 0;
@@ -217,6 +219,49 @@ class AccountsTest {
                 accounts = copy(accounts);
             }
         }
+    }
+
+    @Property(tries = 100, seed = "11")
+    void aLeaseOfARunIsARepeatOnlyIfItWasCreditedInAnyOrderAndStart(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Accounts accounts = EarlierRelease.founded();
+        accounts.apply(ByteBuffer.wrap(LedgerEntry.keepingGaps()));
+        Set<Lease> credited = new HashSet<>();
+        for (int step = 0; step < 3_000; step++) {
+            long start = random.nextBoolean() ? 0 : 1L << 62 | (1L + step / 500 + random.nextInt(2)) << 20;
+            int grant = step % 1_000 / 20 + random.nextInt(3);
+            Lease lease = new Lease(1, start + 1 + step / 1_000, Run.number(grant, random.nextInt(8) * 9));
+            Outcome outcome = claim(accounts, 1, lease.term(), random.nextInt(2), lease.number(), true);
+            if (start == 0 || outcome != Outcome.TOO_OLD) {
+                assertThat(outcome).isEqualTo(credited.add(lease) ? Outcome.FRESH : Outcome.REPEAT);
+            }
+            if (step % 700 == 0) {
+                accounts = copy(accounts);
+            }
+        }
+        assertThat(accounts.receipts()).isEqualTo(credited.size()).isGreaterThan(1_000);
+    }
+
+    @Test
+    void aBlindStartIsNewHoweverManyEarlierOnesReadALaterCalendar() {
+        Accounts accounts = new Accounts();
+        for (int round = 0; round < 2; round++) {
+            for (long start = 100; start > 2; start--) {
+                assertThat(claim(accounts, 1, 1L << 62 | start << 20, 0) == Outcome.FRESH)
+                        .isEqualTo(round == 0);
+            }
+            accounts = copy(accounts);
+        }
+        assertThat(accounts.receipts()).isEqualTo(98);
+    }
+
+    @Test
+    void aCloseIsIgnoredIfAnotherCameFirst() {
+        Accounts accounts = new Accounts();
+        for (String name : List.of("one", "two", "three")) {
+            accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed(name, 0, 1), 0)));
+        }
+        assertThat(accounts.periods().names()).containsExactly("one");
     }
 
     @Test
@@ -267,7 +312,7 @@ class AccountsTest {
         }
         Set<Balance> before = balances(accounts);
         Scan scan = accounts.scan();
-        Accounts copy = new Accounts(scan.periods(), scan.doubt());
+        Accounts copy = new Accounts(scan.preamble());
         int number = 1;
         for (Records chunk = scan.next(); chunk.size() > 0; chunk = scan.next()) {
             copy.restore(chunk);
@@ -288,7 +333,7 @@ class AccountsTest {
         claim(accounts, 1, 1, 0);
         for (int number = 1; number < 30; number++) {
             if (random.nextBoolean()) {
-                byte[] closing = LedgerEntry.closing(new Periods.Closed("p" + number, number, 1));
+                byte[] closing = LedgerEntry.closing(new Periods.Closed("p" + number, number, 1), expected.size() - 1);
                 accounts.apply(ByteBuffer.wrap(closing));
                 accounts.apply(ByteBuffer.wrap(closing));
                 expected.add(0);
@@ -328,13 +373,13 @@ class AccountsTest {
     }
 
     private static void close(Accounts accounts, String name) {
-        accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed(name, 0, 1))));
+        accounts.apply(ByteBuffer.wrap(EarlierRelease.closing(name)));
     }
 
     private static void teach(Accounts accounts, Accounts latestClose) {
-        if (latestClose.periods().hasMoreThan(accounts.periods())) {
-            accounts.apply(
-                    ByteBuffer.wrap(LedgerEntry.remembering(latestClose.scan().next())));
+        if (!accounts.periods().names().containsAll(latestClose.periods().names())) {
+            accounts.apply(ByteBuffer.wrap(
+                    EarlierRelease.remembering(latestClose.scan().next())));
         }
     }
 
@@ -350,8 +395,8 @@ class AccountsTest {
 
     private static Accounts copy(Accounts accounts) {
         Scan scan = accounts.scan();
-        Accounts copy = new Accounts(scan.periods(), scan.doubt());
-        copy.restore(scan.next());
+        Accounts copy = new Accounts(scan.preamble());
+        copy.restore(Records.decode(ByteBuffer.wrap(scan.next().encode())));
         return copy;
     }
 

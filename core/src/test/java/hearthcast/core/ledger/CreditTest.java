@@ -191,6 +191,27 @@ class CreditTest {
     }
 
     @Test
+    void aBlindStartThatTheLedgerTakesForAnOldOneEndsWithItsFirstExpiry() {
+        world.leader = CreditLog.NO_LEADER;
+        box.restart();
+        long term = box.outbox.terms().next(NOW_MS);
+        world.leader = 2;
+        for (long start = 0; start < 3; start++) {
+            submit(box.me, List.of(receipt(10, term + (start << 20), 9)));
+            world.run(30 * SECOND);
+        }
+        assertThat(box.outbox.terms().isOutranked()).isFalse();
+        box.earn(term, 0);
+        world.run(60 * SECOND);
+        assertThat(box.outbox.terms().isOutranked()).isTrue();
+        box.verdicts.clear();
+        box.lend(NOW_MS);
+        world.run(60 * SECOND);
+        assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
+        assertThat(box.outbox.terms().isOutranked()).isFalse();
+    }
+
+    @Test
     void aBoxWhoseTermsWereOvertakenMovesAboveThem() {
         world.run(5 * SECOND);
         submit(box.me, List.of(receipt(10, 1L << 50, 0), receipt(10, 1L << 51, 0)));

@@ -10,6 +10,7 @@ import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Sizes;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -154,11 +155,12 @@ class RunCreditTest {
             before.lend(0);
             forgotten.run(40 * SECOND);
         }
-        world.accounts.doubted(false);
+        world.accounts.doubted(false, false);
         world.run(12 * SECOND);
         box.lend(0);
         world.run(40 * SECOND);
-        world.accounts.rememberPaid(forgotten.accounts.scan().next());
+        world.accounts.apply(
+                ByteBuffer.wrap(LedgerEntry.adopting(forgotten.accounts.scan().next(), 1)));
         assertThat(new Account(world.accounts.scan().next(), 0).in(0).receipts())
                 .isOne();
     }

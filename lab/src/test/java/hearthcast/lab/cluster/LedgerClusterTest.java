@@ -3,79 +3,30 @@ package hearthcast.lab.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.box.receipts.FileReceiptStore;
-import hearthcast.client.admin.AdminClient;
-import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
-import hearthcast.client.cluster.Server;
-import hearthcast.core.ledger.Submitter;
-import hearthcast.lab.cli.Main;
-import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.HomeId;
-import hearthcast.protocol.auth.Keyring;
-import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
-import hearthcast.protocol.auth.Worth;
-import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.Verdict;
-import hearthcast.protocol.transfer.Chunks;
-import hearthcast.protocol.wire.Inbound;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerClient;
-import hearthcast.server.ledger.LedgerServer;
-import hearthcast.transport.net.DatagramSocket;
-import hearthcast.transport.net.Loop;
-import hearthcast.transport.net.LoopEnv;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Real replicas, sockets and disks in one process, worked through the command line. */
-class LedgerClusterTest {
-    private static final long ANN = HomeId.of(0, 0, 1);
-    private static final long BEN = HomeId.of(1, 0, 2);
-    private static final String HEADER = "box,receipts,bytes";
-
+class LedgerClusterTest extends LedgerStories {
     /** Written by version 0.2.0's demo, with the exports that it printed. The receipts were unsettled when the replicas stopped. */
     private static final Path OLD = Path.of("lab/src/test/resources/ledger-0.2.0");
-
-    @TempDir
-    Path dir;
-
-    private final Map<Integer, LedgerServer> running = new HashMap<>();
-    private final Map<Long, Verdict> verdicts = new ConcurrentHashMap<>();
-    private final Loop loop = new Loop("boxes");
-    private TestCluster control;
-    private ClusterDir cluster;
-    private LoopEnv env;
-    private volatile Keyring keys;
-    private long batches;
-
-    @AfterEach
-    void stopAll() {
-        stopLedger();
-        loop.close();
-        control.close();
-    }
 
     @Test
     void retriedReceiptIsCreditedOnceAfterFailoverSnapshotAndALostDisk() throws Exception {
@@ -101,6 +52,20 @@ class LedgerClusterTest {
         credit(ANN, 0);
         credit(ANN, 2);
         assertThat(ledger("export")).containsExactly(HEADER, ANN + ",3,3000");
+    }
+
+    @Test
+    void aReceiptThatComesAfterALaterOneOfItsRunIsCreditedOnce() throws Exception {
+        start(1);
+        // A new group's leader takes a moment to learn that all three can keep gaps.
+        long[] serial = {10};
+        TestCluster.eventually("a gap is credited", () -> {
+            long box = HomeId.of(0, 0, serial[0]++);
+            for (int number : List.of(2, 0, 0, 2)) {
+                credit(box, number);
+            }
+            return ledger("balance", "" + box).contains(box + ",2,2000");
+        });
     }
 
     @Test
@@ -138,9 +103,9 @@ class LedgerClusterTest {
         assertThat(ledger("restore", backup.toString())).contains("Restored ledger-5");
         startLedger();
         credit(ANN, 2);
-        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",3,3000", BEN + ",2,2000");
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000", BEN + ",2,2000");
         assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",2,2000");
-        assertThat(ledger("periods")).hasSize(5);
+        assertThat(ledger("periods")).hasSize(7);
     }
 
     @Test
@@ -290,20 +255,12 @@ class LedgerClusterTest {
         assertThat(refusal("close", "2027-03")).contains("ledger reconcile");
         assertThat(refusal("reconcile")).contains("either --paid");
         ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02");
+        assertThat(refusal("close", "2027-03")).contains("--accept-replays");
+        ledger("reconcile", "--paid", "2027-02", "--accept-replays");
         ledger("close", "2027-03");
         assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
         assertThat(refusal("export", "--period", "2027-01")).contains("2027-01.zip is missing");
         assertThat(refusal("reconcile", "--paid", "2027-04")).contains("no restore is waiting");
-    }
-
-    private static ClusterSpec withLedgers(ClusterSpec spec, List<Server> ledgers) {
-        return new ClusterSpec(spec.capBytesPerS(), spec.regions(), spec.origins(), ledgers, spec.controls());
-    }
-
-    private void restoreOnEachHost(String backup) throws IOException {
-        stopLedger();
-        cluster.spec().ledgers().forEach(server -> ledger("restore", backup, "--index", "" + server.index()));
-        startLedger();
     }
 
     private void assertOldPeriods() throws IOException {
@@ -314,122 +271,5 @@ class LedgerClusterTest {
 
     private static List<String> old(String name) throws IOException {
         return Files.readAllLines(OLD.resolve(name));
-    }
-
-    private static void copyFolder(Path from, Path to) throws IOException {
-        IoUtil.delete(to.toFile(), false);
-        try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, to.resolve(from.relativize(path).toString()));
-            }
-        }
-    }
-
-    private void start(int groups) throws IOException {
-        start(NewCluster.init(
-                dir.resolve("cluster"),
-                TestCluster.builder().ledgerGroups(groups).build()));
-    }
-
-    private void start(ClusterDir made) throws IOException {
-        control = new TestCluster(made);
-        cluster = control.dir();
-        startLedger();
-        keys = cluster.initialKeyring();
-        DatagramSocket socket = DatagramSocket.bind(loop, Address.of(127 << 24 | 1, 0));
-        env = new LoopEnv(loop, socket);
-        loop.run(() -> socket.receive((datagram, length, _) -> {
-            Inbound inbound = new Inbound();
-            if (inbound.open(datagram, length, keys, new Mac()) && inbound.type() == SettledDecoder.TEMPLATE_ID) {
-                SettledDecoder settled = inbound.read(new SettledDecoder());
-                verdicts.put(settled.batch(), settled.verdicts().next().verdict());
-            }
-        }));
-    }
-
-    private void startLedger() throws IOException {
-        for (var server : cluster.spec().ledgers()) {
-            if (!running.containsKey(server.index())) {
-                running.put(
-                        server.index(),
-                        LedgerServer.start(cluster, server.index(), cluster.dataDir(server), List.of()));
-            }
-        }
-    }
-
-    private void stopLedger() {
-        running.values().parallelStream().forEach(LedgerServer::close);
-        running.clear();
-    }
-
-    private void credit(long box, int number) throws Exception {
-        assertThat(submit(receipt(box, number), keys)).isEqualTo(Verdict.CREDITED);
-    }
-
-    /** Of one run in the first epoch. Ben's are for copies. */
-    private Receipt receipt(long box, int number) {
-        Mac mac = new Mac();
-        mac.useMasterKey(cluster.initialKeyring(), 0);
-        long mint = mac.mintRun(box, 1, 0, 9, Worth.of(1_000, Chunks.COUNT), 16, box == BEN);
-        mac.useHomeKey(cluster.initialKeyring(), 0, 9);
-        return new Receipt(box, 1, number, 9, 0, 1_000, mint, mac.proof(mint, number, 1_000), Receipt.OF_RUN);
-    }
-
-    /** Sends one receipt to every replica until it is answered. */
-    private Verdict submit(Receipt receipt, Keyring boxKeys) throws Exception {
-        long batch = batches++;
-        TestCluster.eventually("answered", () -> {
-            for (var server : cluster.spec().ledgerGroup(HomeId.ledgerGroup(receipt.box()))) {
-                loop.run(() -> new Submitter()
-                        .send(env, server.address(), boxKeys.credentials(receipt.box()), batch, List.of(receipt)));
-            }
-            return verdicts.containsKey(batch);
-        });
-        return verdicts.get(batch);
-    }
-
-    private void awaitLedger(long version) throws Exception {
-        try (AdminClient admin = AdminClient.operator(cluster)) {
-            TestCluster.eventually(
-                    "the ledger has the keys",
-                    () ->
-                            ServerSurvey.of(admin, cluster.spec().ledgers(), Duration.ofSeconds(5))
-                                            .answers()
-                                            .values()
-                                            .stream()
-                                            .filter(status -> status.sum("directory_version") >= (double) version)
-                                            .count()
-                                    == ClusterSpec.REPLICAS);
-        }
-    }
-
-    private List<String> ledger(String... args) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        assertThat(execute(out, err, args)).as(() -> err.toString()).isZero();
-        return out.toString().lines().toList();
-    }
-
-    private String refusal(String... args) {
-        return complaint(2, args);
-    }
-
-    private String complaint(int status, String... args) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        assertThat(execute(out, err, args)).isEqualTo(status);
-        assertThat(out.toString()).isEmpty();
-        assertThat(err.toString()).hasLineCount(1);
-        return err.toString();
-    }
-
-    private int execute(StringWriter out, StringWriter err, String... args) {
-        List<String> line = new ArrayList<>(List.of("ledger"));
-        line.addAll(List.of(args));
-        line.addAll(List.of("--cluster", cluster.path().toString()));
-        return Main.commandLine()
-                .setOut(new PrintWriter(out, true))
-                .setErr(new PrintWriter(err, true))
-                .execute(line.toArray(String[]::new));
     }
 }

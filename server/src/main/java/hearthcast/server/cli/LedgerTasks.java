@@ -9,6 +9,7 @@ import hearthcast.core.ledger.Periods;
 import hearthcast.daemon.cli.Options;
 import hearthcast.server.ledger.LedgerClient;
 import hearthcast.server.ledger.Payouts;
+import hearthcast.server.ledger.Reconciliation;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -141,6 +142,17 @@ final class LedgerTasks {
         @Nullable
         String closedAfter;
 
+        @Option(
+                names = "--accept-replays",
+                description =
+                        "Go on without the last close's latest.backup, though a receipt that a box sends again may be paid twice.")
+        boolean acceptsReplays;
+
+        @Option(
+                names = "--accept-loss",
+                description = "Give up credit that cannot be told from what was paid. It says when it needs this.")
+        boolean acceptsLoss;
+
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
             if (paid.isEmpty() != nothingPaid) {
@@ -152,12 +164,17 @@ final class LedgerTasks {
                 case "no" -> Doubt.Carried.UNPAID;
                 default -> throw new BadInput("--closed-after-backup takes yes or no");
             };
-            List<String> learned = payouts(ledger).reconcile(paid, carried);
+            Reconciliation reconciliation = new Reconciliation(cluster.open(), ledger);
+            List<String> learned =
+                    reconciliation.reconcile(new Reconciliation.Word(paid, carried, acceptsReplays, acceptsLoss));
             out.println(
                     learned.isEmpty()
                             ? "The open period is unchanged, and the next close pays all of it."
                             : "The credit that the backup held open counts as paid in " + String.join(", ", learned)
                                     + ".");
+            reconciliation
+                    .obstacle(ledger.standings())
+                    .ifPresent(why -> out.println("No period can be closed yet, because " + why + "."));
         }
     }
 
@@ -190,7 +207,13 @@ final class LedgerTasks {
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
             DurableFiles.requireNew(file);
-            payouts(ledger).catchUp();
+            try {
+                if (ledger.periods().stream().anyMatch(Periods::inDoubt)) {
+                    new Reconciliation(cluster.open(), ledger).catchUp();
+                }
+            } catch (BadInput refusal) {
+                out.println("The restore is still unreconciled, because " + refusal.getMessage() + ".");
+            }
             ledger.backup(file);
             out.println("Saved " + file + ".");
         }

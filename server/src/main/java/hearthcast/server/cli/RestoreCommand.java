@@ -90,7 +90,7 @@ abstract class RestoreCommand implements Runnable {
     @Command(
             name = "restore",
             description = {
-                "Puts a stopped ledger back as it was at a backup. Credit given since then is lost.",
+                "Puts a stopped ledger back as it was at a backup, or at a later close that payouts/ holds. Credit given since is lost.",
                 "A group that was added since keeps its data.",
                 HOW
             })
@@ -106,7 +106,7 @@ abstract class RestoreCommand implements Runnable {
 
         @Override
         List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException {
-            return Restore.from(file, opened, dataDirs);
+            return Restore.from(file, opened, dataDirs, command.commandLine().getOut()::println);
         }
     }
 

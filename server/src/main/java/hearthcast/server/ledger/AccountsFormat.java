@@ -4,7 +4,9 @@ import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.History;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -17,59 +19,101 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the {@link Periods}, the
- * {@link Doubt}, a count, then blocks of encoded {@link Records}, each after its length. Version 2 has no notes, and only
- * the records' words. Version 1 also has only the closed periods' names and times, and no words for copies. Whoever stores
- * the stream adds a checksum.
+ * One group's accounts as a stream, for snapshots and backups: a magic number, a version, the {@link Preamble}, a count,
+ * then blocks of encoded {@link Records}, each after its length. Version 3 has only {@link Periods} and a {@link Doubt} without
+ * a basis before the count, and no gaps. Version 2 has no notes, and only the records' words. Version 1 also has only the
+ * closed periods' names and times, and no words for copies. Whoever stores the stream adds a checksum.
  */
 final class AccountsFormat {
     private static final int MAGIC = 0x48434c41; // HCLA
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final int READ_ACCOUNTS = 1_024;
 
     private AccountsFormat() {}
 
+    /** Reads the preamble at once, and the records on demand. An empty stream is a group that has just been founded. */
+    static final class Reader implements ChunkSource {
+        private final DataInputStream in;
+        private final int version;
+        private final Preamble preamble;
+        private int left;
+
+        Reader(InputStream stream) throws IOException {
+            in = new DataInputStream(stream);
+            byte[] magic = in.readNBytes(Integer.BYTES);
+            if (magic.length == 0) {
+                version = VERSION;
+                preamble = Preamble.founding();
+                return;
+            }
+            if (magic.length < Integer.BYTES || ByteBuffer.wrap(magic).getInt() != MAGIC) {
+                throw new IOException("these are not a ledger's accounts");
+            }
+            version = in.readInt();
+            if (version < 1 || version > VERSION) {
+                throw new IOException(
+                        "the accounts have format version " + version + "; this program reads " + VERSION);
+            }
+            Periods periods = readPeriods(in, version);
+            Doubt doubt = readDoubt(in, version);
+            preamble = version < 4
+                    ? new Preamble(periods, doubt, List.of(), false)
+                    : new Preamble(periods, doubt.with(readBasis(in), doubt.limit()), readForks(in), in.readBoolean());
+            left = in.readInt();
+        }
+
+        Preamble preamble() {
+            return preamble;
+        }
+
+        @Override
+        public void forEachChunk(Use use) throws IOException {
+            while (left > 0) {
+                Records chunk =
+                        version < 3 ? readFixed(in, version, Math.min(left, READ_ACCOUNTS)) : readBlock(in, version);
+                left -= chunk.size();
+                use.accept(chunk);
+            }
+        }
+    }
+
     static void write(SharedAccounts.View view, OutputStream stream) throws IOException {
         DataOutputStream out = new DataOutputStream(stream);
+        Preamble preamble = view.preamble();
         out.writeInt(MAGIC);
         out.writeInt(VERSION);
-        out.writeInt(view.periods().closed().size());
-        for (Periods.Closed period : view.periods().closed()) {
+        writePeriods(preamble.periods(), out);
+        writeDoubt(preamble.doubt(), out);
+        writeBasis(preamble.doubt().basis(), out);
+        writeForks(preamble.forks(), out);
+        out.writeBoolean(preamble.keepsGaps());
+        out.writeInt(view.size());
+        view.forEachChunk(chunk -> {
+            byte[] block = chunk.encode();
+            out.writeInt(block.length);
+            out.write(block);
+        });
+    }
+
+    static Accounts read(InputStream stream) throws IOException {
+        Reader reader = new Reader(stream);
+        Accounts accounts = new Accounts(reader.preamble());
+        reader.forEachChunk(accounts::restore);
+        return accounts;
+    }
+
+    private static void writePeriods(Periods periods, DataOutputStream out) throws IOException {
+        out.writeInt(periods.closed().size());
+        for (Periods.Closed period : periods.closed()) {
             out.writeUTF(period.name());
             out.writeLong(period.atMs());
             out.writeInt(period.groups());
         }
-        out.writeInt(view.periods().forgotten().size());
-        for (String name : view.periods().forgotten()) {
-            out.writeUTF(name);
-        }
-        out.writeBoolean(view.periods().inDoubt());
-        writeDoubt(view.doubt(), out);
-        out.writeInt(view.size());
-        for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
-            byte[] block = chunk.encode();
-            out.writeInt(block.length);
-            out.write(block);
-        }
-    }
-
-    /** An empty stream is the ledger of a group that has just been founded. */
-    static Accounts read(InputStream stream) throws IOException {
-        return read(stream, (accounts, chunk) -> {
-            accounts.restore(chunk);
-            return true;
-        });
-    }
-
-    /** Hands on the records for as long as they are wanted, if their periods are. Returns those. */
-    static Periods readIf(InputStream stream, Predicate<Periods> isWanted, Predicate<Records> chunks)
-            throws IOException {
-        return read(stream, (later, chunk) -> isWanted.test(later.periods()) && chunks.test(chunk))
-                .periods();
+        writeNames(periods.forgotten(), out);
+        out.writeBoolean(periods.inDoubt());
     }
 
     private static void writeDoubt(Doubt doubt, DataOutputStream out) throws IOException {
@@ -105,25 +149,53 @@ final class AccountsFormat {
         return new Doubt(open, limit, notes);
     }
 
-    private static Accounts read(InputStream stream, BiPredicate<Accounts, Records> chunks) throws IOException {
-        DataInputStream in = new DataInputStream(stream);
-        byte[] magic = in.readNBytes(Integer.BYTES);
-        if (magic.length == 0) {
-            return new Accounts();
+    private static void writeBasis(Doubt.@Nullable Basis basis, DataOutputStream out) throws IOException {
+        out.writeBoolean(basis != null);
+        if (basis != null) {
+            writeForks(basis.history().forks(), out);
+            out.writeLong(basis.history().receipts());
+            writeNames(basis.unchecked(), out);
+            out.writeBoolean(basis.acceptsReplays());
+            out.writeBoolean(basis.isCaughtUp());
         }
-        if (magic.length < Integer.BYTES || ByteBuffer.wrap(magic).getInt() != MAGIC) {
-            throw new IOException("these are not a ledger's accounts");
+    }
+
+    private static Doubt.@Nullable Basis readBasis(DataInputStream in) throws IOException {
+        return in.readBoolean()
+                ? new Doubt.Basis(
+                        new History(readForks(in), in.readLong()), readNames(in), in.readBoolean(), in.readBoolean())
+                : null;
+    }
+
+    private static void writeForks(List<History.Fork> forks, DataOutputStream out) throws IOException {
+        out.writeInt(forks.size());
+        for (History.Fork fork : forks) {
+            out.writeLong(fork.receipts());
+            out.writeLong(fork.name());
         }
-        int version = in.readInt();
-        if (version < 1 || version > VERSION) {
-            throw new IOException("the accounts have format version " + version + "; this program reads " + VERSION);
+    }
+
+    private static List<History.Fork> readForks(DataInputStream in) throws IOException {
+        List<History.Fork> forks = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            forks.add(new History.Fork(in.readLong(), in.readLong()));
         }
-        Accounts accounts = new Accounts(readPeriods(in, version), readDoubt(in, version));
-        for (int left = in.readInt(); left > 0; ) {
-            Records chunk = version < 3 ? readFixed(in, version, Math.min(left, READ_ACCOUNTS)) : readBlock(in);
-            left = chunks.test(accounts, chunk) ? left - chunk.size() : 0;
+        return List.copyOf(forks);
+    }
+
+    private static void writeNames(List<String> names, DataOutputStream out) throws IOException {
+        out.writeInt(names.size());
+        for (String name : names) {
+            out.writeUTF(name);
         }
-        return accounts;
+    }
+
+    private static List<String> readNames(DataInputStream in) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            names.add(in.readUTF());
+        }
+        return List.copyOf(names);
     }
 
     private static Periods readPeriods(DataInputStream in, int version) throws IOException {
@@ -131,20 +203,18 @@ final class AccountsFormat {
         for (int left = in.readInt(); left > 0; left--) {
             closed.add(new Periods.Closed(in.readUTF(), in.readLong(), version > 1 ? in.readInt() : 0));
         }
-        List<String> forgotten = new ArrayList<>();
-        for (int left = version > 1 ? in.readInt() : 0; left > 0; left--) {
-            forgotten.add(in.readUTF());
-        }
-        return new Periods(closed, forgotten, version > 1 && in.readBoolean());
+        return version > 1
+                ? new Periods(closed, readNames(in), in.readBoolean())
+                : new Periods(closed, List.of(), false);
     }
 
-    private static Records readBlock(DataInputStream in) throws IOException {
+    private static Records readBlock(DataInputStream in, int version) throws IOException {
         int length = in.readInt();
         byte[] block = in.readNBytes(length);
         if (block.length < length) {
             throw new EOFException();
         }
-        return Records.decode(ByteBuffer.wrap(block));
+        return version < 4 ? Records.decodeWithoutGaps(ByteBuffer.wrap(block)) : Records.decode(ByteBuffer.wrap(block));
     }
 
     private static Records readFixed(DataInputStream in, int version, int size) throws IOException {

@@ -2,7 +2,6 @@ package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Earned;
-import hearthcast.core.ledger.Records;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,9 +22,9 @@ final class BalanceStream {
     private BalanceStream() {}
 
     /** Writes a row for every account of which {@code part} holds any receipts. */
-    static void write(SharedAccounts.View view, Function<Account, Earned> part, OutputStream out) throws IOException {
+    static void write(ChunkSource accounts, Function<Account, Earned> part, OutputStream out) throws IOException {
         out.write(VERSION);
-        for (Records chunk = view.next(); chunk.size() > 0; chunk = view.next()) {
+        accounts.forEachChunk(chunk -> {
             List<Earned> rows = new ArrayList<>();
             for (int record = 0; record < chunk.size(); record++) {
                 Account account = new Account(chunk, record);
@@ -35,7 +34,7 @@ final class BalanceStream {
             }
             rows.removeIf(row -> row.receipts() == 0);
             writeBlock(rows.size(), rows, out);
-        }
+        });
         writeBlock(END, List.of(), out);
     }
 

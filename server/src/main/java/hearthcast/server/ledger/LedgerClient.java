@@ -3,13 +3,13 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
-import hearthcast.common.io.Json;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
-import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
+import hearthcast.core.ledger.Settlement;
+import hearthcast.core.ledger.Standing;
 import hearthcast.protocol.auth.HomeId;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -86,6 +86,15 @@ public final class LedgerClient implements AutoCloseable {
         return periods;
     }
 
+    /** Each group's standing. */
+    public List<Standing> standings() throws IOException {
+        List<Standing> standings = new ArrayList<>();
+        for (LedgerGroup group : groups) {
+            standings.add(group.call(leader -> admin.get(leader, LedgerRoutes.STANDING, Standing.class)));
+        }
+        return standings;
+    }
+
     /** Writes every group's whole state to a file, in place of any other. It appears complete or not at all. */
     public void backup(Path file) throws IOException {
         Archive.BACKUP.write(file, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
@@ -109,24 +118,25 @@ public final class LedgerClient implements AutoCloseable {
         return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class));
     }
 
-    void closePeriod(int group, String name, int spannedGroups) throws IOException {
-        String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups;
+    /** Does nothing unless the group has closed exactly {@code after} periods. */
+    void closePeriod(int group, String name, int spannedGroups, int after) throws IOException {
+        String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups + "&after=" + after;
         groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
     }
 
-    /** False if the group is still in doubt, and has to be told more of its carried credit. */
-    boolean reconcile(int group, List<String> paid, Doubt.Carried carried) throws IOException {
-        String path = LedgerRoutes.RECONCILE + "?carried=" + carried;
-        return !groups.get(group)
-                .call(leader -> admin.post(leader, path, paid, Periods.class))
-                .inDoubt();
+    Standing settle(int group, Settlement told) throws IOException {
+        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.SETTLE, told, Standing.class));
     }
 
-    /** False once the group has no use for more. */
-    boolean rememberPaid(int group, Records closed) throws IOException {
-        byte[] answer =
-                groups.get(group).call(leader -> admin.send(leader, "POST", LedgerRoutes.REMEMBER, closed.encode()));
-        return Json.MAPPER.readValue(answer, Boolean.class);
+    Standing rollBack(int group) throws IOException {
+        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.ROLL_BACK, List.of(), Standing.class));
+    }
+
+    void adopt(int group, Records closed, int theirOpenPeriod) throws IOException {
+        String path = LedgerRoutes.ADOPT + "?open=" + theirOpenPeriod;
+        for (Records piece : closed.split(LedgerRoutes.MAX_ADOPT_BYTES)) {
+            groups.get(group).callAgain(leader -> admin.send(leader, "POST", path, piece.encode()));
+        }
     }
 
     Archive.Source payout(String name, List<Integer> from) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
@@ -39,6 +40,7 @@ final class LedgerGroup {
     private final List<Server> replicas;
     private final AdminClient admin;
     private final Duration patience;
+    private volatile @Nullable Server lastLeader;
 
     LedgerGroup(int number, ClusterSpec spec, AdminClient admin, Duration patience) {
         this.number = number;
@@ -81,7 +83,9 @@ final class LedgerGroup {
         long startNs = System.nanoTime();
         while (true) {
             try {
-                return call.on(checkedLeader());
+                Server leader = checkedLeader();
+                lastLeader = leader;
+                return call.on(leader);
             } catch (IOException e) {
                 if (System.nanoTime() - startNs > patience.toNanos()
                         || Thread.currentThread().isInterrupted()) {
@@ -89,6 +93,19 @@ final class LedgerGroup {
                 }
             }
             LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+        }
+    }
+
+    /** For one of thousands of calls in a row: it skips the probe, which waits seconds for a silent replica. */
+    <T> T callAgain(Call<T> call) throws IOException {
+        Server leader = lastLeader;
+        try {
+            return leader == null ? call(call) : call.on(leader);
+        } catch (IOException e) {
+            if (leader == null) {
+                throw e;
+            }
+            return call(call);
         }
     }
 

@@ -3,11 +3,12 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
+import hearthcast.core.ledger.Settlement;
+import hearthcast.core.ledger.Standing;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -18,14 +19,13 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The operator's calls on one replica. Only the leader answers those that read or change the accounts. */
 final class LedgerRoutes {
@@ -33,13 +33,18 @@ final class LedgerRoutes {
     static final String BALANCE = "/ledger/v1/balance";
     static final String EXPORT = "/ledger/v2/export";
     static final String PERIODS = "/ledger/v2/periods";
-    static final String CLOSE = "/ledger/v2/close";
-    static final String RECONCILE = "/ledger/v2/reconcile";
-    static final String REMEMBER = "/ledger/v3/remember";
+    static final String STANDING = "/ledger/v4/standing";
+    static final String CLOSE = "/ledger/v4/close";
+    static final String ADOPT = "/ledger/v4/adopt";
+    static final String SETTLE = "/ledger/v4/settle";
+    static final String ROLL_BACK = "/ledger/v4/roll-back";
     static final String BACKUP = "/ledger/v1/backup";
     static final String SNAPSHOT = "/ledger/v1/snapshot";
 
-    private static final String WAITING = "receipts wait on their boxes, because " + Payouts.IN_DOUBT;
+    static final int MAX_ADOPT_BYTES = Replica.MAX_COMMAND_BYTES / 2;
+
+    private static final String WAITING =
+            "receipts wait on their boxes until the restore is settled; `hearthcast ledger reconcile` says what that needs";
     private static final Pattern PERIOD_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     private final Replica replica;
@@ -61,8 +66,10 @@ final class LedgerRoutes {
         admin.route("GET", EXPORT, Access.ADMIN, this::export);
         admin.route("GET", PERIODS, Access.ADMIN, _ -> AdminReply.json(read(Accounts::periods)));
         admin.route("POST", CLOSE, Access.ADMIN, this::close);
-        admin.route("POST", RECONCILE, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::reconcile);
-        admin.route("POST", REMEMBER, Access.ADMIN, Replica.MAX_COMMAND_BYTES / 2, this::remember);
+        admin.route("GET", STANDING, Access.ADMIN, _ -> AdminReply.json(read(Accounts::standing)));
+        admin.route("POST", ADOPT, Access.ADMIN, MAX_ADOPT_BYTES, this::adopt);
+        admin.route("POST", SETTLE, Access.ADMIN, Replica.MAX_COMMAND_BYTES / 2, this::settle);
+        admin.route("POST", ROLL_BACK, Access.ADMIN, _ -> AdminReply.json(commit(LedgerEntry.rollingBack())));
         admin.health("restore", () -> accounts.with(Accounts::awaitsReconciling) ? WAITING : null);
         admin.route("GET", BACKUP, Access.ADMIN, _ -> backup());
         admin.route("POST", SNAPSHOT, Access.ADMIN, _ -> snapshot());
@@ -92,7 +99,8 @@ final class LedgerRoutes {
         String name = request.optional("period");
         SharedAccounts.View view = read(_ -> accounts.download());
         try {
-            Function<Account, Earned> part = name == null ? Account::total : kept(view.periods(), name);
+            Function<Account, Earned> part =
+                    name == null ? Account::total : kept(view.preamble().periods(), name);
             return stream(view, out -> BalanceStream.write(view, part, out));
         } catch (BadInput e) {
             view.release();
@@ -113,38 +121,46 @@ final class LedgerRoutes {
     private AdminReply close(AdminRequest request) throws IOException {
         String name = checkedName(request.query("period"));
         int groups = Math.toIntExact(request.number("groups"));
-        await(replica.submit(LedgerEntry.closing(new Periods.Closed(name, System.currentTimeMillis(), groups))));
-        Periods periods = read(Accounts::periods);
-        if (!periods.knows(name)) {
-            throw new BadInput(
-                    periods.inDoubt()
-                            ? Payouts.IN_DOUBT
-                            : "the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
+        int after = Math.toIntExact(request.number("after"));
+        Standing now = commit(LedgerEntry.closing(new Periods.Closed(name, System.currentTimeMillis(), groups), after));
+        if (!now.periods().knows(name) && now.periods().open() == Periods.MAX_CLOSED) {
+            throw new BadInput("the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
         }
-        return AdminReply.json(periods);
+        return AdminReply.empty();
     }
 
-    private AdminReply reconcile(AdminRequest request) throws IOException {
-        List<String> paid = Arrays.stream(request.json(String[].class))
-                .map(LedgerRoutes::checkedName)
-                .toList();
-        String said = request.optional("carried");
-        Doubt.Carried carried = Arrays.stream(Doubt.Carried.values())
-                .filter(each -> each.name().equals(said))
-                .findAny()
-                .orElse(Doubt.Carried.UNKNOWN);
-        await(replica.submit(LedgerEntry.reconciling(paid, carried)));
-        return AdminReply.json(read(Accounts::periods));
+    private AdminReply settle(AdminRequest request) throws IOException {
+        Settlement told = request.json(Settlement.class);
+        told.shown().forEach(LedgerRoutes::checkedName);
+        told.said().forEach(LedgerRoutes::checkedName);
+        return AdminReply.json(commit(LedgerEntry.settling(told)));
     }
 
-    /** Answers whether more records would be of use. */
-    private AdminReply remember(AdminRequest request) throws IOException {
+    private AdminReply adopt(AdminRequest request) throws IOException {
+        int open = Math.toIntExact(request.number("open"));
         try {
-            await(replica.submit(LedgerEntry.remembering(Records.decode(ByteBuffer.wrap(request.body())))));
+            Records closed = Records.decode(ByteBuffer.wrap(request.body()));
+            // An entry that a replica cannot apply would stop all three for good.
+            IntStream.range(0, closed.size())
+                    .mapToObj(record -> new Account(closed, record))
+                    .filter(Account::isAccount)
+                    .forEach(account -> requireOpen(account, open));
+            await(replica.submit(LedgerEntry.adopting(closed, open)));
         } catch (BufferUnderflowException e) {
             throw new BadInput("the body is not a series of accounts", e);
         }
-        return AdminReply.json(accounts.with(Accounts::takesNotes));
+        return AdminReply.empty();
+    }
+
+    private static void requireOpen(Account account, int period) {
+        if (account.isAfter(period)) {
+            throw new BadInput("the accounts have credit in a period after their open one");
+        }
+    }
+
+    private Standing commit(byte[] entry) throws IOException {
+        await(replica.submit(entry));
+        return read(Accounts::standing);
     }
 
     private static Function<Account, Earned> kept(Periods periods, String name) {

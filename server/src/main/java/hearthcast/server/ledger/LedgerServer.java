@@ -1,11 +1,13 @@
 package hearthcast.server.ledger;
 
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
+import hearthcast.core.ledger.Preamble;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
@@ -18,6 +20,7 @@ import hearthcast.transport.net.LoopEnv;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,17 +74,19 @@ public final class LedgerServer implements AutoCloseable {
     private void serve(ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers) throws IOException {
         // First, because its port is exclusive and the fronts' is not: a second copy of this replica stops here.
         AdminServer admin = own(AdminServer.start(cluster, me));
-        SharedAccounts accounts = new SharedAccounts(new Accounts());
+        SharedAccounts accounts = new SharedAccounts(new Accounts(Preamble.founding()));
         Replica replica =
                 own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
-        new LedgerRoutes(replica, accounts, me.index() / ClusterSpec.REPLICAS, () -> listedGroups.getAsInt())
-                .register(admin);
+        int group = me.index() / ClusterSpec.REPLICAS;
+        new LedgerRoutes(replica, accounts, group, () -> listedGroups.getAsInt()).register(admin);
 
         DirectorySync directory = own(DirectorySync.start(cluster, me, dataDir, admin));
         listedGroups = () -> directory.spec().ledgerGroups();
+        AdminClient client = own(AdminClient.server(cluster));
+        own(new GapKeeping(replica, accounts, () -> new LedgerGroup(group, directory.spec(), client, Duration.ZERO)));
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {

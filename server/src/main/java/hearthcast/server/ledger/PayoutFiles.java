@@ -4,16 +4,25 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Periods;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** The closed periods that a cluster folder holds, one file each. They outlast the ledger's memory and its disks. */
 final class PayoutFiles {
     private static final String SUFFIX = ".zip";
+
+    interface Work {
+        void run() throws IOException;
+    }
 
     private final Path folder;
 
@@ -30,16 +39,42 @@ final class PayoutFiles {
         return folder.resolve("latest.backup");
     }
 
-    /** Reads the whole of it, to be sure that it is sound. */
-    boolean hasBackupOf(int group) {
-        return Files.exists(backup()) && Archive.BACKUP.verify(backup()).contains(group);
+    LatestClose latestIfSound() {
+        try {
+            return LatestClose.read(backup());
+        } catch (BadInput damaged) {
+            LoggerFactory.getLogger(PayoutFiles.class).warn(damaged.getMessage());
+            return LatestClose.none(backup());
+        }
+    }
+
+    /** Saves the periods of a close that was cut short after its backup. */
+    void saveFrom(LatestClose latest) throws IOException {
+        PeriodSpans spans = new PeriodSpans(latest.periods());
+        for (String name : spans.kept()) {
+            if (!has(name) && !spans.holders(name).isEmpty()) {
+                save(name, latest.payout(name, spans.holders(name)));
+            }
+        }
+    }
+
+    /** Waits until no other close uses this folder, so that an earlier one's backup never replaces a later one's. */
+    void whileLocked(Work work) throws IOException {
+        // The kernel's lock is the whole process's, and closing any descriptor of the file lets go of it.
+        synchronized (PayoutFiles.class) {
+            try (FileChannel channel = FileChannel.open(
+                            folder.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileLock _ = channel.lock()) {
+                work.run();
+            }
+        }
     }
 
     boolean has(String name) {
         return Files.exists(file(name));
     }
 
-    List<String> names() throws IOException {
+    private List<String> names() throws IOException {
         if (!Files.exists(folder)) {
             return List.of();
         }
@@ -52,8 +87,12 @@ final class PayoutFiles {
         }
     }
 
-    boolean covers(String name, int group) {
-        return Archive.PAYOUT.groups(file(name)).contains(group);
+    /** The saved periods that this group once closed and does not know. */
+    List<String> unknownTo(int group, Periods periods) throws IOException {
+        return names().stream()
+                .filter(name -> !periods.knows(name)
+                        && Archive.PAYOUT.groups(file(name)).contains(group))
+                .toList();
     }
 
     void requireWritable() throws IOException {

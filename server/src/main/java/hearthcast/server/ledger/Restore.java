@@ -5,15 +5,19 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.History;
+import hearthcast.core.ledger.Standing;
 import hearthcast.server.bootstrap.Refounding;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Founds ledger replicas anew from a backup. */
@@ -34,12 +38,14 @@ public final class Restore {
     }
 
     /**
-     * Nothing is replaced until the backup has been verified. A group that it lacks starts empty.
+     * Nothing is replaced until the backup has been verified. A group that it lacks starts empty. If the latest close in
+     * the cluster folder came after the backup, its accounts take the place of the backup's, so that no credit that it paid is dropped.
      *
      * @param dataDirs the replicas to restore on this host
      * @return where the earlier data went
      */
-    public static List<Path> from(Path backup, ClusterDir cluster, Map<Server, Path> dataDirs) throws IOException {
+    public static List<Path> from(Path backup, ClusterDir cluster, Map<Server, Path> dataDirs, Consumer<String> report)
+            throws IOException {
         List<Integer> groups = Archive.BACKUP.verify(backup);
         if (groups.getLast() >= cluster.spec().ledgerGroups()) {
             throw new BadInput(backup + " holds " + groups.size() + " ledger groups, but the cluster has "
@@ -48,26 +54,46 @@ public final class Restore {
         checkStopped(cluster, dataDirs.keySet());
         // Only when all are restored here, since replicas must start alike and other hosts may lack the file.
         // Otherwise the file reaches them through the log, when they are reconciled.
-        Path latest = new PayoutFiles(cluster).backup();
-        boolean isAllHere = dataDirs.size() >= ClusterSpec.REPLICAS;
-        List<Integer> paidGroups = isAllHere && Files.exists(latest) ? Archive.BACKUP.verify(latest) : List.of();
-        return Refounding.found(dataDirs, replica -> {
-            int group = group(replica);
-            Accounts accounts =
-                    groups.contains(group) ? Archive.BACKUP.read(backup, group, AccountsFormat::read) : new Accounts();
-            accounts.doubted(paidGroups.contains(group));
-            if (paidGroups.contains(group)) {
-                Archive.BACKUP.read(
-                        latest,
-                        group,
-                        later -> AccountsFormat.readIf(
-                                later, theirs -> theirs.hasMoreThan(accounts.periods()), chunk -> {
-                                    accounts.rememberPaid(chunk);
-                                    return true;
-                                }));
-            }
-            return new SharedAccounts(accounts);
+        Path file = new PayoutFiles(cluster).backup();
+        LatestClose latest = dataDirs.size() >= ClusterSpec.REPLICAS ? LatestClose.read(file) : LatestClose.none(file);
+        Set<String> remarks = new LinkedHashSet<>();
+        List<Path> earlier = Refounding.found(
+                dataDirs, replica -> new SharedAccounts(restored(group(replica), backup, latest, remarks::add)));
+        remarks.forEach(report);
+        return earlier;
+    }
+
+    private static Accounts restored(int group, Path backup, LatestClose latest, Consumer<String> report) {
+        return unlessOvertaken(group, backup, latest, report).orElseGet(() -> {
+            report.accept("Ledger group " + group + " goes on from " + latest.file()
+                    + ", which has all of the backup's credit and the periods closed since.");
+            return Archive.BACKUP
+                    .read(latest.file(), group, AccountsFormat::read)
+                    .doubted(true, true);
         });
+    }
+
+    /** Empty if the latest close holds all that the backup does, and more. */
+    private static Optional<Accounts> unlessOvertaken(
+            int group, Path backup, LatestClose latest, Consumer<String> report) {
+        boolean isSaved = Archive.BACKUP.groups(backup).contains(group);
+        Accounts accounts = isSaved ? Archive.BACKUP.read(backup, group, AccountsFormat::read) : new Accounts();
+        Standing ours = accounts.doubted(latest.has(group), false).standing();
+        if (!latest.isNewsTo(group, ours)) {
+            if (!isSaved) {
+                report.accept("Ledger group " + group + " starts empty: the backup does not have it.");
+            }
+            return Optional.of(accounts);
+        }
+        if (!latest.continues(group, ours)) {
+            throw new BadInput(backup + " is a backup that " + Reconciliation.otherHistory(latest) + ": restore "
+                    + latest.file() + " instead");
+        }
+        // Earlier releases marked no fork, so credit that followed their restores would pass for the close's own.
+        History held = accounts.history();
+        History basis = ours.basis().history();
+        boolean isMarked = held.equals(basis) || !held.forks().equals(basis.forks());
+        return isMarked && held.isWithin(latest.history(group)) ? Optional.empty() : Optional.of(accounts);
     }
 
     private static void checkStopped(ClusterDir cluster, Iterable<Server> replicas) {

@@ -1,8 +1,7 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.Doubt;
-import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Scan;
 import hearthcast.raft.StateMachine;
@@ -64,7 +63,7 @@ final class SharedAccounts implements StateMachine {
 
     @Override
     public void restore(InputStream in) throws IOException {
-        replace(new Accounts()); // so that the heap need not hold two tables
+        replace(new Accounts(Preamble.founding())); // so that the heap need not hold two tables
         replace(AccountsFormat.read(in));
     }
 
@@ -82,7 +81,7 @@ final class SharedAccounts implements StateMachine {
     }
 
     /** A {@link Scan} that any one thread may read. */
-    final class View implements Snapshot {
+    final class View implements Snapshot, ChunkSource {
         private final Scan scan;
         private volatile boolean released;
 
@@ -94,12 +93,8 @@ final class SharedAccounts implements StateMachine {
             return scan.size();
         }
 
-        Periods periods() {
-            return scan.periods();
-        }
-
-        Doubt doubt() {
-            return scan.doubt();
+        Preamble preamble() {
+            return scan.preamble();
         }
 
         Records next() throws IOException {
@@ -108,6 +103,13 @@ final class SharedAccounts implements StateMachine {
                 throw new IOException("cut off: the reader was too slow, or too many were open");
             }
             return chunk;
+        }
+
+        @Override
+        public void forEachChunk(Use use) throws IOException {
+            for (Records chunk = next(); chunk.size() > 0; chunk = next()) {
+                use.accept(chunk);
+            }
         }
 
         @Override

@@ -38,7 +38,7 @@ class SharedAccountsTest {
     @Test
     void aSnapshotHoldsItsMomentIncludingWhichLeasesWereCredited() throws IOException {
         accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY)));
-        accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed("first", 9, 1))));
+        accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed("first", 9, 1), 0)));
         SharedAccounts.View view = accounts.capture();
         accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY.replace("0302", "0402"))));
         accounts.restore(new ByteArrayInputStream(bytes(view)));
@@ -65,9 +65,9 @@ class SharedAccountsTest {
         byte[] cut = Arrays.copyOf(snapshot, snapshot.length - 1);
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(cut)))
                 .isInstanceOf(IOException.class);
-        snapshot[7] = 4;
+        snapshot[7] = 5;
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(snapshot)))
-                .hasMessageContaining("version 4");
+                .hasMessageContaining("version 5");
     }
 
     @Test

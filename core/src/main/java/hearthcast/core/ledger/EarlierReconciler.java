@@ -1,0 +1,72 @@
+package hearthcast.core.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Replays the RECONCILE and REMEMBER entries that earlier releases wrote. It has to reach the state that they did, mistakes
+ * included, so nothing here may change. New entries go to the {@link Reconciler}.
+ */
+final class EarlierReconciler {
+    private final Accounts accounts;
+
+    EarlierReconciler(Accounts accounts) {
+        this.accounts = accounts;
+    }
+
+    /** Adopts the memory of leases, but no balances, from the accounts as a forgotten close left them. */
+    void rememberPaid(Records closed) {
+        Doubt doubt = accounts.doubt;
+        for (int record = 0; doubt.takesNotes() && record < closed.size(); record++) {
+            Account theirs = new Account(closed, record);
+            List<Doubt.Note> notes = doubt.of(theirs.box());
+            if (notes.isEmpty() || notes.getFirst().hasLease()) {
+                accounts.rememberAs(theirs);
+                doubt.keepOnly(theirs.box(), unpaid(notes));
+            }
+        }
+    }
+
+    /** A group that is told of a period that it has forgotten, without being in doubt, counts all open credit as paid. */
+    void reconcile(List<String> paid, Doubt.Carried carried) {
+        boolean wasRestored = accounts.periods.inDoubt();
+        if (!paid.stream().allMatch(accounts.periods::knows)) {
+            Doubt doubt = wasRestored ? accounts.doubt : new Doubt(accounts.open(), Doubt.Limit.WAIT, List.of());
+            if (!isSettled(doubt.carry(), carried)) {
+                return;
+            }
+            doubt.open().forEach(accounts::markPaid);
+            if (carried == Doubt.Carried.PAID) {
+                doubt.takeCarried(_ -> true).forEach(accounts::markPaid);
+            }
+            boolean keepsNotes = wasRestored
+                    && carried != Doubt.Carried.CHECKED
+                    && doubt.takesNotes()
+                    && doubt.carry() != Standing.Carry.UNNOTED;
+            accounts.doubt = keepsNotes ? new Doubt(List.of(), Doubt.Limit.FORGET, doubt.notes()) : Doubt.none();
+        } else if (wasRestored) {
+            accounts.doubt = Doubt.none();
+        }
+        accounts.periods = accounts.periods.reconciled(paid);
+    }
+
+    private static boolean isSettled(Standing.Carry carry, Doubt.Carried known) {
+        return switch (known) {
+            case UNKNOWN -> carry == Standing.Carry.NONE;
+            case CHECKED -> carry != Standing.Carry.UNNOTED;
+            case PAID, UNPAID -> true;
+        };
+    }
+
+    private List<Doubt.Note> unpaid(List<Doubt.Note> notes) {
+        List<Doubt.Note> unpaid = new ArrayList<>();
+        for (Doubt.Note note : notes) {
+            if (accounts.remembersAnew(note)) {
+                unpaid.add(note);
+            } else {
+                accounts.markPaid(note.credit());
+            }
+        }
+        return unpaid;
+    }
+}

@@ -1,0 +1,146 @@
+package hearthcast.core.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Brings restored {@link Accounts} level with the periods that were closed after their backup.
+ *
+ * <p>The exact way is to adopt the accounts that the latest close saved, and credit the noted leases to them again: a lease
+ * that they remember is in them already. On the operator's word alone, what the backup held open counts as paid, and the
+ * periods stay unchecked, since any lease credited since may be one that they paid.
+ *
+ * <p>Every step may be repeated, and claims may come between any two.
+ */
+final class Reconciler {
+    private final Accounts accounts;
+
+    Reconciler(Accounts accounts) {
+        this.accounts = accounts;
+    }
+
+    Standing standing() {
+        Doubt doubt = accounts.doubt;
+        return new Standing(accounts.periods, basis(), recallsRestore(), doubt.takesNotes(), doubt.carry());
+    }
+
+    /** Whether credit given since a restore may have been paid already. */
+    boolean isUnsure() {
+        Doubt.Basis basis = accounts.doubt.basis();
+        return accounts.periods.inDoubt() || (basis == null ? accounts.doubt.takesNotes() : basis.awaitsLeases());
+    }
+
+    boolean recallsRestore() {
+        return isUnsure() || accounts.doubt.takesNotes();
+    }
+
+    void doubt(boolean hasLatestClose, boolean isCaughtUp) {
+        Doubt doubt;
+        Doubt.Basis basis;
+        if (isUnsure()) {
+            doubt = accounts.doubt.carriedOver(accounts.open(), Doubt.Limit.WAIT);
+            Doubt.Basis before = basis();
+            basis = new Doubt.Basis(before.history(), before.unchecked(), before.acceptsReplays(), isCaughtUp);
+        } else {
+            doubt = new Doubt(accounts.open(), Doubt.Limit.WAIT, List.of());
+            basis = new Doubt.Basis(accounts.history(), List.of(), false, isCaughtUp);
+        }
+        boolean mayForget = hasLatestClose && doubt.carry() == Standing.Carry.NONE && !basis.awaitsLeases();
+        accounts.doubt = doubt.with(basis, mayForget ? Doubt.Limit.FORGET : Doubt.Limit.WAIT);
+        accounts.periods = accounts.periods.doubted();
+        accounts.fork(accounts.history(), History.Fork.UNNAMED);
+    }
+
+    /** Half of a close is no state to pay from, so the group is in doubt until it is {@link #settle settled}. */
+    void adopt(Records closed, int theirOpenPeriod) {
+        if (!accounts.doubt.takesNotes()) {
+            return;
+        }
+        Doubt doubt = accounts.doubt.with(basis(), Doubt.Limit.WAIT);
+        accounts.periods = accounts.periods.doubted();
+        for (int record = 0; record < closed.size(); record++) {
+            Account theirs = new Account(closed, record);
+            long key = theirs.box();
+            accounts.rememberAs(theirs);
+            if (theirs.isAccount()) {
+                accounts.adopt(theirs.total(), theirs.in(theirOpenPeriod), doubt.noted(key));
+            }
+            List<Doubt.Note> fresh = new ArrayList<>();
+            for (Doubt.Note note : doubt.of(key)) {
+                if (!note.hasLease() || accounts.remembersAnew(note)) {
+                    fresh.add(note);
+                } else {
+                    accounts.takeBack(note.credit());
+                }
+            }
+            doubt.keepOnly(key, fresh);
+        }
+    }
+
+    void settle(Settlement told) {
+        Doubt doubt = accounts.doubt;
+        Periods before = accounts.periods;
+        boolean hasAdopted = !told.shown().isEmpty();
+        if (hasAdopted && !doubt.takesNotes()) {
+            return;
+        }
+        List<String> all =
+                Stream.concat(told.shown().stream(), told.said().stream()).toList();
+        if (!recallsRestore()) {
+            accounts.periods = before.reconciled(all);
+            return;
+        }
+        Doubt.Basis basis = basis();
+        List<String> missed = Stream.concat(
+                        basis.unchecked().stream(), all.stream().filter(name -> !before.knows(name)))
+                .distinct()
+                .toList();
+        List<String> unseen =
+                missed.stream().filter(name -> !told.shown().contains(name)).toList();
+        boolean hasNews = !basis.unchecked().containsAll(unseen);
+
+        List<Earned> open = doubt.takesNotes() ? doubt.withoutNoted(accounts.open()) : doubt.open();
+        if (!unseen.isEmpty()) {
+            open.forEach(accounts::markPaid);
+            open = List.of();
+        }
+        if (told.carried() == Doubt.Carried.PAID && (hasNews || hasAdopted)) {
+            doubt.takeCarried(note -> hasNews || !note.hasLease())
+                    .forEach(hasAdopted ? accounts::takeBack : accounts::markPaid);
+        }
+        if (hasAdopted) {
+            accounts.fork(told.adopted(), doubt.isEmpty() ? History.Fork.UNNAMED : accounts.forkName());
+        }
+        Doubt.Basis next = new Doubt.Basis(
+                hasAdopted ? told.adopted() : basis.history(),
+                doubt.carry() == Standing.Carry.UNNOTED ? missed : unseen,
+                told.acceptsReplays() || (basis.acceptsReplays() && !hasNews),
+                false);
+        accounts.periods = before.reconciled(all);
+        accounts.doubt = doubt.settled(open, next);
+    }
+
+    /** Works out what a release that recorded none would have. */
+    private Doubt.Basis basis() {
+        Doubt doubt = accounts.doubt;
+        Doubt.Basis recorded = doubt.basis();
+        if (recorded != null) {
+            return recorded;
+        }
+        if (!isUnsure()) {
+            return new Doubt.Basis(accounts.history(), List.of(), false, false);
+        }
+        long since = receipts(accounts.open()) - receipts(doubt.open());
+        List<String> forgotten = accounts.periods.forgotten();
+        return new Doubt.Basis(
+                new History(List.of(), accounts.receipts() - since),
+                accounts.periods.inDoubt() ? List.of() : List.of(forgotten.getLast()),
+                false,
+                false);
+    }
+
+    private static long receipts(List<Earned> credit) {
+        return credit.stream().mapToLong(Earned::receipts).sum();
+    }
+}

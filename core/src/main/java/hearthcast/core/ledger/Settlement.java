@@ -1,0 +1,15 @@
+package hearthcast.core.ledger;
+
+import java.util.List;
+
+/**
+ * What a restored group is told of the periods that were closed after its backup.
+ *
+ * @param shown the periods known to the accounts that it has just {@link LedgerEntry#adopting adopted}; empty if there are none
+ * @param adopted where those accounts stood
+ * @param said periods that count as paid on the operator's word
+ * @param carried whether any of all these was closed after the backup that carried credit
+ * @param acceptsReplays lets it close periods although it has not seen which leases were paid
+ */
+public record Settlement(
+        List<String> shown, History adopted, List<String> said, Doubt.Carried carried, boolean acceptsReplays) {}

@@ -1,0 +1,18 @@
+# repeated_close_loses_credit
+
+**Found by** a model tester of the ledger.
+
+**How it showed.** The disks died during `close`, after the period's file and before `latest.backup`. After the restore and `reconcile`, the
+operator repeated the close. The 11 receipts earned since were then in no period.
+
+**Cause.** Every close rewrote `latest.backup`, and the next believed that file for each name that it knew, even one that it had only been told of.
+So the ledger's own open leases passed for paid ones.
+
+**Fix.** A close saves `latest.backup` before the period's file, and only if the file lacks a closed period. A close that dies between the
+two is finished from the backup. Evidence must have the period as closed, and come from a ledger that was sure itself. It is
+[adopted with its open credit](restore_drops_paid_balances.md), so even a later state writes nothing off.
+
+**Cost.** A close reads `latest.backup` through, up to three times. With `payouts/` lost, the case's second form now stops at a refusal that asks for
+[`--accept-replays`](known_replay_paid_twice.md), so a copy of it was given that word.
+
+**Tests.** `LedgerRestoreTest.noRepeatedCommandLosesCreditAndNoReplayIsPaidWhileTheEvidenceIsAway` and `aCloseThatDiedAfterItsBackupIsPaidFromThatAndOnlyOnce`.

@@ -1,0 +1,198 @@
+package hearthcast.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Server;
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.control.TestCluster;
+import hearthcast.server.ledger.LedgerServer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+
+class LedgerRestoreTest extends LedgerStories {
+    /**
+     * Written by the release with version 3 of the accounts. Ann's leases 0 to 2 were paid in 2027-01. A backup with only
+     * lease 0 was then restored, and credited 2 again and 3. The replicas and the backup are of that moment.
+     */
+    private static final Path EARLIER = Path.of("lab/src/test/resources/ledger-version-3");
+
+    @Test
+    void noRepeatedCommandLosesCreditAndNoReplayIsPaidWhileTheEvidenceIsAway() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String nightly = backup("nightly");
+        credit(ANN, 1);
+        ledger("close", "week-1");
+        credit(ANN, 2);
+        ledger("close", "week-2");
+        Path offsite = Files.move(cluster.payoutsDir(), dir.resolve("offsite"));
+        restoreOnEachHost(nightly);
+        assertThat(ledger("reconcile", "--paid", "week-2")).anyMatch(line -> line.contains("latest.backup"));
+        credit(ANN, 2);
+        credit(ANN, 3);
+        assertThat(refusal("close", "week-2")).contains("--accept-replays");
+        assertThat(refusal("close", "week-3")).contains("--accept-replays");
+
+        copyFolder(offsite, cluster.payoutsDir());
+        Path latest = cluster.payoutsDir().resolve("latest.backup");
+        Files.delete(latest);
+        ledger("reconcile", "--paid", "week-1", "--paid", "week-2");
+        assertThat(refusal("close", "week-3")).contains("--accept-replays");
+
+        Files.copy(offsite.resolve("latest.backup"), latest);
+        ledger("close", "week-2");
+        assertThat(latest).hasSameBinaryContentAs(offsite.resolve("latest.backup"));
+        ledger("close", "week-3");
+        assertThat(ledger("export", "--period", "week-3")).containsExactly(HEADER, ANN + ",1,1000");
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
+    }
+
+    @Test
+    void aCloseThatDiedAfterItsBackupIsPaidFromThatAndOnlyOnce() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String nightly = backup("nightly");
+        credit(ANN, 1);
+        ledger("close", "2027-01");
+        Files.delete(cluster.payoutsDir().resolve("2027-01.zip"));
+        restoreOnEachHost(nightly);
+        credit(ANN, 2);
+        ledger("close", "2027-01");
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",2,2000");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",1,1000");
+    }
+
+    @Test
+    void aGroupThatIsRestoredAfterTheFirstTakesTheSameWord() throws Exception {
+        start(2);
+        credit(ANN, 0);
+        credit(BEN, 0);
+        String nightly = backup("nightly");
+        ledger("close", "2027-01");
+        IoUtil.delete(cluster.payoutsDir().toFile(), false);
+        for (int group = 0; group < 2; group++) {
+            List<Server> replicas = cluster.spec().ledgerGroup(group);
+            replicas.parallelStream().map(server -> running.get(server.index())).forEach(LedgerServer::close);
+            replicas.forEach(server -> running.remove(server.index()));
+            replicas.forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
+            startLedger();
+            ledger("reconcile", "--paid", "2027-01", "--accept-replays");
+        }
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER);
+    }
+
+    @Test
+    void aBackupThatTheLastCloseDidNotFollowFromIsRefused() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String monday = backup("monday");
+        credit(ANN, 1);
+        String tuesday = backup("tuesday");
+        restoreOnEachHost(monday);
+        ledger("reconcile", "--nothing-paid");
+        credit(ANN, 2);
+        credit(ANN, 3);
+        ledger("close", "2027-01");
+
+        stopLedger();
+        assertThat(refusal("restore", tuesday)).contains("did not follow from");
+        restoreOnEachHost(tuesday);
+        credit(ANN, 4);
+        assertThat(refusal("close", "2027-02")).contains("--accept-loss");
+        assertThat(refusal("reconcile", "--paid", "2027-01")).contains("--accept-loss");
+        ledger("reconcile", "--paid", "2027-01", "--accept-loss");
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",1,1000");
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
+    }
+
+    @Test
+    void aGroupWithOldDisksOrAStrayFileWritesNothingOffWithoutAWord() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        stopLedger();
+        for (Server server : cluster.spec().ledgers()) {
+            copyFolder(cluster.dataDir(server), dir.resolve(server.name()));
+        }
+        startLedger();
+        credit(ANN, 1);
+        ledger("close", "2027-01");
+        stopLedger();
+        for (Server server : cluster.spec().ledgers()) {
+            copyFolder(dir.resolve(server.name()), cluster.dataDir(server));
+        }
+        startLedger();
+        assertThat(refusal("close", "2027-02")).contains("is older than");
+        assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
+                .contains("--accept-loss");
+        ledger("reconcile", "--paid", "2027-01", "--accept-loss");
+        credit(ANN, 1);
+        credit(ANN, 2);
+
+        Path stray = Files.copy(
+                cluster.payoutsDir().resolve("2027-01.zip"),
+                cluster.payoutsDir().resolve("copy.zip"));
+        assertThat(refusal("close", "2027-02")).contains("move the file away");
+        Files.delete(stray);
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",1,1000");
+    }
+
+    @Test
+    void closesAtOnceEachSaveTheirPeriod() throws Exception {
+        start(2);
+        credit(ANN, 0);
+        credit(BEN, 0);
+        List<String> names = List.of("a", "b", "c", "d");
+        names.stream()
+                .map(name -> CompletableFuture.runAsync(() -> ledger("close", name), Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertThat(names.stream()
+                        .flatMap(name ->
+                                ledger("export", "--period", name).stream().skip(1)))
+                .containsExactlyInAnyOrder(ANN + ",1,1000", BEN + ",1,1000");
+    }
+
+    @Test
+    void anEarlierReleasesUnreconciledReplicasAndTheirBackupAreBothFinishedExactly() throws Exception {
+        ClusterDir made =
+                NewCluster.init(dir.resolve("cluster"), TestCluster.builder().build());
+        try (FileSystem zip = FileSystems.newFileSystem(EARLIER.resolve("replicas.zip"))) {
+            for (Server server : made.spec().ledgers()) {
+                copyFolder(zip.getPath(server.name()), Replicas.dir(made.dataDir(server)));
+            }
+        }
+        start(made);
+        for (boolean fromBackup : List.of(false, true)) {
+            copyFolder(EARLIER.resolve("payouts"), cluster.payoutsDir());
+            if (fromBackup) {
+                stopLedger();
+                ledger("restore", EARLIER.resolve("unreconciled.zip").toString());
+                startLedger();
+            }
+            assertThat(ledger("export")).containsExactly(HEADER, ANN + ",3,3000");
+            ledger("reconcile", "--paid", "2027-01");
+            ledger("close", "2027-02");
+            assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",3,3000");
+            assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",1,1000");
+            assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
+        }
+    }
+
+    private String backup(String name) {
+        String file = dir.resolve(name).toString();
+        ledger("backup", file);
+        return file;
+    }
+}

@@ -1,0 +1,220 @@
+package hearthcast.server.ledger;
+
+import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.core.ledger.Doubt;
+import hearthcast.core.ledger.History;
+import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Settlement;
+import hearthcast.core.ledger.Standing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Tells groups of the periods that were closed after their backups. Credit counts as paid only on the evidence of the
+ * {@link LatestClose} or on the operator's {@link Word}. With neither it refuses, and says what it needs.
+ */
+public final class Reconciliation {
+    static final String IN_DOUBT =
+            "the ledger was restored, and cannot know what was paid after its backup: run `hearthcast"
+                    + " ledger reconcile` with --paid NAME for each period paid since, or with --nothing-paid";
+
+    private static final String TWICE_RESTORED =
+            "the backup was taken while an earlier restore was unreconciled, and holds credit that was earned between the"
+                    + " two: give `hearthcast ledger reconcile` --closed-after-backup yes if any period that it lacks was"
+                    + " closed after it was taken, or no";
+
+    /**
+     * Each part counts only where the saved periods do not tell.
+     *
+     * @param acceptsReplays a receipt that a box sends again may be paid twice
+     * @param acceptsLoss credit that cannot be told from what was paid is given up
+     */
+    public record Word(List<String> paid, Doubt.Carried carried, boolean acceptsReplays, boolean acceptsLoss) {
+        private static final Word NONE = new Word(List.of(), Doubt.Carried.UNKNOWN, false, false);
+    }
+
+    private final LedgerClient ledger;
+    private final PayoutFiles files;
+
+    public Reconciliation(ClusterDir cluster, LedgerClient ledger) {
+        this.ledger = ledger;
+        this.files = new PayoutFiles(cluster);
+    }
+
+    /** Returns the periods that the ledger learned of. */
+    public List<String> reconcile(Word word) throws IOException {
+        word.paid().forEach(LedgerRoutes::checkedName);
+        List<Standing> groups = ledger.standings();
+        LatestClose latest = latest(groups);
+        for (String name : word.paid()) {
+            if (!files.has(name)
+                    && groups.stream()
+                            .noneMatch(ours -> takesWord(ours) || ours.periods().knows(name))) {
+                throw new BadInput("no period named " + name + " is known, and no restore is waiting to be reconciled");
+            }
+        }
+        Set<String> learned = new LinkedHashSet<>();
+        // The first group goes last, because what it knows decides for the others if this has to be repeated.
+        for (int group : ledger.allGroups().reversed()) {
+            learned.addAll(settle(group, groups, latest, word));
+        }
+        return List.copyOf(learned);
+    }
+
+    /** Reconciles the groups that the cluster folder shows to be behind, so far as that needs no word. */
+    public void catchUp() throws IOException {
+        List<Standing> groups = ledger.standings();
+        LatestClose latest = latest(groups);
+        for (int group : ledger.allGroups().reversed()) {
+            Standing ours = groups.get(group);
+            if (ours.basis().isCaughtUp()
+                    || latest.isNewsTo(group, ours)
+                    || !files.unknownTo(group, ours.periods()).isEmpty()) {
+                settle(group, groups, latest, Word.NONE);
+            }
+        }
+    }
+
+    /** Why no period can be closed yet, if that is so. */
+    public Optional<String> obstacle(List<Standing> groups) {
+        if (groups.stream().anyMatch(ours -> ours.periods().inDoubt())) {
+            return Optional.of(IN_DOUBT);
+        }
+        return groups.stream().filter(ours -> !ours.mayClose()).findFirst().map(ours -> {
+            List<String> names = ours.basis().unchecked();
+            String accept = "`hearthcast ledger reconcile --paid " + names.getLast() + " --accept-replays`";
+            return "the ledger cannot tell which receipts " + String.join(" and ", names)
+                    + " paid, so one that a box sent again after the restore would be paid twice: "
+                    + (ours.takesNotes() && ours.carry() != Standing.Carry.UNNOTED
+                            ? "copy the last close's " + files.backup() + " into place, or if it is lost, run " + accept
+                            : "it has no notes to hold against that close, so run " + accept);
+        });
+    }
+
+    /** A damaged file stops nothing while no group needs it, since the next close replaces it. */
+    private LatestClose latest(List<Standing> groups) throws IOException {
+        LatestClose latest =
+                groups.stream().allMatch(Standing::mayClose) ? files.latestIfSound() : LatestClose.read(files.backup());
+        files.saveFrom(latest);
+        return latest;
+    }
+
+    private List<String> settle(int group, List<Standing> groups, LatestClose latest, Word word) throws IOException {
+        Standing ours = groups.get(group);
+        boolean hasEvidence = latest.isNewsTo(group, ours);
+        List<String> proven = hasEvidence ? latest.periods(group).names() : List.of();
+        Set<String> missed = new LinkedHashSet<>(proven);
+        missed.addAll(files.unknownTo(group, ours.periods()));
+        if (takesWord(ours)) {
+            word.paid().stream()
+                    .filter(name -> !files.has(name) && maySpan(name, group, groups, latest))
+                    .forEach(missed::add);
+        }
+        missed.removeIf(ours.periods()::knows);
+        if (missed.isEmpty() && !hasEvidence && !takesWord(ours)) {
+            return List.of();
+        }
+        List<String> news = List.copyOf(missed);
+        if (!ours.recallsRestore()) {
+            if (word.acceptsReplays()
+                    && !word.acceptsLoss()
+                    && !ours.periods().forgotten().isEmpty()) {
+                ledger.settle(group, new Settlement(List.of(), History.EMPTY, news, word.carried(), true));
+                return news;
+            }
+            if (!word.acceptsLoss()) {
+                throw new BadInput(rolledBack(group, ours.periods(), news.getFirst()));
+            }
+            ours = ledger.rollBack(group);
+        }
+
+        List<String> unproven =
+                news.stream().filter(name -> !proven.contains(name)).toList();
+        if (!unproven.isEmpty() && ours.basis().unchecked().isEmpty() && Collections.disjoint(unproven, word.paid())) {
+            throw new BadInput(
+                    "ledger group " + group + " does not know " + files.file(unproven.getFirst()) + ", and nor does "
+                            + latest.file()
+                            + ": if that period was closed after the backup, run `hearthcast ledger reconcile --paid "
+                            + unproven.getFirst() + "`, and if not, move the file away");
+        }
+        if (hasEvidence && !word.acceptsLoss() && !latest.continues(group, ours)) {
+            throw new BadInput("ledger group " + group + " was restored from a backup that " + otherHistory(latest)
+                    + ": `hearthcast ledger reconcile --paid " + proven.getLast()
+                    + " --accept-loss` goes on from that close, and gives up what only the backup held");
+        }
+        boolean adopts = hasEvidence
+                && ours.takesNotes()
+                && proven.containsAll(ours.periods().closedNames());
+        List<String> said = adopts ? unproven : news;
+        boolean needsWord = switch (ours.carry()) {
+            case NONE -> false;
+            case NOTED -> !said.isEmpty();
+            case UNNOTED -> !said.isEmpty() || adopts;
+        };
+        if (needsWord && word.carried() == Doubt.Carried.UNKNOWN) {
+            throw new BadInput(TWICE_RESTORED);
+        }
+
+        Settlement told = new Settlement(
+                adopts ? proven : List.of(),
+                adopts ? adopt(group, latest) : History.EMPTY,
+                said,
+                word.carried(),
+                word.acceptsReplays());
+        Periods after = ledger.settle(group, told).periods();
+        if (after.inDoubt() || !news.stream().allMatch(after::knows)) {
+            throw new IOException("ledger group " + group + " ran out of room for notes meanwhile; run this again");
+        }
+        return news;
+    }
+
+    static String otherHistory(LatestClose latest) {
+        return "the close in " + latest.file() + " did not follow from, so nothing tells which of its credit was paid";
+    }
+
+    private History adopt(int group, LatestClose latest) throws IOException {
+        int openPeriod = latest.periods(group).open();
+        try {
+            latest.forEachChunk(group, chunk -> {
+                try {
+                    ledger.adopt(group, chunk, openPeriod);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e); // or it would pass for the file's fault
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        return latest.history(group);
+    }
+
+    private String rolledBack(int group, Periods periods, String name) {
+        String command = "`hearthcast ledger reconcile --paid " + name;
+        return "ledger group " + group + " is older than " + files.file(name)
+                + ", and cannot tell how much of its open period that paid: " + command
+                + " --accept-loss` counts all of it as paid"
+                + (periods.forgotten().isEmpty()
+                        ? ""
+                        : ". If its restore was reconciled with --paid and only this name was left out, " + command
+                                + " --accept-replays` adds it");
+    }
+
+    private static boolean takesWord(Standing ours) {
+        return ours.periods().inDoubt() || !ours.basis().unchecked().isEmpty();
+    }
+
+    /** False only if the group is known to have been added after the period was closed. */
+    private static boolean maySpan(String name, int group, List<Standing> groups, LatestClose latest) {
+        if (latest.periods(0).knows(name)) {
+            return latest.periods(group).knows(name) || group < new PeriodSpans(latest.periods()).span(name);
+        }
+        int span = new PeriodSpans(groups.stream().map(Standing::periods).toList()).span(name);
+        return span == 0 || group < span;
+    }
+}
