@@ -41,6 +41,7 @@ class LiveCdnTest {
     private final List<String> notices = new CopyOnWriteArrayList<>();
     private final AtomicInteger serial = new AtomicInteger();
     private volatile long nowMs = START_MS;
+    private long endAfterMs = 5000;
     private LiveStream stream;
 
     LiveCdnTest() throws IOException {}
@@ -87,7 +88,9 @@ class LiveCdnTest {
             assertEachOnceToTheEdge(rung, START_MS / 2000 - WINDOW + 1);
         }
         assertThat(cdn.asked).filteredOn(ask -> ask.path().contains("-520.ts")).hasSizeBetween(3, 6);
-        assertThat(cdn.asked.size() - before).as("requests in 40 s").isLessThan(40 * 6);
+        assertThat(cdn.asked.size() - before)
+                .as("requests in 40 s, and one look at the size of each segment")
+                .isLessThan(40 * 6 + 3 * 20);
     }
 
     @Test
@@ -136,6 +139,66 @@ class LiveCdnTest {
         run(8);
 
         assertThat(track(0)).containsExactly("old", "new 0.ts", "new 1.ts");
+    }
+
+    /** As ffmpeg does with {@code append_list}, with and without a mark. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMapThatIsRewrittenUnderOneTagGoesWithTheSegmentsAfterTheRestart(boolean marked) throws Exception {
+        long restartMs = 1_006_000;
+        cdn.script = ask -> {
+            boolean isSilent = !marked && nowMs >= restartMs && nowMs < restartMs + 4000;
+            String list = window(
+                    0,
+                    WINDOW,
+                    "#EXT-X-MAP:URI=\"init.mp4\"\n",
+                    n -> "s-" + n + ".ts" + (marked && n == 502 ? "\n#EXT-X-DISCONTINUITY" : ""));
+            return switch (ask.name()) {
+                case "v.m3u8" -> isSilent ? status(404) : ok(list);
+                case "init.mp4" -> ok(nowMs < restartMs ? "old" : "new");
+                default -> segment(ask);
+            };
+        };
+        start("/v.m3u8");
+        run(12);
+        assertThat(playlist("v.m3u8"))
+                .containsSubsequence("init.mp4\"", "s-502.ts", "init.mp4?hearthcast-version=1", "s-503.ts");
+
+        run(20);
+        assertThat(playlist("v.m3u8")).containsOnlyOnce("#EXT-X-MAP").contains("init.mp4?hearthcast-version=1");
+        assertThat(cluster.text("tv/init.mp4?hearthcast-version=1")).isEqualTo("new");
+        assertThat(cdn.count("init.mp4")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"v.m3u8", "m.mpd"})
+    void anySegmentThatWasListedUnfinishedIsMended(String manifest) throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "m.mpd" -> mpd(0, "", "id=\"p\"", 0, WINDOW);
+            case "v.m3u8" -> plain(ask, 0);
+            default -> ask.name().startsWith("s-505.") && nowMs < 1_011_500 ? ok("vid") : segment(ask);
+        };
+        start("/" + manifest);
+        run(14);
+
+        assertThat(cluster.text("tv/s-505." + (manifest.endsWith("mpd") ? "m4s" : "ts")))
+                .isEqualTo("video 505");
+    }
+
+    @Test
+    void aPromptEndWaitsForALastSegmentThatFailsAtFirst() throws Exception {
+        endAfterMs = 0;
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" ->
+                ok("#EXTM3U\n#EXTINF:2,\ns-0.ts\n" + (nowMs == START_MS ? "" : "#EXTINF:2,\ns-1.ts\n#EXT-X-ENDLIST\n"));
+            case "s-1.ts" -> nowMs < START_MS + 3000 ? status(404) : segment(ask);
+            default -> segment(ask);
+        };
+        start("/v.m3u8");
+        run(6);
+
+        assertThat(track(0)).containsExactly("video 0", "video 1");
+        assertThat(index().hasEnded()).isTrue();
     }
 
     @Test
@@ -200,7 +263,7 @@ class LiveCdnTest {
         assertEachOnceToTheEdge(0, 481);
         assertThat(playlist("m.mpd")).containsOnlyOnce("<Period").doesNotContain("session", "BaseURL");
         assertThat(notices).singleElement().asString().contains("without its Location");
-        assertThat(cdn.asked).hasSizeLessThan(20 + 30 * 2);
+        assertThat(cdn.asked).hasSizeLessThan(20 + 30 * 2 + 30 / 2);
     }
 
     @ParameterizedTest
@@ -244,7 +307,7 @@ class LiveCdnTest {
     }
 
     private void start(String path) throws IOException {
-        stream = new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), 5000, notices::add);
+        stream = new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), endAfterMs, notices::add);
         stream.start(cluster, "tv", nowMs);
     }
 

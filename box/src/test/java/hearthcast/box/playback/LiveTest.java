@@ -146,6 +146,34 @@ class LiveTest {
     }
 
     @Test
+    void aPromptEndWaitsForTheWholeBacklog() throws Exception {
+        endAfterMs = 0;
+        encode("a", 0);
+        StringBuilder playlist = new StringBuilder(Files.readString(folder.resolve("live.m3u8")));
+        for (int segment = 1; segment < 5; segment++) {
+            Files.write(folder.resolve(segment + ".ts"), new byte[12 << 20]);
+            playlist.append("#EXTINF:2,\n").append(segment).append(".ts\n");
+        }
+        rewrite(playlist + "#EXT-X-ENDLIST\n");
+
+        assertThat(stream.poll(cluster, nowMs)).isTrue();
+        assertThat(stream.poll(cluster, nowMs)).isFalse();
+        assertThat(playlist()).endsWith("4.ts\n#EXT-X-ENDLIST\n");
+    }
+
+    @Test
+    void aLastSegmentThatNeverComesHoldsTheEndOnlyForAWhile() throws Exception {
+        endAfterMs = 0;
+        encode("a", 0);
+        rewrite(Files.readString(folder.resolve("live.m3u8")) + "#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n");
+
+        assertThat(stream.poll(cluster, nowMs)).isTrue();
+        assertThat(stream.poll(cluster, nowMs + 1000)).isTrue();
+        assertThat(stream.poll(cluster, nowMs + 15_000)).isFalse();
+        assertThat(notices).last().asString().contains("without its last segments");
+    }
+
+    @Test
     void aHalfWrittenPlaylistChangesNothing() throws Exception {
         encode("a", 0);
         encode("a", 1);

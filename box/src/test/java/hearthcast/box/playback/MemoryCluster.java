@@ -66,6 +66,13 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     /** Keys that only an origin holds which publishers cannot read from. Without that origin nothing can be claimed. */
     public volatile LongPredicate isOutOfSight;
 
+    /** Hears of each edition that is written to, and throws if the cluster is to refuse that. */
+    public volatile Guard guard = _ -> {};
+
+    public interface Guard {
+        void check(int edition) throws IOException;
+    }
+
     public final AtomicInteger catalogRefreshes = new AtomicInteger();
 
     private final Map<Integer, Integer> terms = new ConcurrentHashMap<>();
@@ -170,6 +177,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
         for (var segment : segments.entrySet()) {
+            guard.check(SegmentKey.title(segment.getKey()));
             if (failsToStore.test(segment.getKey())) {
                 throw new IOException("the origin is down");
             }

@@ -20,24 +20,23 @@ final class LiveLoop {
 
     /** Returns once the channel has ended or been withdrawn. {@code onPlaying} runs once, when players can find it. */
     static State run(LiveChannel channel, Catalogue catalogue, PrintWriter err, Runnable onPlaying)
-            throws IOException, InterruptedException {
+            throws InterruptedException {
         ProgressLines progress = new ProgressLines(err, Duration.ofSeconds(10));
         Thread checks = Thread.startVirtualThread(() -> keepChecking(channel, catalogue));
         State state = State.STARTING;
+        boolean isPlaying = false;
         String trouble = "";
         try {
-            while (state == State.STARTING) {
-                state = channel.poll(nowMs());
-                progress.accept(channel.status());
-                Thread.sleep(POLL);
-            }
-            onPlaying.run();
             while (state != State.ENDED && state != State.WITHDRAWN) {
                 try {
-                    Thread.sleep(POLL);
                     state = channel.poll(nowMs());
+                    if (!isPlaying && state != State.STARTING) {
+                        isPlaying = true;
+                        onPlaying.run();
+                    }
                     progress.accept(channel.status());
                     trouble = "";
+                    Thread.sleep(POLL);
                 } catch (IOException e) {
                     if (!trouble.equals(e.getMessage())) {
                         trouble = String.valueOf(e.getMessage());

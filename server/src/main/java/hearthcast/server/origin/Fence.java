@@ -23,11 +23,15 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  * <p>An edition's first publisher has term 0. One that takes over claims a later term at every origin, and from then on
  * they refuse earlier ones. What they held at that moment is then all that was ever written, provided that no disk has
  * gone back in time. Only a restart can do that, so an origin vouches for an edition once it has been sent an index
- * since it started: an index follows all that it lists.
+ * since it started: an index follows all that it lists. Until then the term on its disk may be too low, so it takes no
+ * upload to a listed edition before the other origins have {@linkplain #confirm confirmed} it.
  */
 final class Fence {
     /** How the refusal of an earlier term ends. */
     static final String OVERTAKEN = " has been taken over by another publisher";
+
+    /** What the answer says when the term cannot be confirmed. */
+    static final String UNCONFIRMED = " may have been taken over before this origin restarted";
 
     /**
      * An origin's word on an edition.
@@ -43,6 +47,27 @@ final class Fence {
 
     Fence(OriginStore store) {
         this.store = store;
+    }
+
+    boolean vouches(int title) {
+        return vouched.contains(title);
+    }
+
+    /**
+     * Takes the term from the others. A claim reaches every origin, so one that vouches knows the latest. If all have
+     * restarted, all have to answer, and one must still have the edition.
+     *
+     * @param others the words of those that answered, out of {@code otherOrigins}
+     * @return whether the term is now known; a publisher that is known to be overtaken is refused either way
+     */
+    boolean confirm(int title, int publishersTerm, List<Word> others, int otherOrigins) throws IOException {
+        raise(title, others.stream().mapToInt(Word::term).max().orElse(0));
+        if (publishersTerm < term(title)) {
+            throw overtaken(title);
+        }
+        boolean isHeld = !store.newest(title).isEmpty()
+                || others.stream().anyMatch(word -> !word.newest().isEmpty());
+        return others.stream().anyMatch(Word::vouches) || (others.size() == otherOrigins && isHeld);
     }
 
     /** Stores a publisher's segments as {@link OriginStore#put} does, unless a later term has been claimed. */
@@ -83,7 +108,7 @@ final class Fence {
     }
 
     Word word(int title, int origins) throws IOException {
-        return new Word(term(title), vouched.contains(title), origins, store.newest(title));
+        return new Word(term(title), vouches(title), origins, store.newest(title));
     }
 
     private void onStored(List<Segment> segments, int term) throws IOException {
@@ -115,7 +140,7 @@ final class Fence {
         return stored.length == Integer.BYTES ? ByteBuffer.wrap(stored).getInt() : 0;
     }
 
-    private static List<Integer> titles(List<Segment> segments) {
+    static List<Integer> titles(List<Segment> segments) {
         return segments.stream()
                 .map(segment -> SegmentKey.title(SegmentCodec.key(segment)))
                 .distinct()

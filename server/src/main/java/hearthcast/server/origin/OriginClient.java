@@ -2,6 +2,7 @@ package hearthcast.server.origin;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
@@ -60,6 +61,7 @@ public final class OriginClient implements AutoCloseable {
     }
 
     private final OriginWatch watch;
+    private final SecondCopies secondCopies;
     private final long openedNs = System.nanoTime();
     private final SliceSize sliceSize = new SliceSize();
     private final Map<Server, Long> failedNs = new ConcurrentHashMap<>();
@@ -68,6 +70,7 @@ public final class OriginClient implements AutoCloseable {
 
     private OriginClient(ClusterDir cluster) {
         watch = new OriginWatch(AdminClient.operator(cluster), cluster.spec()::origins);
+        secondCopies = new SecondCopies(watch, Runtime.getRuntime().maxMemory() / 4);
     }
 
     public static OriginClient open(ClusterDir cluster) {
@@ -81,13 +84,26 @@ public final class OriginClient implements AutoCloseable {
 
     /** {@code progress} hears how many bytes have arrived, manifests included. Repeating the call resumes it. */
     public void put(List<Segment> signed, LongConsumer progress) throws IOException {
-        put(signed, 0, progress);
+        put(signed, "", progress);
     }
 
-    /** The same for a live edition. Throws {@link Superseded} if a later term has been {@linkplain #claim claimed}. */
+    /** The same for a live edition that has yet to be listed. What only one origin takes is also kept here. */
+    public void putUnlisted(List<Segment> signed) throws IOException {
+        put(signed);
+        secondCopies.keep(signed);
+    }
+
+    /**
+     * The same once it is listed. Throws {@link Superseded} if a later term has been {@linkplain #claim claimed}, and
+     * {@link TermUnknown} if no origin can tell.
+     */
     public void putInTerm(List<Segment> signed, int term) throws IOException {
         try {
-            put(signed, term, _ -> {});
+            put(signed, "&listed=1&term=" + term, _ -> {});
+            secondCopies.keep(signed);
+        } catch (IOException e) {
+            String failures = String.valueOf(e.getMessage());
+            throw failures.contains(Fence.UNCONFIRMED) ? new TermUnknown(failures) : e;
         } catch (BadInput refusal) {
             if (isOvertaken(refusal)) {
                 throw new Superseded();
@@ -130,7 +146,7 @@ public final class OriginClient implements AutoCloseable {
         return String.valueOf(refusal.getMessage()).endsWith(Fence.OVERTAKEN);
     }
 
-    private void put(List<Segment> signed, int term, LongConsumer progress) throws IOException {
+    private void put(List<Segment> signed, String query, LongConsumer progress) throws IOException {
         long done = 0;
         int from = 0;
         while (from < signed.size()) {
@@ -143,7 +159,7 @@ public final class OriginClient implements AutoCloseable {
             }
             byte[] body = SegmentCodec.encode(signed.subList(from, until));
             long before = done;
-            done += onAny(origin -> upload(origin, body, term, held -> progress.accept(before + held)));
+            done += onAny(origin -> upload(origin, body, query, held -> progress.accept(before + held)));
             from = until;
         }
     }
@@ -233,18 +249,20 @@ public final class OriginClient implements AutoCloseable {
     /** Deletes the segments that have left a live track's window. An origin that misses this gets the next. */
     public void trim(int title, int track, int beforeSequence) throws IOException {
         String query = "?title=" + title + "&track=" + track + "&before=" + beforeSequence;
+        long floor = SegmentKey.of(title, track, beforeSequence);
+        secondCopies.forget(key -> SegmentKey.rendition(key) == SegmentKey.rendition(floor) && key < floor);
         onEach("DELETE", OriginRoutes.SEGMENTS + query, new byte[0]);
     }
 
     @Override
     public void close() {
+        secondCopies.close();
         watch.close();
     }
 
     /** The body's hash names the upload, so any later attempt finds what the origin already has of it. */
-    private int upload(Server origin, byte[] body, int term, LongConsumer progress) throws IOException {
-        String path =
-                OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + "&term=" + term + "&of=" + body.length + "&at=";
+    private int upload(Server origin, byte[] body, String query, LongConsumer progress) throws IOException {
+        String path = OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + query + "&of=" + body.length + "&at=";
         int held = 0;
         while (held < body.length) {
             int size = sliceSize.bytes();
@@ -273,7 +291,7 @@ public final class OriginClient implements AutoCloseable {
     private <T> T onAny(Call<T> call) throws IOException {
         return onceStarted(() -> {
             failedNs.values().removeIf(atNs -> System.nanoTime() - atNs > TRIED_LAST.toNanos());
-            List<String> failures = new ArrayList<>();
+            List<Exception> failures = new ArrayList<>();
             for (Server origin : candidates().stream()
                     .sorted(Comparator.comparing(failedNs::containsKey))
                     .toList()) {
@@ -281,9 +299,9 @@ public final class OriginClient implements AutoCloseable {
                     return call.on(origin);
                 } catch (InterruptedIOException e) {
                     throw e;
-                } catch (IOException e) {
+                } catch (IOException | Unauthorized e) {
                     failedNs.put(origin, System.nanoTime());
-                    failures.add(String.valueOf(e.getMessage()));
+                    failures.add(e);
                 }
             }
             // The line is at fault, and the first origin still has the part that arrived.
@@ -304,14 +322,14 @@ public final class OriginClient implements AutoCloseable {
                     .toList();
             calls.forEach(Thread::startVirtualThread);
             List<T> answers = new ArrayList<>();
-            List<String> failures = new ArrayList<>();
+            List<Exception> failures = new ArrayList<>();
             for (FutureTask<T> each : calls) {
                 try {
                     answers.add(OriginWatch.await(each, () -> false));
                 } catch (InterruptedIOException e) {
                     throw e;
-                } catch (IOException e) {
-                    failures.add(String.valueOf(e.getMessage()));
+                } catch (IOException | Unauthorized e) {
+                    failures.add(e);
                 }
             }
             if (answers.isEmpty()) {
@@ -342,7 +360,12 @@ public final class OriginClient implements AutoCloseable {
         }
     }
 
-    private static IOException noOrigin(List<String> failures) {
-        return new IOException("no origin can be used (" + String.join("; ", failures) + ")");
+    private static IOException noOrigin(List<Exception> failures) {
+        if (!failures.isEmpty() && failures.stream().allMatch(Unauthorized.class::isInstance)) {
+            throw (Unauthorized) failures.getFirst();
+        }
+        return new IOException(failures.stream()
+                .map(Exception::getMessage)
+                .collect(Collectors.joining("; ", "no origin can be used (", ")")));
     }
 }

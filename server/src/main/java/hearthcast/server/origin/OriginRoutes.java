@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +89,7 @@ final class OriginRoutes {
         admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
         admin.route("PUT", MANIFESTS, Access.ADMIN, small, on(routes, OriginRoutes::resign));
         admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
-        admin.route("GET", TERM, Access.ADMIN, small, on(routes, OriginRoutes::word));
+        admin.route("GET", TERM, Access.SERVER, small, on(routes, OriginRoutes::word));
         admin.route("PUT", TERM, Access.ADMIN, small, on(routes, OriginRoutes::claim));
         admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
         admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
@@ -98,12 +100,7 @@ final class OriginRoutes {
         admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinkCopies));
         admin.route("POST", LINK_COPIES, Access.SERVER, small, on(routes, OriginRoutes::linkCopies));
         admin.route("GET", STANDING, Access.SERVER, small, on(routes, (self, _) -> self.standing()));
-        admin.route(
-                "GET",
-                BusyTitles.PATH,
-                Access.SERVER,
-                small,
-                on(routes, (self, _) -> AdminReply.json(self.uploading.recent())));
+        admin.route("GET", BusyTitles.PATH, Access.SERVER, small, on(routes, (self, _) -> self.busy()));
     }
 
     private static Handler on(Supplier<@Nullable OriginRoutes> routes, Route route) {
@@ -114,8 +111,7 @@ final class OriginRoutes {
     }
 
     private AdminReply putWhole(AdminRequest request) throws IOException {
-        storeAndShare(request.body(), term(request));
-        return AdminReply.empty();
+        return storeAndShare(request.body(), request, AdminReply.empty());
     }
 
     private AdminReply putSlice(AdminRequest request) throws IOException {
@@ -123,14 +119,17 @@ final class OriginRoutes {
         PartialUploads.Progress progress = partials.add(
                 request.query("upload"), Arguments.upTo(request, "at", totalBytes), totalBytes, request.body());
         byte[] whole = progress.whole();
-        if (whole != null) {
-            storeAndShare(whole, term(request));
-        }
-        return AdminReply.json(progress.heldBytes());
+        AdminReply held = AdminReply.json(progress.heldBytes());
+        return whole == null ? held : storeAndShare(whole, request, held);
     }
 
+    /** Without a term they were confirmed earlier, and say nothing of who writes the edition now. */
     private AdminReply putCopies(AdminRequest request) throws IOException {
         List<Segment> segments = decode(request.body());
+        if (request.optional("term") == null) {
+            repair.accept(segments);
+            return AdminReply.empty();
+        }
         fence.putCopies(segments, term(request));
         segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
         return AdminReply.empty();
@@ -177,8 +176,16 @@ final class OriginRoutes {
     }
 
     /** Stores first, so that what this origin refuses goes no further. */
-    private void storeAndShare(byte[] body, int term) throws IOException {
+    private AdminReply storeAndShare(byte[] body, AdminRequest request, AdminReply stored) throws IOException {
         List<Segment> segments = decode(body);
+        int term = term(request);
+        for (int title : Fence.titles(segments)) {
+            if (request.optional("listed") != null
+                    && !fence.vouches(title)
+                    && !fence.confirm(title, term, peers.words(title, LIVE_PATIENCE), peers.count())) {
+                return AdminReply.error(503, "title id " + title + Fence.UNCONFIRMED);
+            }
+        }
         List<Long> written = fence.put(segments, term);
         List<Long> keys = segments.stream().map(SegmentCodec::key).toList();
         keys.forEach(key -> uploading.touch(SegmentKey.title(key)));
@@ -191,6 +198,7 @@ final class OriginRoutes {
             throw taken;
         }
         keys.forEach(onStored::accept);
+        return stored;
     }
 
     private static List<Segment> decode(byte[] body) {
@@ -206,9 +214,13 @@ final class OriginRoutes {
         return title != null && title.live();
     }
 
-    /** It counts as use, since a publisher also trims the earlier editions whose segments it still lists. */
+    private AdminReply busy() {
+        Set<Integer> busy = new TreeSet<>(uploading.recent());
+        busy.addAll(Inheritance.needed(directory.listing(), store));
+        return AdminReply.json(busy);
+    }
+
     private AdminReply trim(AdminRequest request) throws IOException {
-        uploading.touch(Arguments.title(request));
         store.trim(Arguments.title(request), track(request), Arguments.upTo(request, "before", Integer.MAX_VALUE));
         return AdminReply.empty();
     }

@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,8 +85,31 @@ final class OtherOrigins {
         }
     }
 
+    /** What those that answer in time say of a live edition. */
+    List<Fence.Word> words(int title, Duration patience) {
+        long untilNs = System.nanoTime() + patience.toNanos();
+        return watch.all().stream()
+                .gather(Gatherers.mapConcurrent(Math.max(1, count()), peer -> word(peer, title, untilNs)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<Fence.Word> word(Server peer, int title, long untilNs) {
+        try {
+            String path = OriginRoutes.TERM + "?title=" + title;
+            byte[] json = watch.call(peer, "GET", path, new byte[0], () -> System.nanoTime() - untilNs > 0);
+            return Optional.of(Json.MAPPER.readValue(json, Fence.Word.class));
+        } catch (IOException | BadInput _) {
+            return Optional.empty();
+        }
+    }
+
     /** The keys that the peer holds, of one title or, with {@code &track=K} as the filter, of one track. */
     List<Long> stock(Server peer, int title, String filter) throws IOException {
+        return stock(watch, peer, title, filter);
+    }
+
+    static List<Long> stock(OriginWatch watch, Server peer, int title, String filter) throws IOException {
         byte[] json = watch.call(peer, "GET", OriginRoutes.STOCK + "?title=" + title + filter, new byte[0]);
         return Arrays.stream(Json.MAPPER.readValue(json, long[].class)).boxed().toList();
     }

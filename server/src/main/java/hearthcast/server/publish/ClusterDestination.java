@@ -61,6 +61,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public @Nullable Title currentNow(String name) throws IOException {
+        return control.listing().titleNamed(name);
+    }
+
+    @Override
     public int beginTakeover(String name) throws IOException {
         return control.begin(name, TAKEOVER + UUID.randomUUID(), false);
     }
@@ -79,6 +84,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     @Override
     public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
         origins.putInTerm(sign(segments), term);
+    }
+
+    @Override
+    public void putUnlisted(SequencedMap<Long, byte[]> segments) throws IOException {
+        origins.putUnlisted(sign(segments));
     }
 
     @Override

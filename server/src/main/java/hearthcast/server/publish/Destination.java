@@ -28,6 +28,11 @@ public interface Destination {
     @Nullable
     Title current(String name) throws IOException;
 
+    /** The same, with every change made before this call. */
+    default @Nullable Title currentNow(String name) throws IOException {
+        return current(name);
+    }
+
     /** An id for an edition in which a standby carries a channel on. */
     int beginTakeover(String name) throws IOException;
 
@@ -43,8 +48,14 @@ public interface Destination {
      *
      * @param term that of a {@link #claim}, or 0 for an edition's first publisher
      * @throws hearthcast.server.origin.Superseded if there has been a later claim
+     * @throws hearthcast.server.origin.TermUnknown if that cannot be told
      */
     void put(SequencedMap<Long, byte[]> segments, int term) throws IOException;
+
+    /** The same for a live edition that has yet to be listed, which nobody else can have claimed. */
+    default void putUnlisted(SequencedMap<Long, byte[]> segments) throws IOException {
+        put(segments, 0);
+    }
 
     /** The same, but it waits out a broken line, and tells how many bytes have arrived and why it is waiting. */
     default void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)

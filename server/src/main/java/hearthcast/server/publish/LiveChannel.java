@@ -1,11 +1,13 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.origin.Claim;
 import hearthcast.server.origin.Superseded;
+import hearthcast.server.origin.TermUnknown;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -18,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Publishers do not talk to each other. A standby watches what the origins hold. When that has stood still for longer
  * than a segment while its own encoder has moved on, it carries on from the last index. That covers a dead publisher and
- * a dead encoder alike.
+ * a dead encoder alike. A waiting publisher only looks at its encoder's manifests, and takes a segment only if that continues
+ * the channel's last one or was seen to appear since: anything else may be of any age.
  *
  * <p>A key must never name two contents. So it stays in the same edition, where relays and caches notice nothing, only
  * if every origin has shut the other publisher out. Otherwise that one may have used keys out of sight, or still be using
- * them, and the standby goes on in a new edition from control. Either way the other stands by in turn.
+ * them, and the standby goes on in a new edition from control. Either way the other stands by in turn. A
+ * publisher goes on in a new edition, too, when no origin can tell whether it has been shut out.
  */
 public final class LiveChannel {
     /** How long a top manifest is waited for: an encoder writes it only with its first segment. */
@@ -40,8 +44,11 @@ public final class LiveChannel {
     /** If control took longer, a cut may just have healed, and the origins behind it get time to answer again. */
     private static final long SPARE_LASTS_MS = 2_000;
 
+    /** How long origins that restart together get to find each other, before their doubt costs a new edition. */
+    private static final long CONFIRMATION_MS = 2_000;
+
     private static final long WATCH_EVERY_MS = 100;
-    private static final long PROBE_EVERY_MS = 10_000;
+    private static final long WARN_EVERY_MS = 10_000;
     private static final long LEAST_GRACE_MS = 250;
 
     public enum State {
@@ -76,8 +83,25 @@ public final class LiveChannel {
 
     private volatile @Nullable Title title;
     private volatile @Nullable Listed listed;
+
+    /** Why control refused this publisher before it ever answered. */
+    private volatile @Nullable BadInput refusal;
+
     private State state = State.STARTING;
     private LiveStream stream;
+
+    /** Looks at the encoder while this publisher waits. */
+    private LiveSource lookout;
+
+    /** Whether {@link #stream} was made for the broadcast that a waiting publisher is now starting. */
+    private boolean begun;
+
+    private String told = "";
+
+    /** The edition that a running publisher has moved to and has yet to list, and since when the origins are in doubt. */
+    private @Nullable Title successor;
+
+    private long doubtedMs = Long.MAX_VALUE;
     private long sinceMs = Long.MAX_VALUE;
     private long readyMs = Long.MAX_VALUE;
 
@@ -89,7 +113,7 @@ public final class LiveChannel {
     private boolean sawItRun;
     private int endedId = -1;
     private long watchMs = Long.MIN_VALUE;
-    private long probeMs = Long.MIN_VALUE;
+    private long warnMs = Long.MIN_VALUE;
     private boolean checked;
 
     /** @param standby whether a live title of this name is stood by for, and not replaced */
@@ -106,7 +130,8 @@ public final class LiveChannel {
         this.endAfterMs = endAfterMs;
         this.standby = standby;
         this.notices = notices;
-        this.stream = new LiveStream(input, endAfterMs, notices);
+        this.stream = newStream();
+        this.lookout = newLookout();
     }
 
     /** After a silence this long, a standby may have taken over. */
@@ -129,27 +154,80 @@ public final class LiveChannel {
 
     /** Call now and then, from another thread than {@link #poll}, since the stream carries on while control is down. */
     public void check(Catalogue catalogue) throws IOException {
-        Title mine = title;
-        Title current = catalogue.current();
-        boolean isOther = mine != null && current != null && current.id() != mine.id();
-        listed = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)));
+        try {
+            Title mine = title;
+            Title current = catalogue.current();
+            boolean isOther = mine != null && current != null && current.id() != mine.id();
+            listed = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)));
+            refusal = null;
+        } catch (BadInput e) {
+            refusal = listed == null ? e : null;
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
-    /** Call again and again, from one thread. After a failure, the next call takes up where it left off. */
+    /**
+     * Call again and again, from one thread. After an {@link IOException} the next call takes up where it left off, and
+     * anything else is the end. What the cluster refuses may pass, as when a key is on its way; if this edition is over, the
+     * catalogue will say so.
+     */
     public State poll(long nowMs) throws IOException {
+        BadInput unwelcome = refusal;
+        if (unwelcome != null) {
+            throw unwelcome;
+        }
         sinceMs = Math.min(sinceMs, nowMs);
         followCatalogue(nowMs);
         try {
             switch (state) {
                 case STARTING -> start(nowMs);
-                case PUBLISHING -> state = stream.poll(destination, nowMs) ? state : State.ENDED;
+                case PUBLISHING -> publish(nowMs);
                 case STANDING_BY -> watch(nowMs);
                 case ENDED, WITHDRAWN -> {}
             }
         } catch (Superseded _) {
             giveWay(title, nowMs);
+        } catch (BadInput | UncheckedIOException e) {
+            if (state == State.PUBLISHING || (state == State.STANDING_BY && e instanceof Unauthorized)) {
+                throw new IOException(e.getMessage(), e);
+            }
+            throw e;
         }
         return state;
+    }
+
+    private void publish(long nowMs) throws IOException {
+        Title next = successor;
+        if (next != null) {
+            list(next, nowMs);
+            return;
+        }
+        try {
+            state = stream.poll(destination, nowMs) ? state : State.ENDED;
+            doubtedMs = Long.MAX_VALUE;
+        } catch (TermUnknown e) {
+            doubtedMs = Math.min(doubtedMs, nowMs);
+            if (nowMs - doubtedMs < CONFIRMATION_MS) {
+                throw e;
+            }
+            successor = stream.moveTo(destination.beginTakeover(name));
+            notices.accept(
+                    name + " goes on in a new edition, since an origin has restarted and no other can vouch for it");
+        }
+    }
+
+    /** Sends the window of the edition that the stream has moved to, and lists that in place of the present one. */
+    private void list(Title next, long nowMs) throws IOException {
+        stream.poll(destination, nowMs);
+        if (idOf(destination.currentNow(name)) != idOf(title)) {
+            throw new IOException(name + " has just been unpublished or replaced");
+        }
+        destination.list(next);
+        stream.writeInTerm(0);
+        title = next;
+        successor = null;
+        doubtedMs = Long.MAX_VALUE;
+        state = State.PUBLISHING;
     }
 
     private void giveWay(@Nullable Title to, long nowMs) {
@@ -178,40 +256,95 @@ public final class LiveChannel {
     }
 
     private void start(long nowMs) throws IOException {
-        if (!stream.prepare(nowMs)) {
-            RuntimeException problem = stream.problem();
-            readyMs = Long.MAX_VALUE;
-            if (problem != null && nowMs - sinceMs >= patienceMs(problem)) {
-                throw problem;
+        if (!waits()) {
+            if (isReady(nowMs)) {
+                try {
+                    title = stream.start(destination, name, nowMs);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e); // The operator is still there to hear of it.
+                }
+                state = State.PUBLISHING;
             }
-            sinceMs = problem == null ? nowMs : sinceMs;
-            return;
-        }
-        readyMs = Math.min(readyMs, nowMs);
-        if (!standby || (listed != null && nowMs - readyMs >= START_GRACE_MS && !stream.hasEncoderEnded())) {
-            title = stream.start(destination, name, nowMs);
+        } else if ((begun && stream.hasEdition()) || (isTimeToStart(nowMs) && isReady(nowMs))) {
+            try {
+                title = stream.offer(destination, name, nowMs);
+            } catch (BadInput e) {
+                // Another standby may have started it first.
+                onMoved(nowMs);
+                throw new IOException("cannot start " + name + ": " + e.getMessage(), e);
+            }
             state = State.PUBLISHING;
         }
     }
 
-    private long patienceMs(RuntimeException problem) {
-        if (PackageFiles.isMissing(problem) || problem instanceof UncheckedIOException) {
-            return standby ? Long.MAX_VALUE : stream.isOpen() ? INCOMPLETE_MS : ABSENT_MS;
+    /** Whether it outwaits an encoder that is not running, and a cluster that fails it at the start. */
+    private boolean waits() {
+        return standby || sawItRun;
+    }
+
+    private boolean isTimeToStart(long nowMs) {
+        lookout.look(nowMs);
+        if (!lookout.listsSegments() || lookout.hasEnded()) {
+            RuntimeException problem = lookout.listsSegments() ? null : lookout.problem();
+            String reason = problem == null ? "" : "Waiting: " + problem.getMessage();
+            if (!reason.isEmpty() && !reason.equals(told)) {
+                notices.accept(reason);
+            }
+            told = reason;
+            bearWith(problem, lookout, nowMs);
+            state = sawItRun && lookout.hasEnded() ? State.ENDED : state;
+            readyMs = Long.MAX_VALUE;
+            begun = false;
+            return false;
         }
-        return stream.isOpen() ? ABSENT_MS / 4 : MALFORMED_MS;
+        readyMs = Math.min(readyMs, nowMs);
+        if (!begun && listed != null && nowMs - readyMs >= START_GRACE_MS) {
+            stream = newStream();
+            begun = true;
+            sinceMs = nowMs;
+        }
+        return begun;
+    }
+
+    private boolean isReady(long nowMs) {
+        boolean isReady = stream.prepare(nowMs);
+        bearWith(stream.problem(), stream.source(), nowMs);
+        return isReady;
+    }
+
+    /** Throws a problem that has lasted too long. */
+    private void bearWith(@Nullable RuntimeException problem, LiveSource source, long nowMs) {
+        if (problem == null) {
+            sinceMs = nowMs;
+        } else if (nowMs - sinceMs >= patienceMs(problem, source.isOpen())) {
+            throw problem;
+        }
+    }
+
+    private long patienceMs(RuntimeException problem, boolean isOpen) {
+        if (PackageFiles.isMissing(problem) || problem instanceof UncheckedIOException) {
+            return waits() ? Long.MAX_VALUE : isOpen ? INCOMPLETE_MS : ABSENT_MS;
+        }
+        return isOpen ? ABSENT_MS / 4 : MALFORMED_MS;
     }
 
     private void standBy(@Nullable Title of, long nowMs) {
+        if (state == State.PUBLISHING || begun) {
+            lookout = newLookout(); // What the last one missed meanwhile would pass for new.
+        }
         title = of;
         state = State.STANDING_BY;
         newest = Map.of();
         checked = false;
+        successor = null;
+        doubtedMs = Long.MAX_VALUE;
         onMoved(nowMs);
     }
 
     private void onMoved(long nowMs) {
         sinceMs = nowMs;
         readyMs = Long.MAX_VALUE;
+        begun = false;
         adopted = false;
         spare = null;
     }
@@ -222,6 +355,7 @@ public final class LiveChannel {
             return;
         }
         watchMs = nowMs + WATCH_EVERY_MS;
+        lookout.look(nowMs);
         Map<Integer, Long> before = newest;
         // Should this fail, the other publisher may be cut off from the origins too, and its time starts again.
         newest = Map.of();
@@ -233,11 +367,11 @@ public final class LiveChannel {
         if (!checked) {
             checked = newestIndex() != null;
         }
-        if (!adopted && nowMs >= probeMs) {
-            probeMs = nowMs + PROBE_EVERY_MS;
-            String problem = stream.probe();
+        RuntimeException problem = lookout.problem();
+        if (nowMs >= warnMs) {
+            warnMs = nowMs + WARN_EVERY_MS;
             if (problem != null) {
-                notices.accept("This standby could not take over now: " + problem);
+                notices.accept("This standby could not take over now: " + problem.getMessage());
             }
         }
         int paceMs = watched.tracks().get(TrackLayout.INDEX_TRACK).segmentMs();
@@ -245,13 +379,33 @@ public final class LiveChannel {
             return;
         }
         // Both may read one encoder, which has only now gone on. The other publisher gets the first turn.
-        boolean hasNews = stream.prepare(nowMs) && stream.hasNews(nowMs);
+        boolean hasNews = hasNews(paceMs, nowMs);
         readyMs = hasNews ? Math.min(readyMs, nowMs) : Long.MAX_VALUE;
         if (hasNews
                 && nowMs - readyMs >= Math.max(LEAST_GRACE_MS, paceMs / 4)
-                && nowMs - sinceMs >= quietMs(stream.segmentMs())) {
+                && nowMs - sinceMs >= quietMs(stream.source().segmentMs())) {
             takeOver(watched, nowMs);
         }
+    }
+
+    /**
+     * Another encoder's end counts only if it ran until the channel stood still, and once the other publisher has had its
+     * time to say the same.
+     */
+    private boolean hasNews(int paceMs, long nowMs) {
+        stream.source().look(nowMs);
+        if (stream.source().continuesAdopted() || isEncoderRunning()) {
+            return stream.prepare(nowMs) && stream.hasNews(nowMs);
+        }
+        return lookout.hasEnded()
+                && lookout.sightedMs() >= sinceMs - quietMs(paceMs)
+                && stream.prepare(nowMs)
+                && stream.isEnding(nowMs);
+    }
+
+    /** Whether it has made a segment since the channel last moved. */
+    private boolean isEncoderRunning() {
+        return !lookout.hasEnded() && lookout.sightedMs() >= sinceMs;
     }
 
     /** Whatever goes wrong, the watch starts again, since the other publisher may have come back meanwhile. */
@@ -264,17 +418,12 @@ public final class LiveChannel {
                 spare = new Spare(destination.beginTakeover(name), nowMs);
             } else if (claim != null && claim.newest().equals(newest)) {
                 notices.accept(notice);
-                stream.writeAs(watched, claim.term());
+                stream.writeInTerm(claim.term());
                 state = State.PUBLISHING;
                 stream.poll(destination, nowMs);
-            } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS && isStillListed(watched)) {
-                Title next = new Title(fresh.id, name, watched.tracks(), true, 0, 0);
+            } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS) {
                 notices.accept(notice + " in a new edition, since an origin is out of reach or has restarted");
-                stream.writeAs(next, 0);
-                stream.poll(destination, nowMs);
-                destination.list(next);
-                title = next;
-                state = State.PUBLISHING;
+                list(stream.moveTo(fresh.id), nowMs);
             } else {
                 onMoved(nowMs);
             }
@@ -282,11 +431,6 @@ public final class LiveChannel {
             onMoved(nowMs);
             throw e instanceof IOException own ? own : new IOException("cannot take over: " + e.getMessage(), e);
         }
-    }
-
-    /** An operator may just have unpublished or replaced it. */
-    private boolean isStillListed(Title watched) throws IOException {
-        return idOf(destination.current(name)) == watched.id();
     }
 
     /** Throws {@link BadInput} if players could not follow this publisher on from it. */
@@ -306,16 +450,26 @@ public final class LiveChannel {
         if (index == null) {
             return false;
         }
-        stream = new LiveStream(input, endAfterMs, notices);
         if (index.hasEnded()) {
+            boolean isOver = sawItRun && !isEncoderRunning();
             endedId = watched.id();
-            title = sawItRun ? watched : null;
-            state = sawItRun ? State.ENDED : State.STARTING;
+            title = isOver ? watched : null;
+            state = isOver ? State.ENDED : State.STARTING;
+            onMoved(nowMs);
             return false;
         }
+        stream = newStream();
         stream.adopt(destination, watched, index, newest, nowMs);
         adopted = true;
         return true;
+    }
+
+    private LiveStream newStream() {
+        return new LiveStream(input, endAfterMs, notices);
+    }
+
+    private LiveSource newLookout() {
+        return new LiveSource(new LiveTitle(input, _ -> {}));
     }
 
     private static int idOf(@Nullable Title title) {

@@ -36,7 +36,12 @@ final class LiveDash implements LiveManifest {
     private final Map<String, LiveTrack> tracks = new HashMap<>();
     private final Map<String, LiveTitle.Trouble> troubles = new HashMap<>();
     private @Nullable Mpd source;
+
+    /** Whether there may be something to take though the manifest stays the same, and whether that is a listed segment. */
     private boolean pending;
+
+    private boolean hasUntaken;
+    private long sightedMs = NEVER;
     private boolean toldOfLocation;
 
     /** Where the manifest last had news, on the players' timeline. */
@@ -53,32 +58,63 @@ final class LiveDash implements LiveManifest {
     }
 
     @Override
-    public boolean refresh(long nowMs) {
+    public boolean refresh(boolean takes, long nowMs) {
         boolean wasEnded = isEnded();
+        long edgeMs = source == null ? Mpd.UNKNOWN : timeline.lastListedMs();
         boolean relisted = Boolean.TRUE.equals(file.poll(nowMs, this::onManifest));
+        sightedMs = edgeMs != Mpd.UNKNOWN && edgeMs != timeline.lastListedMs() ? nowMs : sightedMs;
+        if (relisted && !takes) {
+            timeline.noteDurations(Objects.requireNonNull(source));
+        }
         // Tokens change the text of a manifest that says nothing new.
         boolean changed = relisted && !(file.isFetched() && wasEnded && isEnded());
         if (file.isFetched() && file.askedMs() == nowMs) {
             pace();
         }
         for (LiveTrack track : tracks.values()) {
-            changed |= track.mendGrown(relisted, nowMs);
+            changed |= track.mendGrown(relisted && isEnded(), nowMs);
             if (track.isDenied()) {
                 file.onDenied();
             }
         }
         Mpd current = source;
-        if (current != null && (relisted || pending)) {
+        pending |= relisted;
+        if (takes && current != null && pending) {
             pending = false;
+            hasUntaken = false;
             timeline.skipBacklog(current);
             for (Representation one : current.timed()) {
-                Integer taken = troubles.computeIfAbsent(one.key(), _ -> title.new Trouble())
+                Boolean added = troubles.computeIfAbsent(one.key(), _ -> title.new Trouble())
                         .attempt(() -> take(current, one, nowMs));
-                changed |= taken != null && taken > 0;
-                pending |= taken == null || one.isOpenEnded();
+                changed |= Boolean.TRUE.equals(added);
+                hasUntaken |= added == null;
+                pending |= hasUntaken || one.isOpenEnded();
             }
         }
         return changed;
+    }
+
+    @Override
+    public boolean listsSegments() {
+        return source != null;
+    }
+
+    @Override
+    public boolean hasUntaken() {
+        return hasUntaken;
+    }
+
+    @Override
+    public long sightedMs() {
+        return sightedMs;
+    }
+
+    /** Where only the clock lists segments, those up to the players' last are passed over whoever made them. */
+    @Override
+    public boolean continuesAdopted() {
+        Mpd mpd = source;
+        return timeline.continuesAdopted()
+                || (mpd != null && !mpd.isEnded() && mpd.timed().stream().anyMatch(Representation::isOpenEnded));
     }
 
     @Override
@@ -254,13 +290,14 @@ final class LiveDash implements LiveManifest {
         }
     }
 
-    /** Returns how many segments it took. */
-    private int take(Mpd from, Representation one, long nowMs) {
+    /** Tells whether there is anything new for players. */
+    private boolean take(Mpd from, Representation one, long nowMs) {
         List<Slot> slots = timeline.untaken(from, one);
         if (slots.isEmpty()) {
-            return 0;
+            return false;
         }
         LiveTrack track = track(one);
+        boolean grown = track.mendGrown(true, nowMs);
         long next = track.run().isEmpty() ? -1 : track.run().lastKey() + 1;
         boolean newRun =
                 !timeline.hasTaken(one) || (next >= 0 && slots.getFirst().number() > next);
@@ -277,14 +314,14 @@ final class LiveDash implements LiveManifest {
                 listed,
                 one.isOpenEnded() && from.isDynamic() ? Math.max(1, timeline.encoderStartMs()) : 0,
                 nowMs);
-        pending |= ready.size() < slots.size();
+        hasUntaken |= ready.size() < slots.size();
         if (newRun) {
             ready = ready.stream()
                     .dropWhile(segment -> segment.content() == null)
                     .toList();
         }
         if (ready.isEmpty()) {
-            return 0;
+            return grown;
         }
         Address address = one.initialization();
         LivePeriod period = timeline.periodOf(one);
@@ -304,7 +341,7 @@ final class LiveDash implements LiveManifest {
                 period.add(series, slot, segment.placed);
             }
         }
-        return taken.size();
+        return true;
     }
 
     private LiveTrack track(Representation one) {

@@ -6,13 +6,19 @@ import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.Edition.Part;
 import hearthcast.server.publish.Reference.Kind;
+import hearthcast.transport.media.Manifest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveFiles {
     static final int MAX_FILE_BYTES = 128 << 20;
+
+    /** As large as can be stored, since a rung whose segment is split falls out of step with the others. */
+    static final int MAX_PIECE_BYTES = Manifest.MAX_SEGMENT_BYTES;
 
     /** However short the playlist, a player that was paused this long can carry on. */
     private static final long LEAST_RETENTION_MS = 120_000;
@@ -43,7 +52,7 @@ final class LiveFiles {
 
     /** Bytes that have been given a place in the title. */
     static final class Placed {
-        /** With offsets from 0. Only the first is on a media track. */
+        /** With offsets from 0. What a file gained after it was placed is on the asset track. */
         private final List<Piece> pieces = new ArrayList<>();
 
         /** Of its first {@link #hashedBytes}, which are all of them unless another publisher placed it. */
@@ -78,6 +87,16 @@ final class LiveFiles {
             hashedBytes = content.length;
         }
 
+        /** Whether a piece of an adopted index is a later one of these bytes, and not the next range of their file. */
+        private boolean isContinuedBy(Piece piece) {
+            boolean isSplit = first().length() == MAX_PIECE_BYTES && piece.offset() % MAX_PIECE_BYTES == 0;
+            return size() >= piece.offset() && (piece.track() == TrackLayout.ASSET_TRACK || isSplit);
+        }
+
+        boolean hasSameBytes(Placed other) {
+            return size() == other.size() && Arrays.equals(sha256, other.sha256);
+        }
+
         boolean is(byte[] content) {
             return content.length == size() && begins(content);
         }
@@ -106,9 +125,7 @@ final class LiveFiles {
             for (Piece piece : pieces) {
                 onStored(piece.track(), piece.sequence());
                 var before = ofName.lastEntry();
-                boolean isRest = before != null
-                        && piece.track() == TrackLayout.ASSET_TRACK
-                        && before.getKey() + before.getValue().size() >= piece.offset();
+                boolean isRest = before != null && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
                 long offset = isRest ? before.getKey() : piece.offset();
                 Placed placed = isRest
                         ? before.getValue()
@@ -131,9 +148,8 @@ final class LiveFiles {
         int track = SegmentKey.track(key);
         int sequence = SegmentKey.sequence(key);
         onStored(track, sequence);
-        Placed placed = named.values().stream()
-                .flatMap(ofName -> ofName.values().stream())
-                .filter(one -> one.first().track() == track && one.first().sequence() == sequence)
+        Placed placed = placed().filter(
+                        one -> one.first().track() == track && one.first().sequence() == sequence)
                 .findFirst()
                 .orElse(null);
         if (placed == null) {
@@ -205,13 +221,10 @@ final class LiveFiles {
         }
         Placed placed = new Placed();
         fill(track, content.length == 0 ? sequence + 1 : sequence);
-        placed.pieces.add(
-                content.length == 0
-                        ? inline(content)
-                        : send(
-                                track,
-                                0,
-                                Arrays.copyOf(content, Math.min(content.length, TrackLayout.MAX_PIECE_BYTES))));
+        if (content.length == 0) {
+            placed.pieces.add(inline(content));
+        }
+        append(placed, content, track, MAX_PIECE_BYTES);
         return register(reference, placed, content);
     }
 
@@ -227,11 +240,15 @@ final class LiveFiles {
 
     /** Adds what the content has beyond the bytes that are placed. */
     synchronized void extend(Placed placed, byte[] content) {
-        for (int at = placed.pieces.isEmpty() ? 0 : placed.size(); at < content.length; at = placed.size()) {
-            int end = Math.min(content.length, at + Edition.FILLER_BYTES);
-            placed.pieces.add(send(TrackLayout.ASSET_TRACK, at, Arrays.copyOfRange(content, at, end)));
-        }
+        append(placed, content, TrackLayout.ASSET_TRACK, Edition.FILLER_BYTES);
         placed.hash(content);
+    }
+
+    private void append(Placed placed, byte[] content, int track, int pieceBytes) {
+        for (int at = placed.pieces.isEmpty() ? 0 : placed.size(); at < content.length; at = placed.size()) {
+            int end = Math.min(content.length, at + pieceBytes);
+            placed.pieces.add(send(track, at, Arrays.copyOfRange(content, at, end)));
+        }
     }
 
     /** Makes the bytes a whole file under a further name. */
@@ -253,6 +270,34 @@ final class LiveFiles {
         List<Part> taken = List.copyOf(unsent);
         unsent.clear();
         return taken;
+    }
+
+    synchronized long unsentBytes(int track) {
+        return unsent.stream()
+                .filter(part -> part.track() == track)
+                .mapToLong(Part::length)
+                .sum();
+    }
+
+    /** Goes on in a new edition. What has been stored stays in {@code earlier}, and {@code unconfirmed} is to be sent again. */
+    synchronized void leave(int earlier, List<Part> unconfirmed) {
+        unsent.addAll(0, unconfirmed);
+        Set<List<Integer>> own = unsent.stream()
+                .map(part -> List.of(part.track(), part.sequence()))
+                .collect(Collectors.toSet());
+        placed().forEach(placed -> placed.pieces.replaceAll(piece ->
+                own.contains(List.of(piece.track(), piece.sequence())) ? piece : piece.inheritedFrom(earlier)));
+    }
+
+    /** The first piece of the newest named segment on this track. */
+    synchronized Optional<Piece> newestOn(int track) {
+        return placed().map(Placed::first)
+                .filter(piece -> piece.track() == track)
+                .max(Comparator.comparingInt(Piece::sequence));
+    }
+
+    private Stream<Placed> placed() {
+        return named.values().stream().flatMap(ofName -> ofName.values().stream());
     }
 
     synchronized boolean hasUnsent() {

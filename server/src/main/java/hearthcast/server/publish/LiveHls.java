@@ -46,14 +46,38 @@ final class LiveHls implements LiveManifest {
     }
 
     @Override
-    public boolean refresh(long nowMs) {
+    public boolean refresh(boolean takes, long nowMs) {
         boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
         Stream<LivePlaylist> all = media.values().stream();
         Stream<Boolean> changes = top.file().url() == null
-                ? all.map(one -> one.refresh(imports, nowMs))
-                : all.gather(Gatherers.mapConcurrent(Math.max(1, media.size()), one -> one.refresh(imports, nowMs)));
+                ? all.map(one -> one.refresh(imports, takes, nowMs))
+                : all.gather(
+                        Gatherers.mapConcurrent(Math.max(1, media.size()), one -> one.refresh(imports, takes, nowMs)));
         return changes.toList().contains(true) || relisted;
+    }
+
+    @Override
+    public boolean listsSegments() {
+        return listed.stream().anyMatch(one -> one.isRunning() && isVariant(one));
+    }
+
+    @Override
+    public boolean hasUntaken() {
+        return listed.stream().anyMatch(LivePlaylist::hasUntaken);
+    }
+
+    @Override
+    public long sightedMs() {
+        return listed.stream().mapToLong(LivePlaylist::sightedMs).max().orElse(NEVER);
+    }
+
+    @Override
+    public boolean continuesAdopted() {
+        List<LivePlaylist> known = listed.stream()
+                .filter(one -> one.isRead() && one.hasSegments() && adopted.containsKey(one.path()))
+                .toList();
+        return !known.isEmpty() && known.stream().allMatch(LivePlaylist::continuesAdopted);
     }
 
     @Override
@@ -74,7 +98,7 @@ final class LiveHls implements LiveManifest {
     @Override
     public boolean isEnded() {
         List<LivePlaylist> running =
-                listed.stream().filter(LivePlaylist::hasSegments).toList();
+                listed.stream().filter(LivePlaylist::isRunning).toList();
         return !running.isEmpty() && running.stream().allMatch(LivePlaylist::isEnded);
     }
 

@@ -1,7 +1,6 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Rendition.Grade;
@@ -66,7 +65,7 @@ final class LiveListing {
                 Track old = listed.get(number);
                 tracks.add(Edition.track(old.segmentBytes(), old.largestBytes(), old.segmentMs(), 0, Track.NONE));
             } else {
-                tracks.add(Edition.track(1, TrackLayout.MAX_PIECE_BYTES, paceMs, 0, Track.NONE));
+                tracks.add(Edition.track(1, LiveFiles.MAX_PIECE_BYTES, paceMs, 0, Track.NONE));
             }
         }
         return tracks;

@@ -7,8 +7,25 @@ import org.jspecify.annotations.Nullable;
 
 /** One top manifest of a live title, with all that it leads to. For one thread at a time. */
 interface LiveManifest {
-    /** Takes what the packager has added, and tells whether it has written anything. */
-    boolean refresh(long nowMs);
+    long NEVER = Long.MIN_VALUE;
+
+    /**
+     * Reads the manifests, and tells whether the packager has written anything.
+     *
+     * @param takes whether the segments that it has added are taken too
+     */
+    boolean refresh(boolean takes, long nowMs);
+
+    boolean listsSegments();
+
+    /** Whether a listed segment has yet to be taken. */
+    boolean hasUntaken();
+
+    /** When a segment was last seen to appear, or {@link #NEVER}. Those of the first listing may be of any age. */
+    long sightedMs();
+
+    /** Whether all that it would take is known to follow what players have had from another publisher. */
+    boolean continuesAdopted();
 
     /** Whether players could start. With {@code partly}, it is enough that some rendition has a segment. */
     boolean isReady(boolean partly);

@@ -44,11 +44,21 @@ final class LivePlaylist {
     private long next = -1;
 
     private boolean adopted;
+    private boolean continuesAdopted;
+    private boolean isTaking;
     private boolean shown;
     private boolean toldOfLinks;
 
     /** The highest number that has been listed in this run. */
     private long edge = -1;
+
+    /** The last number that was listed, and when that was seen to change. */
+    private long newestListed = -1;
+
+    private long sightedMs = LiveManifest.NEVER;
+
+    /** Whether it has stood still since the last segment was taken, as it does while an encoder restarts. */
+    private boolean paused;
 
     /** Whether it comes from another session than the last segment did. */
     private boolean moved;
@@ -89,9 +99,27 @@ final class LivePlaylist {
         return window.newest() != null;
     }
 
+    /** Whether it has had a segment. Until any is to be taken, a listed one counts. */
+    boolean isRunning() {
+        return hasSegments() || (!isTaking && !listed.isEmpty());
+    }
+
+    boolean hasUntaken() {
+        return !listed.isEmpty() && (course == Course.RESTARTED || next < first + listed.size());
+    }
+
+    long sightedMs() {
+        return sightedMs;
+    }
+
+    /** Whether this encoder wrote the last segment that players got from another publisher. */
+    boolean continuesAdopted() {
+        return continuesAdopted;
+    }
+
     /** Otherwise the top playlist may have a better URL for it. */
     boolean isWell(long nowMs) {
-        return hasSegments() && problem() == null && !track.isDenied() && !file.isStalled(nowMs);
+        return isRunning() && problem() == null && !track.isDenied() && !file.isStalled(nowMs);
     }
 
     boolean isEnded() {
@@ -117,14 +145,15 @@ final class LivePlaylist {
     }
 
     /** Tells whether the encoder has written anything. */
-    boolean refresh(Map<String, String> imports, long nowMs) {
+    boolean refresh(Map<String, String> imports, boolean takes, long nowMs) {
+        isTaking |= takes;
         if (track.isDenied()) {
             file.onDenied();
         }
         Playlist read = file.poll(nowMs, content -> HlsPackage.readMedia(title.source, file.file(), content, imports));
         // Tokens change the text of a playlist that says nothing new.
         boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
-        changed |= track.mendGrown(changed, nowMs);
+        changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next), nowMs);
         if (read != null) {
             onListing(withoutLinks(read), nowMs);
         }
@@ -136,7 +165,8 @@ final class LivePlaylist {
             course = Course.RESTARTED;
         }
         Playlist source = latest;
-        return (source != null
+        return (takes
+                        && source != null
                         && course != Course.BEHIND
                         && Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs))))
                 || changed;
@@ -152,13 +182,23 @@ final class LivePlaylist {
         segmentMs = listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
         ended = read.isEnded();
         moved |= file.hasMoved();
+        paused |= file.isStalled(nowMs);
         course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
         resumeAt = course == Course.RESTARTED && moved && !adopted ? findNewest() : -1;
         long last = first + listed.size() - 1;
-        if (!listed.isEmpty() && (last > edge || (course == Course.RESTARTED && last != edge))) {
+        if (!listed.isEmpty() && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
             edge = last;
             file.onNews(Edition.meanSegmentMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
         }
+        if (!listed.isEmpty()) {
+            sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
+            newestListed = last;
+        }
+    }
+
+    /** The number after that of its last segment. */
+    private static long until(Playlist playlist) {
+        return playlist.number("EXT-X-MEDIA-SEQUENCE") + playlist.segments().size();
     }
 
     private static List<Object> outline(@Nullable Playlist playlist) {
@@ -195,7 +235,7 @@ final class LivePlaylist {
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
         }
-        Map<Integer, Listed> tags = window.placeTags(source, restarted, from, from + ready.size());
+        Map<Integer, Listed> tags = window.placeTags(source, restarted, paused, from, from + ready.size());
         List<Taken> taken = track.take(ready, restarted);
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
         window.update(source, tags, taken, restarted, next);
@@ -205,6 +245,7 @@ final class LivePlaylist {
         course = Course.CONTINUES;
         adopted &= ready.isEmpty();
         moved &= ready.isEmpty();
+        paused &= ready.isEmpty();
         shown = true;
         return !ready.isEmpty();
     }
@@ -213,7 +254,7 @@ final class LivePlaylist {
     private Course judge(boolean steady, long nowMs) {
         long last = first + listed.size() - 1;
         if (listed.isEmpty()) {
-            return hasSegments() ? Course.BEHIND : Course.CONTINUES;
+            return hasSegments() || next >= 0 ? Course.BEHIND : Course.CONTINUES;
         }
         if (adopted) {
             return findAdopted();
@@ -295,7 +336,8 @@ final class LivePlaylist {
     private Course findAdopted() {
         long after = findNewest();
         next = after < 0 ? next : after;
-        return after >= 0 || next == first ? Course.CONTINUES : Course.RESTARTED;
+        continuesAdopted = after >= 0 || next == first;
+        return continuesAdopted ? Course.CONTINUES : Course.RESTARTED;
     }
 
     /** The number after that of the last segment that players got, if it is listed, or else -1. */

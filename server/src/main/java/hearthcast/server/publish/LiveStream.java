@@ -11,14 +11,11 @@ import hearthcast.core.catalog.Track;
 import hearthcast.server.origin.Superseded;
 import hearthcast.server.publish.Edition.Part;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,8 +46,7 @@ public final class LiveStream {
     private static final int INDEXES_KEPT = 64;
 
     private final LiveTitle live;
-    private final List<Watched> tops;
-    private final Map<Watched, LiveManifest> manifests = new LinkedHashMap<>();
+    private final LiveSource source;
     private final Deque<List<Part>> unsent = new ArrayDeque<>();
     private final long endAfterMs;
     private final Consumer<String> notices;
@@ -59,15 +55,19 @@ public final class LiveStream {
     private final Queue<String> untold = new ConcurrentLinkedQueue<>();
 
     private @Nullable LiveListing listing;
-    private @Nullable TitleIndex adopted;
     private Map<String, String> published = Map.of();
     private Map<String, List<Piece>> retained = Map.of();
+    private boolean isListed;
     private int term;
     private int indexes;
     private int offeredIndexes;
     private int offeredTracks;
     private @Nullable Long playableSinceMs;
     private long changedAtMs;
+
+    /** Since when a listed segment has been left untaken, with nothing else happening. */
+    private long stuckSinceMs = Long.MAX_VALUE;
+
     private long sentAtMs;
     private long trimmedAtMs;
     private boolean dirty;
@@ -84,17 +84,20 @@ public final class LiveStream {
     public LiveStream(Input input, long endAfterMs, Consumer<String> notices) {
         this.live = new LiveTitle(input, untold::add);
         this.notices = notices;
-        this.tops =
-                live.source.tops().stream().map(top -> new Watched(live, top)).toList();
+        this.source = new LiveSource(live);
         this.endAfterMs = endAfterMs;
     }
 
     /** The paths of the top manifests, under the title's URL. */
     public List<String> entries() {
-        return tops.stream().map(top -> top.file().path()).toList();
+        return source.entries();
     }
 
-    /** Reads the package without sending anything, and tells whether players could start on it. */
+    LiveSource source() {
+        return source;
+    }
+
+    /** Takes segments without sending anything, and tells whether players could start on it. */
     boolean prepare(long nowMs) {
         boolean ready = refresh(nowMs);
         tell();
@@ -108,79 +111,63 @@ public final class LiveStream {
     }
 
     private boolean refresh(long nowMs) {
-        for (Watched top : tops) {
-            if (!manifests.containsKey(top)) {
-                open(top, nowMs);
-            }
-        }
-        for (LiveManifest manifest : manifests.values()) {
-            if (manifest.refresh(nowMs)) {
-                dirty = true;
-                changedAtMs = nowMs;
-            }
-        }
-        if (manifests.size() < tops.size() || !manifests.values().stream().allMatch(one -> one.isReady(true))) {
+        boolean changed = source.take(nowMs);
+        dirty |= changed;
+        changedAtMs = changed ? nowMs : changedAtMs;
+        stuckSinceMs = changed || !source.hasUntaken() ? Long.MAX_VALUE : Math.min(stuckSinceMs, nowMs);
+        if (!source.isReady(true)) {
             return false;
         }
         playableSinceMs = playableSinceMs == null ? Long.valueOf(nowMs) : playableSinceMs;
-        return nowMs - playableSinceMs >= LADDER_PATIENCE_MS
-                || manifests.values().stream().allMatch(one -> one.isReady(false));
+        return nowMs - playableSinceMs >= LADDER_PATIENCE_MS || source.isReady(false);
     }
 
     /** Why none of it can be played, if something cannot be read. */
     @Nullable
     RuntimeException problem() {
-        return playableSinceMs != null
-                ? null
-                : Stream.concat(
-                                tops.stream().map(Watched::problem),
-                                manifests.values().stream().map(LiveManifest::problem))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(null);
+        return playableSinceMs != null ? null : source.problem();
     }
 
-    /** Reads the top manifests and nothing more, and says why one cannot be read, if so. */
-    @Nullable
-    String probe() {
-        try {
-            tops.forEach(top -> live.source.readManifest(top.file()));
-            return null;
-        } catch (BadInput | UncheckedIOException e) {
-            return e.getMessage();
-        }
-    }
-
-    /** Whether every top manifest has been seen. */
-    boolean isOpen() {
-        return manifests.size() == tops.size();
-    }
-
-    /** Sends the first window and lists the title, as a new edition. */
+    /** Sends the first window and lists the title, as a new edition. What it cannot finish sending is deleted. */
     public Title start(Destination destination, String name, long nowMs) throws IOException {
-        if (playableSinceMs == null && !prepare(nowMs) && playableSinceMs == null) {
-            throw Objects.requireNonNullElse(problem(), new BadInput(entries().getFirst() + " lists no segments"));
-        }
-        int id = destination.newTitleId(name);
-        Title title = new Title(id, name, LiveListing.describe(live.tracks(), tracks(), List.of()), true, 0, 0);
-        listing = new LiveListing(title, live.notices);
-        changedAtMs = nowMs;
-        trimmedAtMs = nowMs;
-        sentAtMs = nowMs;
-        snapshot(nowMs);
         try {
-            flush(destination, nowMs);
+            return offer(destination, name, nowMs);
         } catch (IOException e) {
-            EditionUpload.discard(destination, id, e);
+            if (!unsent.isEmpty()) {
+                EditionUpload.discard(destination, listing().title().id(), e);
+            }
             throw e;
         }
-        destination.commit(title);
-        return title;
+    }
+
+    /** The same, but after a failure the next call takes up where it left off. */
+    Title offer(Destination destination, String name, long nowMs) throws IOException {
+        if (!hasEdition()) {
+            if (playableSinceMs == null && !prepare(nowMs) && playableSinceMs == null) {
+                throw Objects.requireNonNullElse(
+                        problem(), new BadInput(entries().getFirst() + " lists no segments"));
+            }
+            int id = destination.newTitleId(name);
+            List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
+            listing = new LiveListing(new Title(id, name, tracks, true, 0, 0), live.notices);
+            changedAtMs = nowMs;
+            trimmedAtMs = nowMs;
+            sentAtMs = nowMs;
+            snapshot(nowMs);
+        }
+        flush(destination, nowMs);
+        destination.commit(listing().title());
+        isListed = true;
+        return listing().title();
+    }
+
+    boolean hasEdition() {
+        return listing != null;
     }
 
     /**
      * Takes up another publisher's edition where that left off, in place of {@link #start}. Nothing may be sent until {@link
-     * #writeAs} has said where. The pieces name their edition, since that may be a new one.
+     * #writeInTerm} or {@link #moveTo} has said where. The pieces name their edition, since that may be a new one.
      *
      * @param newest the key of the last segment that the origins hold of each track
      */
@@ -196,21 +183,39 @@ public final class LiveStream {
                 live.files.onStored(track, SegmentKey.sequence(key));
             } else {
                 live.reserveTracks(track + 1);
-                adoptNewest(destination, index, key);
+                adoptNewest(destination, key);
             }
         }
         listing = new LiveListing(title, live.notices);
-        adopted = index;
+        source.adopt(index);
         offeredIndexes = indexes;
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         sentAtMs = nowMs;
     }
 
-    /** Has an adopted stream go on in this edition and term. */
-    void writeAs(Title title, int claimed) {
-        listing = new LiveListing(title, live.notices);
+    /** Has an adopted stream go on in its edition, or says that the edition it has moved to is listed. */
+    void writeInTerm(int claimed) {
         term = claimed;
+        isListed = true;
+    }
+
+    /** Goes on with the same window in an edition that has yet to be listed, and returns that. */
+    Title moveTo(int edition) {
+        Title earlier = listing().title();
+        live.files.leave(
+                earlier.id(),
+                unsent.stream()
+                        .flatMap(List::stream)
+                        .filter(part -> part.track() != TrackLayout.INDEX_TRACK)
+                        .toList());
+        unsent.clear();
+        published = Map.of();
+        dirty = true;
+        ended = false;
+        isListed = false;
+        listing = new LiveListing(new Title(edition, earlier.name(), earlier.tracks(), true, 0, 0), live.notices);
+        return listing.title();
     }
 
     /** Whether it has something for players that they have not had: a segment, or the end. */
@@ -218,17 +223,12 @@ public final class LiveStream {
         return tracks().stream().anyMatch(track -> !track.run().isEmpty()) || isEnding(nowMs);
     }
 
-    /** Whether the encoder says that it has finished. */
-    boolean hasEncoderEnded() {
-        return isOpen() && manifests.values().stream().allMatch(LiveManifest::isEnded);
-    }
-
-    /** The longest that a segment lasts. */
-    int segmentMs() {
-        return manifests.values().stream()
-                .mapToInt(LiveManifest::segmentMs)
-                .max()
-                .orElse(0);
+    /** The end also waits for listed segments. One that cannot be read gets as long as an encoder does to return. */
+    boolean isEnding(long nowMs) {
+        long usualMs = BREAK_MS + 2L * source.segmentMs();
+        return source.hasEnded()
+                && nowMs - changedAtMs >= (endAfterMs == USUAL_END ? usualMs : endAfterMs)
+                && (!source.hasUntaken() || stuckSinceMs <= nowMs - usualMs);
     }
 
     /** Publishes whatever is new, and tells whether the stream goes on. After a failure, the next call takes up where it left off. */
@@ -239,12 +239,17 @@ public final class LiveStream {
         }
         refresh(nowMs);
         ended = isEnding(nowMs);
+        if (ended && source.hasUntaken()) {
+            untold.add("The stream ends without its last segments, which could not be read");
+        }
         if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
             flush(destination, nowMs);
         }
         tell();
-        listing().update(destination, live.tracks(), tracks(), segmentMs(), nowMs);
+        if (isListed) {
+            listing().update(destination, live.tracks(), tracks(), source.segmentMs(), nowMs);
+        }
         if (nowMs - trimmedAtMs >= TRIM_EVERY_MS) {
             trimmedAtMs = nowMs;
             trim(destination);
@@ -262,30 +267,11 @@ public final class LiveStream {
         return "Live: " + entries().getFirst() + " has reached segment " + newest;
     }
 
-    private void open(Watched top, long nowMs) {
-        Boolean isMpd = top.poll(nowMs, content -> {
-            if (content.bytes().length == 0) {
-                throw new BadInput(top.file().path() + " is empty");
-            }
-            return Mpd.isMpd(top.file(), content);
-        });
-        if (isMpd != null) {
-            top.forget();
-            LiveManifest manifest = isMpd ? new LiveDash(live, top) : new LiveHls(live, top, tops.size() > 1);
-            if (adopted != null) {
-                manifest.adopt(adopted);
-            }
-            manifests.put(top, manifest);
-        }
-    }
-
     /** The last segment that players got shows where the encoder goes on. Later ones were stored and never listed. */
-    private void adoptNewest(Destination destination, TitleIndex index, long newest) throws IOException {
+    private void adoptNewest(Destination destination, long newest) throws IOException {
         int track = SegmentKey.track(newest);
-        long listed = index.files().values().stream()
-                .flatMap(List::stream)
-                .filter(piece -> piece.track() == track)
-                .max(Comparator.comparingInt(Piece::sequence))
+        long listed = live.files
+                .newestOn(track)
                 .map(piece -> piece.key(SegmentKey.title(newest)))
                 .orElse(newest);
         live.files.onStored(track, SegmentKey.sequence(newest));
@@ -309,16 +295,8 @@ public final class LiveStream {
                 .orElse(0);
     }
 
-    private boolean isEnding(long nowMs) {
-        return hasEncoderEnded()
-                && nowMs - changedAtMs >= (endAfterMs == USUAL_END ? BREAK_MS + 2L * segmentMs() : endAfterMs);
-    }
-
     private List<LiveTrack> tracks() {
-        return manifests.values().stream()
-                .flatMap(manifest -> manifest.tracks().stream())
-                .filter(track -> track.track() != Track.NONE)
-                .toList();
+        return source.tracks();
     }
 
     private LiveListing listing() {
@@ -328,10 +306,7 @@ public final class LiveStream {
     private void snapshot(long nowMs) {
         dirty = false;
         offeredTracks = listing().title().tracks().size();
-        Map<String, String> texts = new HashMap<>();
-        manifests
-                .values()
-                .forEach(manifest -> manifest.render(ended, offeredTracks).forEach(texts::putIfAbsent));
+        Map<String, String> texts = source.render(ended, offeredTracks);
         retained = live.files.retained(nowMs);
         if (texts.equals(published) && !live.files.hasUnsent()) {
             return;
@@ -348,7 +323,7 @@ public final class LiveStream {
     /** Origins refuse a publisher that has been overtaken. One may have lost its disk, so after a silence it asks them all. */
     private void flush(Destination destination, long nowMs) throws IOException {
         int id = listing().title().id();
-        if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(segmentMs())) {
+        if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(source.segmentMs())) {
             Long newest = destination.newest(id).get(TrackLayout.INDEX_TRACK);
             if (newest != null && SegmentKey.sequence(newest) >= offeredIndexes) {
                 throw new Superseded();
@@ -364,6 +339,10 @@ public final class LiveStream {
     }
 
     private void put(Destination destination, SequencedMap<Long, byte[]> segments) throws IOException {
+        if (!isListed) {
+            destination.putUnlisted(segments);
+            return;
+        }
         try {
             destination.put(segments, term);
         } catch (BadInput refused) {
@@ -377,7 +356,6 @@ public final class LiveStream {
         }
     }
 
-    /** This is also what keeps an earlier edition from being purged while its segments are listed. */
     private void trim(Destination destination) throws IOException {
         int id = listing().title().id();
         Map<Integer, Long> oldest = new HashMap<>();
@@ -389,7 +367,7 @@ public final class LiveStream {
                                 .map(piece -> piece.key(id)))
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
         for (long key : oldest.values()) {
-            if (SegmentKey.sequence(key) > 0 || SegmentKey.title(key) != id) {
+            if (SegmentKey.sequence(key) > 0) {
                 destination.trim(SegmentKey.title(key), SegmentKey.track(key), SegmentKey.sequence(key));
             }
         }

@@ -15,12 +15,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Places the keys and maps of one live media playlist, and reads each no more often than it may have changed. */
 final class LiveTags {
-    /** @param number that of the first segment that it applies to, of those that players get */
-    private record Tag(Item item, Reference file, long number) {}
+    /** It applies to the segments from {@code number} to before {@code until}, of those that players get. */
+    private record Tag(Item item, Reference file, long number, long until) {}
+
+    /**
+     * The segments that players have of this run or are about to get, by the encoder's numbers.
+     *
+     * @param from the first that is new
+     * @param afterBreak whether the encoder may have restarted before one of the new ones, and kept its numbering
+     */
+    record Span(long start, long from, long until, boolean afterBreak) {}
 
     private final LiveTitle title;
     private Map<String, Placed> byText = Map.of();
@@ -37,14 +46,13 @@ final class LiveTags {
     }
 
     /**
-     * By line, those that apply to the segments {@code start} to {@code until}. One that can no longer be read keeps
+     * By line, those that apply to these segments. One that can no longer be read keeps
      * the place that it had.
      *
      * @param published the keys and map that players have for a segment, if they have it
      */
-    Map<Integer, Listed> place(
-            Playlist source, boolean restarted, long start, long until, LongFunction<List<Listed>> published) {
-        List<Tag> tags = needed(source, start, until);
+    Map<Integer, Listed> place(Playlist source, boolean restarted, Span span, LongFunction<List<Listed>> published) {
+        List<Tag> tags = needed(source, span.start, span.until);
         Map<String, Placed> placed = new HashMap<>();
         Map<String, Placed> fetched = new HashMap<>();
         Map<Integer, Listed> listed = new HashMap<>();
@@ -54,14 +62,22 @@ final class LiveTags {
             Placed before = restarted ? null : byText.get(line.text());
             Listed own;
             if (tag.file.url() != null) {
-                // Its URL may have a new token, but a tag cannot change once its segment is listed.
-                own = published.apply(tag.number).stream()
-                        .filter(old -> isSame(old.line(), line))
+                // Its URL may have a new token, so what players have for its newest segment stands.
+                Listed old = LongStream.of(Math.min(tag.until, span.from) - 1, tag.number)
+                        .filter(number -> number >= tag.number)
+                        .mapToObj(published)
+                        .flatMap(List::stream)
+                        .filter(one -> isSame(one.line(), line))
                         .findFirst()
-                        .orElseGet(() -> Listed.of(
-                                tag.item,
-                                fetched.computeIfAbsent(
-                                        tag.file.url() + " " + tag.file.offset(), _ -> place(tag.file, before))));
+                        .orElse(null);
+                boolean isDoubtful = span.afterBreak && Math.min(tag.until, span.until) > span.from;
+                Placed kept = old == null ? null : old.placed();
+                Placed now = kept != null && !isDoubtful
+                        ? kept
+                        : fetched.computeIfAbsent(
+                                tag.file.url() + " " + tag.file.offset(),
+                                _ -> kept == null ? place(tag.file, before) : placeAgain(tag.file, kept));
+                own = old != null && kept != null && kept.hasSameBytes(now) ? old : Listed.of(tag.item, now);
             } else {
                 // Only the last key and map can apply to a new segment, under names that the encoder may have reused.
                 boolean settled = before != null && i < tags.size() - 2;
@@ -79,14 +95,16 @@ final class LiveTags {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         long number = first + source.segments().size();
         Set<String> replaced = new HashSet<>();
+        Map<String, Long> nextOfRole = new HashMap<>();
         List<Tag> tags = new ArrayList<>();
         for (Item item : source.items().reversed()) {
             if (item.line().isUri()) {
                 number--;
-            } else if (item.reference() != null
-                    && number <= Math.max(until, first)
-                    && (number > start || replaced.add(role(item.line())) || number == start)) {
-                tags.add(new Tag(item, item.reference(), Math.max(number, start)));
+            } else if (item.reference() != null && number <= Math.max(until, first)) {
+                long end = Objects.requireNonNullElse(nextOfRole.put(role(item.line()), number), until);
+                if (number > start || replaced.add(role(item.line())) || number == start) {
+                    tags.add(new Tag(item, item.reference(), Math.max(number, start), end));
+                }
             }
         }
         return tags.reversed();
@@ -99,6 +117,15 @@ final class LiveTags {
     private static String name(PlaylistLine tag) {
         String path = Uris.path(String.valueOf(tag.uri()));
         return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    /** While the source is out of reach the new segments wait, since the old bytes may not fit them. */
+    private Placed placeAgain(Reference file, Placed kept) {
+        try {
+            return title.place(file);
+        } catch (BadInput _) {
+            return kept;
+        }
     }
 
     private Placed place(Reference file, @Nullable Placed before) {

@@ -43,6 +43,7 @@ final class LiveTimeline {
     private long seenUntilMs = Long.MIN_VALUE / 2;
 
     private int segmentMs;
+    private boolean continuesAdopted;
 
     /** Where the newest listed segment ends, on the encoder's timeline. */
     private long lastListedMs;
@@ -66,6 +67,15 @@ final class LiveTimeline {
         return segmentMs;
     }
 
+    long lastListedMs() {
+        return lastListedMs;
+    }
+
+    /** Whether this encoder wrote the last segments that players got from another publisher. */
+    boolean continuesAdopted() {
+        return continuesAdopted;
+    }
+
     /** How far on the players' timeline every rendition is listed, or {@link Mpd#UNKNOWN} if only the clock says. */
     long listedForAllMs() {
         return listedForAllMs;
@@ -79,7 +89,8 @@ final class LiveTimeline {
     /** Takes the encoder's first manifest. */
     void start(Mpd mpd) {
         encoderStartMs = mpd.instantMs(START);
-        if (periods.isEmpty() || !continuesAdopted(mpd)) {
+        continuesAdopted = !periods.isEmpty() && findAdopted(mpd);
+        if (!continuesAdopted) {
             startRun(mpd, encoderStartMs);
         }
         onListed(mpd);
@@ -196,7 +207,7 @@ final class LiveTimeline {
     }
 
     /** If this encoder wrote the last segments that players got, their period carries on. */
-    private boolean continuesAdopted(Mpd read) {
+    private boolean findAdopted(Mpd read) {
         LivePeriod last = periods.getLast();
         for (Representation one : read.timed()) {
             Series series = last.series.get(one.key());
@@ -302,6 +313,15 @@ final class LiveTimeline {
         period.cutMs = startMs - one.period().startMs();
         periods.add(period);
         return period;
+    }
+
+    /** Learns the pace of a manifest from which nothing is taken. */
+    void noteDurations(Mpd mpd) {
+        for (Representation one : mpd.timed()) {
+            one.slots(one.isOpenEnded() ? 0 : Integer.MIN_VALUE, one.isOpenEnded() ? 1 : 0).stream()
+                    .limit(1)
+                    .forEach(slot -> noteDuration(one, slot));
+        }
     }
 
     void noteDuration(Representation one, Slot slot) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * at a time.
  */
 final class LiveTrack {
-    /** A long backlog is taken over several polls, so that it is never all in memory. */
+    /** A long backlog is taken as what came before it is sent, so that it is never all in memory. */
     private static final int BYTES_AT_ONCE = 32 << 20;
 
     private static final int REMEMBERED = 32;
@@ -35,10 +35,8 @@ final class LiveTrack {
     /** A file system's clock is coarser than the manifest's, and HTTP's counts whole seconds. */
     private static final long DATE_ERROR_MS = 1000;
 
-    /** A fetched file costs a request to look at again. A packager that lists them early does so from the start. */
-    private static final int RECHECK_EVERY = 8;
-
-    private static final int RECHECKED_AT_FIRST = 3;
+    /** A fetched file costs a request to look at again, and only the newest few may have been listed unfinished. */
+    private static final int RECHECKED = 3;
 
     /** A listed segment and its content, or null for a gap. */
     record Ready(long number, Segment segment, @Nullable Content content) {}
@@ -57,6 +55,7 @@ final class LiveTrack {
         Stat stat;
 
         private @Nullable Stat checked;
+        private boolean rechecked;
         private final long listedMs;
 
         private Taken(Ready ready, int sequence, @Nullable Placed placed, long listedMs) {
@@ -143,7 +142,7 @@ final class LiveTrack {
             return List.of();
         }
         List<Ready> ready = new ArrayList<>();
-        long bytes = 0;
+        long bytes = title.files.unsentBytes(track);
         int there = -1;
         for (int i = 0; i < listed.size() && bytes < BYTES_AT_ONCE; i++) {
             Segment segment = listed.get(i);
@@ -219,17 +218,19 @@ final class LiveTrack {
      * Looks whether the newest files have grown since they were taken. The rest of such a file is added to it, and from
      * then on a segment is given time to settle.
      *
-     * @param relisted whether the manifest has changed, which is the only time that this is worth a request
+     * @param movedOn whether a later segment or the end is listed, which is the only time that this is worth a request
      */
-    boolean mendGrown(boolean relisted, long nowMs) {
+    boolean mendGrown(boolean movedOn, long nowMs) {
+        boolean rechecks = movedOn && recheckedCount != takenCount;
+        recheckedCount = rechecks ? takenCount : recheckedCount;
         boolean grown = false;
-        for (Taken taken :
-                run.descendingMap().values().stream().limit(relisted ? 2 : 1).toList()) {
+        int newer = 0;
+        for (Taken taken : run.descendingMap().values().stream()
+                .limit(rechecks ? REMEMBERED : 1)
+                .toList()) {
             Reference file = taken.segment.reference();
-            if (file != null
-                    && taken.placed != null
-                    && file.isWhole()
-                    && (file.url() == null || (relisted && isWorthARequest()))) {
+            boolean isWorthARequest = rechecks && newer++ < RECHECKED && (!taken.rechecked || settleMs > 0);
+            if (file != null && taken.placed != null && file.isWhole() && (file.url() == null || isWorthARequest)) {
                 grown |= mend(taken, taken.placed, file, nowMs);
             }
         }
@@ -257,7 +258,7 @@ final class LiveTrack {
                 .orElse(1);
         int meanMs = Edition.meanSegmentMs(
                 run.values().stream().map(one -> one.segment).toList());
-        return Edition.track((long) meanBytes, TrackLayout.MAX_PIECE_BYTES, meanMs, 0, lower);
+        return Edition.track((long) meanBytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower);
     }
 
     /** Null if it cannot be read. */
@@ -315,20 +316,14 @@ final class LiveTrack {
         return file == null || ready.content == null ? null : title.files.known(file, ready.content.bytes());
     }
 
-    private boolean isWorthARequest() {
-        boolean worth =
-                settleMs > 0 || takenCount - recheckedCount >= (takenCount <= RECHECKED_AT_FIRST ? 1 : RECHECK_EVERY);
-        recheckedCount = worth ? takenCount : recheckedCount;
-        return worth;
-    }
-
     private boolean mend(Taken taken, Placed placed, Reference file, long nowMs) {
         Stat stat = tryStat(file);
-        if (stat == null || stat.size() <= placed.size() || stat.equals(taken.checked)) {
+        taken.rechecked = stat != null && stat.size() <= placed.size();
+        if (stat == null || taken.rechecked || stat.equals(taken.checked)) {
             return false;
         }
-        taken.checked = stat;
         Content content = tryRead(file);
+        taken.checked = content == null ? null : stat;
         if (content == null || !placed.begins(content.bytes())) {
             return false;
         }

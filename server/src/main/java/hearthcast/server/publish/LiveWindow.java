@@ -103,10 +103,15 @@ final class LiveWindow {
                 && (file.url() == null ? path.equals(file.path()) : ("/" + path).endsWith("/" + file.name()));
     }
 
-    /** Places the keys and maps, by line, of a playlist whose segments {@code from} to {@code until} are about to be taken. */
-    Map<Integer, Listed> placeTags(Playlist source, boolean restarted, long from, long until) {
+    /**
+     * Places the keys and maps, by line, of a playlist whose segments {@code from} to {@code until} are about to be taken.
+     *
+     * @param paused whether the encoder stood still before them
+     */
+    Map<Integer, Listed> placeTags(Playlist source, boolean restarted, boolean paused, long from, long until) {
         long start = restarted || run.isEmpty() ? from : runStart;
-        return tags.place(source, restarted, start, until, number -> {
+        boolean afterBreak = paused || hasDiscontinuity(source, from, until);
+        return tags.place(source, restarted, new LiveTags.Span(start, from, until, afterBreak), number -> {
             Entry entry = restarted ? null : inRun(number);
             return entry == null ? List.of() : entry.state;
         });
@@ -204,6 +209,17 @@ final class LiveWindow {
                 .filter(entry -> entry.uri.placed != null)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static boolean hasDiscontinuity(Playlist source, long from, long until) {
+        long number = source.number("EXT-X-MEDIA-SEQUENCE");
+        for (Item item : source.items()) {
+            number += item.line().isUri() ? 1 : 0;
+            if (number >= from && number < until && item.line().tag().equals(DISCONTINUITY)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The lines of so many segments, and those after them unless they belong to a further one. */
@@ -341,6 +357,8 @@ final class LiveWindow {
                 entry = newEntry(item);
             }
             if (entry != null) {
+                // The encoder's text has one tag for a key or map whose bytes have changed, and players need both.
+                spliced |= entry.state.stream().anyMatch(this::isOutdated);
                 if (entry.uri.placed == null && !item.gap()) {
                     all.add(made(GAP));
                 }
@@ -353,6 +371,11 @@ final class LiveWindow {
             lines.clear();
             discontinuous = false;
             sourceSequence++;
+        }
+
+        private boolean isOutdated(Listed old) {
+            Listed now = state.get(LiveTags.role(old.line));
+            return now != null && now.placed != null && old.placed != null && !now.placed.hasSameBytes(old.placed);
         }
 
         private Entry newEntry(Item item) {

@@ -110,6 +110,10 @@ class OriginsTest {
         cluster.stop(1);
         cluster.start(1);
         assertThatThrownBy(() -> publisher.putInTerm(next, 0)).isInstanceOf(Superseded.class);
+        assertThatThrownBy(() -> publisher.putInTerm(next, 1))
+                .as("its disk may be from before a later claim")
+                .isInstanceOf(TermUnknown.class);
+        cluster.start(0);
         publisher.putInTerm(next, 1);
     }
 

@@ -1,0 +1,124 @@
+package hearthcast.server.origin;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static hearthcast.server.origin.TwoOrigins.SEGMENT_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.client.directory.BusyTitles;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.Signer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What two origins do for a live edition while they restart and lose their disks. */
+class LiveOriginsTest {
+    @TempDir
+    static Path folder;
+
+    private static TwoOrigins cluster;
+    private OriginClient publisher;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new TwoOrigins(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void connect() throws IOException {
+        cluster.startBoth();
+        publisher = OriginClient.open(cluster.dir);
+    }
+
+    @AfterEach
+    void purge() throws IOException {
+        publisher.close();
+        cluster.control.purge("tv");
+    }
+
+    @Test
+    void anOriginThatLostTheTermTakesNothingFromTheOvertakenPublisher() throws Exception {
+        int tv = list();
+        eventually("it is claimed", () -> {
+            publisher.putUnlisted(List.of(cluster.sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0))));
+            return publisher.claim(tv) != null;
+        });
+        long key = SegmentKey.of(tv, TrackLayout.FIRST_MEDIA_TRACK, 0);
+        List<Segment> late = List.of(cluster.sign(key));
+        cluster.stopAndWipe(0);
+        cluster.stop(1);
+        cluster.start(0);
+
+        assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(TermUnknown.class);
+        cluster.start(1);
+        assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(Superseded.class);
+        assertThat(cluster.file(0, key)).doesNotExist();
+        assertThat(cluster.file(1, key)).doesNotExist();
+    }
+
+    @Test
+    void aSegmentThatOneOriginConfirmedAloneOutlivesThatOrigin() throws Exception {
+        int tv = list();
+        long key = SegmentKey.of(tv, TrackLayout.FIRST_MEDIA_TRACK, 0);
+        cluster.stop(1);
+        publisher.putUnlisted(List.of(cluster.sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0))));
+        publisher.putInTerm(List.of(cluster.sign(key)), 0);
+
+        cluster.stopAndWipe(0);
+        cluster.start(1);
+
+        eventually("the other origin has it", () -> Files.exists(cluster.file(1, key)));
+        assertThat(publisher.read(key).content()).isEqualTo(TwoOrigins.content(key));
+    }
+
+    /** Nothing that was lately uploaded counts after a restart, just as it does not some minutes after the end. */
+    @Test
+    void anEarlierEditionIsInUseForAsLongAsThePublishedOneListsItsSegments() throws Exception {
+        int slidOut = list();
+        int inherited = list();
+        int tv = list();
+        Piece piece = new Piece(0, 1, TrackLayout.FIRST_MEDIA_TRACK, 0).inheritedFrom(inherited);
+        byte[] index = new TitleIndex("v.m3u8", Map.of(), Map.of("0.ts", List.of(piece)), List.of()).toBytes();
+        cluster.awaitDirectory(0);
+        assertThat(busy()).as("without an index it cannot tell").contains(slidOut, inherited);
+
+        cluster.stop(1);
+        publisher.put(List.of(Signer.of(cluster.dir.manifestSigningKey())
+                .sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0), index)));
+        cluster.stop(0);
+        cluster.start(0);
+        cluster.awaitDirectory(0);
+        assertThat(busy()).contains(inherited).doesNotContain(slidOut);
+    }
+
+    private static int[] busy() throws IOException {
+        return cluster.admin.get(cluster.origin(0), BusyTitles.PATH, int[].class);
+    }
+
+    private static int list() throws IOException {
+        int id = cluster.control.begin("tv", "", false);
+        Track track = new Track(600, SEGMENT_BYTES, 4_000, 0, Track.NONE);
+        cluster.control.commit(new Title(id, "tv", List.of(track, track, track), true, 0, 0));
+        return id;
+    }
+}
