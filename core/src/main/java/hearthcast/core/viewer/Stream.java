@@ -1,5 +1,6 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
@@ -15,7 +16,7 @@ import java.util.Objects;
  * become of shards and sources.
  */
 final class Stream {
-    private static final long MOST_AHEAD_BYTES = 24 << 20;
+    static final long MOST_AHEAD_BYTES = 24 << 20;
 
     /** Relays keep a channel's newest few segments only. */
     private static final int LIVE_AHEAD = 3;
@@ -45,6 +46,7 @@ final class Stream {
     private final Descent descent;
     private Reel reel;
     private int aheadUs;
+    private double roomBytes = MOST_AHEAD_BYTES;
     private int position = -1;
     private long positionUs;
     private long allowedUs;
@@ -53,7 +55,7 @@ final class Stream {
     /** The highest rung that the player could take. */
     private int top;
 
-    /** Whether the player takes only the rung that it names, and whether it is told which to name. */
+    /** Whether the latest request took only the rung that it named, and whether the player is told which to name. */
     private boolean pinned;
 
     private boolean steered;
@@ -81,6 +83,10 @@ final class Stream {
         return reel.continues(other);
     }
 
+    boolean isIn(Catalog catalog) {
+        return reel.isIn(catalog);
+    }
+
     int titleId() {
         return reel.title().id();
     }
@@ -102,6 +108,23 @@ final class Stream {
 
     void readAhead(int durationUs) {
         aheadUs = durationUs;
+    }
+
+    /** Lets go of what it has read ahead beyond so many real bytes, the furthest first. Returns how many it still has. */
+    double fitInto(double mostBytes) {
+        roomBytes = Math.min(MOST_AHEAD_BYTES, mostBytes);
+        double bytes = aheadBytes();
+        for (int at = wants.size() - 1; at >= 0 && bytes > roomBytes; at--) {
+            Want want = wants.get(at);
+            if (want.requester == null) {
+                bytes -= want.bytes();
+                want.shed();
+                if (resting) {
+                    wants.remove(at);
+                }
+            }
+        }
+        return bytes;
     }
 
     /** @param at the segment's reel, from the latest catalogue */
@@ -126,20 +149,17 @@ final class Stream {
         for (Want other : List.copyOf(wants)) {
             if (other.requester == null && (other.sequence < sequence || other.sequence > sequence + segmentsAhead())) {
                 drop(other);
-            } else if (steered && pinned && other.isLeftFor(rung, sequence)) {
-                other.deadline = new Deadline(0, now);
+            } else if (steered && pinned && other.sequence == sequence) {
+                other.yieldTo(rung);
             }
         }
         Want want = want(sequence);
         if (descent.isOn() && want.low != null && want.low.rung < rung) {
             wants.add(wants.indexOf(want) + 1, want.split());
         }
-        want.requester = requester;
-        want.deadline = deadline;
         want.dueAt(now + allowedUs);
-        if (pinned) {
-            want.fix(rung);
-        } else if (want.best == null || want.best.rung > rung) {
+        want.ask(rung, mayDowngrade, requester, deadline);
+        if (want.best == null || want.best.rung > rung) {
             want.take(choose(want, 0, false));
         }
         Fetch fetch = Objects.requireNonNull(want.best);
@@ -171,7 +191,7 @@ final class Stream {
         plan();
         double queuedBytes = 0;
         for (Want open : wants) {
-            if (open.sequence < sequence && open.best != null && !open.best.isDone()) {
+            if (open.sequence < sequence && open.best != null && !open.best.isDone() && !open.hasYielded()) {
                 queuedBytes += open.best.missingBytes();
             }
         }
@@ -209,22 +229,27 @@ final class Stream {
         long now = home.nowUs();
         double queuedBytes = 0;
         int open = 0;
+        boolean hasRoom = true;
+        double swell = 1;
         for (Want want : List.copyOf(wants)) {
-            if (want.best == null && mayBegin(want, open, now)) {
+            swell = want.swellLike(swell);
+            if (want.best == null && hasRoom && mayBegin(want, open, now)) {
                 int rung = choose(want, queuedBytes, open == 0 && want.equals(wants.getLast()));
+                hasRoom = aheadBytes() + want.bytesOn(rung) <= roomBytes;
                 // A player that names its rung may never come down to this one.
-                if (!pinned || rung >= ownRung || want.sequence - position <= CHANGING_AHEAD) {
+                if (hasRoom && (!pinned || rung >= ownRung || want.sequence - position <= CHANGING_AHEAD)) {
                     want.take(rung);
                 }
             }
             Fetch best = want.best;
-            if (best != null && !pinned && !want.fixed && best.rung > 0 && !best.isDone()) {
+            if (best != null && want.takesAny(!pinned) && best.rung > 0 && !best.isDone()) {
                 want.insure(best, aheadUs > 0, now);
                 best = Objects.requireNonNull(want.best);
             }
             if (!settle(want, now, endings)
                     && best != null
                     && !best.isDone()
+                    && !best.yields
                     && (best.isMoving() || best.holders() > 0 || best.pool.isNew())) {
                 open++;
                 queuedBytes += best.missingBytes();
@@ -257,6 +282,8 @@ final class Stream {
         for (Want want : List.copyOf(wants)) {
             if (want.requester == null && want.playable(false) == null) {
                 drop(want);
+            } else if (want.requester == null) {
+                want.stopSpare();
             }
         }
         resting = true;
@@ -419,6 +446,7 @@ final class Stream {
                     && !want.fixed
                     && !want.upgraded
                     && !resting
+                    && aheadBytes() + want.bytesOn(rung) <= roomBytes
                     && reel.bytes(rung) < bytesPerS * (double) (want.dueUs - spareUs(want) - nowUs) / 1e6
                     && pools.contains(want.pool)
                     && want.pool.holders(rung, want.sequence, -1) > 0) {
@@ -446,7 +474,7 @@ final class Stream {
             return false;
         }
         Refusal reason = played != null ? null : missing ? Refusal.UNAVAILABLE : reason(best);
-        if (!best.isDone() && !missing && reason != Refusal.NOT_PUBLISHED) {
+        if (!best.isDone() && !best.yields && !missing && reason != Refusal.NOT_PUBLISHED) {
             steering.giveUp(best);
         }
         drop(want);
@@ -461,8 +489,8 @@ final class Stream {
 
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;
+        boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
         if (fetch.wasLeased()) {
-            boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
             return capped ? Refusal.NO_CAPACITY : Refusal.TOO_SLOW;
         } else if (pool.isUnanswered()) {
             return Refusal.NO_SCHEDULER;
@@ -473,8 +501,11 @@ final class Stream {
                 && fetch.sequence > pool.edge.sequence()
                 && fetch.originRefusals() == 0) {
             return Refusal.NOT_PUBLISHED;
+        } else if (fetch.isMissing()) {
+            return Refusal.UNAVAILABLE;
         }
-        return fetch.isMissing() ? Refusal.UNAVAILABLE : Refusal.NO_CAPACITY;
+        boolean wasAwaited = fetch.isMoving() && fetch.turnedAway() == 0;
+        return wasAwaited && !capped ? Refusal.TOO_SLOW : Refusal.NO_CAPACITY;
     }
 
     /** The want that reads this segment ahead. It is made if there is none that could still be of use. */
@@ -499,7 +530,7 @@ final class Stream {
     private Pool pool(int sequence) {
         Reel wanted = reel.at(sequence);
         for (Pool pool : pools) {
-            if (pool.reel.key() == wanted.key()) {
+            if (pool.reel.isSame(wanted)) {
                 return pool;
             }
         }
@@ -512,6 +543,15 @@ final class Stream {
         wants.remove(want);
     }
 
+    private double aheadBytes() {
+        double bytes = 0;
+        for (Want want : wants) {
+            bytes += want.requester == null ? want.bytes() : 0;
+        }
+        return bytes;
+    }
+
+    /** As planned by mean sizes. */
     private int segmentsAhead() {
         long most = Math.min(aheadUs / reel.periodUs(), (long) (MOST_AHEAD_BYTES / reel.bytes(reel.top())));
         return reel.isOfKeys()
