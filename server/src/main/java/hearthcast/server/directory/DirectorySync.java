@@ -271,8 +271,10 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         List<Server> peers = new ArrayList<>(knownSpec().servers());
         peers.removeIf(peer -> peer.role() == Role.CONTROL || peer.isSameAs(me));
         Collections.shuffle(peers);
-        threads.invokeAll(Stream.concat(
-                        peers.stream().limit(PEERS_ASKED), isStarting ? configured.controls().stream() : Stream.of())
+        // Only the local file knows where control is, if all three were restored on new hosts.
+        Stream<Server> controls = configured.controls().stream()
+                .filter(control -> isStarting || !knownSpec().controls().contains(control));
+        threads.invokeAll(Stream.concat(peers.stream().limit(PEERS_ASKED), controls)
                 .map(peer -> Executors.callable(() -> ask(peer)))
                 .toList());
         if (heardPeers.containsAll(peers)) {

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -19,6 +22,7 @@ import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Key;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
@@ -341,6 +345,34 @@ class RecallTest {
 
         eventually("it follows control", () -> back.listing().version() >= version);
         assertThat(back.isPurged(1)).isTrue();
+    }
+
+    @Test
+    void aServerFindsAControlThatWasRestoredOnNewHostsByItsOwnFile() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        Server scheduler = was.regions().getFirst().schedulers().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(scheduler)) {
+            eventually("it has a directory on disk", () -> only.sync().settledVersion() > 0);
+        }
+        cluster.stopControl();
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                was.origins(),
+                was.ledgers(),
+                TestCluster.builder().build().controls());
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        ClusterDir dir = ClusterDir.open(cluster.dir().path());
+        DirectorySync server = running.add(DirectorySync.start(
+                dir, scheduler, dir.dataDir(scheduler), running.add(AdminServer.start(dir, scheduler))));
+
+        cluster.restoreControl(backup);
+        ControlClient operator = running.add(new ControlClient(dir, Duration.ofSeconds(60)));
+        operator.resume();
+        operator.apply(moved);
+
+        eventually("it follows control", () -> server.spec().equals(moved));
     }
 
     @Test
