@@ -111,7 +111,7 @@
             <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
           </systemPropertyVariables>
           <!-- For what a test's own timeout cannot end: jqwik's properties, and loops that ignore an interrupt. -->
-          <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
+          <forkedProcessTimeoutInSeconds>4500</forkedProcessTimeoutInSeconds>
           <forkCount>${test.forks}</forkCount>
           <environmentVariables>
             <HEARTHCAST_PORT_SHARE>${surefire.forkNumber}/${test.forks}</HEARTHCAST_PORT_SHARE>

@@ -41,7 +41,8 @@ final class Disks {
 
     /** The log's files, oldest first. */
     static List<Path> segments(Path dir) throws IOException {
-        try (Stream<Path> files = Files.walk(dir)) {
+        // A walk would fail on a file that a running replica purges meanwhile.
+        try (Stream<Path> files = Files.list(new DataDir(dir, Group.NAME, 0).segments())) {
             return files.filter(file -> file.getFileName().toString().startsWith("log_"))
                     .sorted(Comparator.comparingLong(
                             file -> Long.parseLong(file.getFileName().toString().replaceAll("\\D+(\\d+).*", "$1"))))

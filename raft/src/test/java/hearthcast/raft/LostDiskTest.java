@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import hearthcast.common.process.Health.State;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,9 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostDiskTest {
     /** Time for a few elections, were one possible. */
     private static final int ELECTIONS_MS = 2_000;
-
-    /** More than a TLS handshake and both rounds of an election take. */
-    private static final int REPLIES = 12;
 
     @TempDir
     Path root;
@@ -55,10 +58,11 @@ class LostDiskTest {
         group.start(second);
         group.wires.heal();
 
-        letOthersPress(second);
+        Thread.sleep(ELECTIONS_MS);
         assertThat(group.hasLeader()).isFalse();
         assertThat(group.replica(second).health().state()).isEqualTo(State.WAITING);
         group.awaitDetail(second, Group.RECOVER);
+        assertRefusesVote(second, first, "not taking part");
 
         group.start(leader);
         group.awaitAgreement(0, 1, 2);
@@ -76,8 +80,9 @@ class LostDiskTest {
         group.wires.heal();
 
         Await.until(group::toString, () -> group.replica(second).health().state() == State.CATCHING_UP);
-        letOthersPress(second);
+        Thread.sleep(ELECTIONS_MS);
         assertThat(group.hasLeader()).isFalse();
+        assertRefusesVote(second, first, "the candidate's log ends before");
 
         group.start(leader);
         group.awaitAgreement(0, 1, 2);
@@ -219,17 +224,39 @@ class LostDiskTest {
 
         group.awaitDetail(first, "founded from different data");
         group.commit(5);
-        letOthersPress(first);
+        Thread.sleep(ELECTIONS_MS);
+        assertRefusesVote(first, second, "founded from other data");
 
         assertThat(group.machine(first).ids()).isEqualTo(backup);
         assertThat(group.replica(first).health().isServing()).isFalse();
     }
 
-    /** Time alone proves nothing on a slow machine, so this also waits until the replica has been called often. */
-    private void letOthersPress(int index) throws Exception {
-        Thread.sleep(ELECTIONS_MS);
-        int before = group.wires.replies(index);
-        Await.until(group::toString, () -> group.wires.replies(index) >= before + REPLIES);
+    /** A wait proves nothing on a slow machine, so this asks for the vote as the candidate's next election would. */
+    private void assertRefusesVote(int voter, int candidate, String reason) throws Exception {
+        Await.until(() -> "a refusal that says: " + reason, () -> {
+            try {
+                throw new AssertionError("the request reached Raft: " + askVote(voter, candidate));
+            } catch (IOException e) {
+                return String.valueOf(e.getMessage()).contains(reason);
+            }
+        });
+    }
+
+    private RequestVoteReplyProto askVote(int voter, int candidate) throws IOException {
+        ReplicaConfig config = group.config(candidate);
+        Standing standing = new OtherReplicas(config, 0).askStanding(candidate);
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(OtherReplicas.id(candidate).toByteString())
+                        .setReplyId(OtherReplicas.id(voter).toByteString())
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                .setId(RaftGroupId.valueOf(new DataDir(config.dir(), Group.NAME, candidate).groupId())
+                                        .toByteString())))
+                .setCandidateTerm(standing.term() + 1)
+                .setCandidateLastEntry(standing.last().toProto())
+                .setPreVote(true)
+                .build();
+        return new OtherReplicas(config, standing.lineage()).askVote(request);
     }
 
     /** Leaves the newest commands on the leader's disk alone, the leader and second down, and first cut off. */

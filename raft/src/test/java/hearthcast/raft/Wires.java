@@ -10,15 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** A relay on each directed pair of three replicas. A replica that is cut off sees silence, not closed sockets. */
 final class Wires implements AutoCloseable {
     private final List<InetSocketAddress> listens = new ArrayList<>();
     private final ServerSocket[][] relays = new ServerSocket[3][3];
     private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
-
-    private final AtomicIntegerArray replies = new AtomicIntegerArray(3);
 
     private volatile int bytesPerS = Integer.MAX_VALUE;
 
@@ -58,11 +55,6 @@ final class Wires implements AutoCloseable {
         this.bytesPerS = bytesPerS;
     }
 
-    /** How often this replica has sent something back to a caller. */
-    int replies(int index) {
-        return replies.get(index);
-    }
-
     void heal() {
         cutOff.clear();
     }
@@ -93,14 +85,14 @@ final class Wires implements AutoCloseable {
                 Socket far = new Socket()) {
             awaitHealed(from, to);
             far.connect(listens.get(to));
-            Thread.startVirtualThread(() -> pump(far, near, from, to, () -> replies.incrementAndGet(to)));
-            pump(near, far, from, to, () -> {});
+            Thread.startVirtualThread(() -> pump(far, near, from, to));
+            pump(near, far, from, to);
         } catch (IOException | InterruptedException ignored) {
             // The replica is down, which the caller learns from the closed socket.
         }
     }
 
-    private void pump(Socket in, Socket out, int from, int to, Runnable onPassed) {
+    private void pump(Socket in, Socket out, int from, int to) {
         byte[] buffer = new byte[1 << 16];
         try (out) {
             out.setTcpNoDelay(true);
@@ -110,7 +102,6 @@ final class Wires implements AutoCloseable {
                 awaitHealed(from, to);
                 Thread.sleep(1_000L * count / bytesPerS);
                 out.getOutputStream().write(buffer, 0, count);
-                onPassed.run();
             }
             awaitHealed(from, to);
         } catch (IOException | InterruptedException ignored) {

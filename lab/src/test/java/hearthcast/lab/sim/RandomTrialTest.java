@@ -15,13 +15,16 @@ import hearthcast.protocol.transfer.Transport;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RandomTrialTest {
     private static final PrintWriter QUIET = new PrintWriter(Writer.nullWriter());
 
     @Test
+    @Timeout(value = 1, unit = TimeUnit.HOURS) // It takes about half an hour of processor time.
     void randomFaultsBreakNoPromiseAndServiceReturns() {
         List<RandomTrial> trials = RandomTrial.runAll(1, 300, ProductPolicy.DEFAULT, QUIET);
 

@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -210,8 +211,11 @@ class AdminServerTest {
                 .contains("# TYPE hearthcast_shard_boxes gauge")
                 .contains("hearthcast_shard_slowest_cycle_seconds{region=\"a\\\"b\"} 0.5");
 
-        assumeTrue(Files.isExecutable(Path.of("/usr/bin/promtool")), "promtool is not installed");
-        Process promtool = new ProcessBuilder("/usr/bin/promtool", "check", "metrics")
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(":", -1))
+                        .anyMatch(folder -> Files.isExecutable(Path.of(folder, "promtool"))),
+                "promtool is not installed");
+        Process promtool = new ProcessBuilder("promtool", "check", "metrics")
                 .redirectErrorStream(true)
                 .start();
         try (OutputStream in = promtool.getOutputStream()) {
