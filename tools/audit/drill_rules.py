@@ -18,6 +18,7 @@ def load(folder, scenario):
                 rows += ({k: int(v) if k in NUMBERS else v for k, v in row.items()} for row in csv.DictReader(file))
     record["scenario"] = tomllib.loads(scenario.read_text())
     record["report"] = json.loads((folder / "report.json").read_text())
+    record["crashes"] = json.loads((folder / "load.json").read_text())["crashes"]
     return record
 
 
@@ -183,6 +184,10 @@ def complete(r):
             yield f"event {n} ({event['kind']}) hit nothing"
 
 
+def servers_stay_up(r):
+    yield from (f"{server} ended by itself" for server in r["crashes"])
+
+
 def figures(r):
     ends = {end["request"]: end for end in r["ends"]}
     scored = [(ask, ends.get(ask["request"])) for ask in r["asks"] if ask["at_us"] >= r["scenario"]["warmup_s"] * SECOND]
@@ -249,6 +254,7 @@ def straddle(r):
 
 
 RULES = {
+    servers_stay_up: [lambda r: r["crashes"].append("origin-0")],
     verified: [lambda r: played(r).update(sha256="0" * 64), lambda r: played(r).update(kbps="400")],
     deadline: [
         lambda r: r["ends"].pop(),

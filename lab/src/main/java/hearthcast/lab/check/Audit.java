@@ -1,6 +1,7 @@
 package hearthcast.lab.check;
 
 import hearthcast.core.viewer.Refusal;
+import hearthcast.lab.record.FaultEffect;
 import hearthcast.lab.record.Ids;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.ReceiptState;
@@ -30,7 +31,7 @@ public final class Audit {
 
     public Audit(RunFacts run) {
         this.run = run;
-        this.evidence = new Evidence(run, Naming.NUMBERS);
+        this.evidence = new Evidence(run, Naming.NUMBERS, true);
     }
 
     /** A recorder for one thread, to be closed before {@link #finish}. Rows must come in the order they happen. */
@@ -99,10 +100,16 @@ public final class Audit {
         }
 
         @Override
-        public void fault(int event, String node, long fromUs, long untilUs) {
+        public void fault(int event, String node, long fromUs, long untilUs, FaultEffect effect) {
             boolean isHome = !node.isEmpty() && node.chars().allMatch(Character::isDigit);
             if (isHome) {
-                evidence.viewerDown(Long.parseLong(node), fromUs, untilUs);
+                if (effect == FaultEffect.OLD_DISK) {
+                    evidence.diskLost(Long.parseLong(node), fromUs, untilUs);
+                } else {
+                    evidence.viewerDown(
+                            Long.parseLong(node),
+                            new RequestRule.Outage(fromUs, untilUs, effect == FaultEffect.FROZEN));
+                }
             }
         }
 

@@ -38,7 +38,7 @@ public final class Checker {
     /** The caller may amend what the folders say about the run. */
     public static Report check(List<Path> dirs, UnaryOperator<RunFacts> amend) {
         RecordFolders folders = new RecordFolders(dirs);
-        RecordReader reader = new RecordReader(amend.apply(folders.run()));
+        RecordReader reader = new RecordReader(amend.apply(folders.run()), folders.isOwn());
         Findings findings = reader.evidence.findings;
         List<Path> summaries = folders.files(HostSummary.FILE);
         summaries.forEach(file -> {
@@ -76,7 +76,7 @@ public final class Checker {
         if (Files.exists(summary)) {
             throw new BadInput(dir + ": its requests have been checked and summarised already");
         }
-        RecordReader reader = new RecordReader(folders.run());
+        RecordReader reader = new RecordReader(folders.run(), folders.isOwn());
         LOCAL.forEach(kind -> reader.read(kind, folders.files(kind)));
         reader.evidence.summarise().write(summary);
         for (Path file : SUMMARISED.stream()

@@ -5,7 +5,9 @@ import hearthcast.lab.record.Timing;
 import hearthcast.lab.report.Findings;
 import hearthcast.lab.report.Promise;
 import hearthcast.lab.report.Score;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -15,6 +17,9 @@ import org.agrona.collections.LongArrayList;
  *
  * <p>A box's balance must hold each acknowledged receipt once and no rejected one. It may also hold, once, any receipt
  * that got no answer or expired, since an acknowledgement can be lost.
+ *
+ * <p>Where every receipt is known to be honest, none may be rejected, and one that expired must have been credited before.
+ * That leaves out a receipt that the box's own disk lost: if it turns up later, the ledger cannot tell it from a replay.
  */
 final class CreditRule {
     /** Up to this many doubtful receipts, every choice among them is tried. Beyond it, the extremes bound the bytes. */
@@ -24,15 +29,20 @@ final class CreditRule {
 
     private final Findings findings;
     private final Naming naming;
+    private final boolean honest;
     private final Long2ObjectHashMap<Account> accounts = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Claim> claims = new Long2ObjectHashMap<>();
 
     /** One bit for each receipt that has been forgotten as acknowledged. A term's leases share words. */
     private final Long2LongHashMap forgotten = new Long2LongHashMap(0);
 
+    private final Long2ObjectHashMap<List<Span>> lostWrites = new Long2ObjectHashMap<>();
     private final long[] outcomes = new long[ReceiptState.values().length];
 
-    CreditRule(Findings findings, Naming naming) {
+    private record Span(long fromUs, long untilUs) {}
+
+    CreditRule(Findings findings, Naming naming, boolean honest) {
+        this.honest = honest;
         this.findings = findings;
         this.naming = naming;
     }
@@ -56,6 +66,10 @@ final class CreditRule {
             case REJECTED -> claim.rejected = true;
             case EXPIRED -> claim.expired = true;
         }
+    }
+
+    void diskLost(long box, long fromUs, long untilUs) {
+        lostWrites.computeIfAbsent(box, (long _) -> new ArrayList<>()).add(new Span(fromUs, untilUs));
     }
 
     void balance(long box, long receipts, long bytes) {
@@ -109,37 +123,44 @@ final class CreditRule {
                 violate(lease, claim.box, "was both acknowledged and rejected");
             }
             outcomes[ReceiptState.ACKED.ordinal()]++;
-            account.ackedReceipts++;
-            account.ackedBytes += claim.bytes;
+            account.owedReceipts++;
+            account.owedBytes += claim.bytes;
             score.timing(Timing.RECEIPT_ACK, claim.sentUs, claim.ackedUs - claim.sentUs);
         } else if (claim.rejected) {
             outcomes[ReceiptState.REJECTED.ordinal()]++;
+            if (honest) {
+                violate(lease, claim.box, "was earned, but rejected");
+            }
+        } else if (claim.expired && honest && !wasLost(claim)) {
+            outcomes[ReceiptState.EXPIRED.ordinal()]++;
+            account.owedReceipts++;
+            account.owedBytes += claim.bytes;
         } else {
             outcomes[(claim.expired ? ReceiptState.EXPIRED : ReceiptState.SENT).ordinal()]++;
             account.addDoubtful(claim.bytes);
         }
     }
 
+    private boolean wasLost(Claim claim) {
+        return lostWrites.getOrDefault(claim.box, List.of()).stream()
+                .anyMatch(span -> span.fromUs() <= claim.sentUs && claim.sentUs <= span.untilUs());
+    }
+
     private void judge(long box, Account account) {
         long[] doubtful = Arrays.copyOf(account.doubtfulBytes, account.doubtful);
         if (!canAddUp(
-                doubtful,
-                account.creditedReceipts - account.ackedReceipts,
-                account.creditedBytes - account.ackedBytes)) {
+                doubtful, account.creditedReceipts - account.owedReceipts, account.creditedBytes - account.owedBytes)) {
             findings.add(
                     Promise.CREDIT,
                     0,
-                    () ->
-                            "box %s is credited with %d receipts and %d bytes, but %d receipts and %d bytes were acknowledged%s"
-                                    .formatted(
-                                            naming.box().apply(box),
-                                            account.creditedReceipts,
-                                            account.creditedBytes,
-                                            account.ackedReceipts,
-                                            account.ackedBytes,
-                                            doubtful.length == 0
-                                                    ? ""
-                                                    : " and " + doubtful.length + " more are in doubt"));
+                    () -> "box %s is credited with %d receipts and %d bytes, but %d receipts and %d bytes are owed%s"
+                            .formatted(
+                                    naming.box().apply(box),
+                                    account.creditedReceipts,
+                                    account.creditedBytes,
+                                    account.owedReceipts,
+                                    account.owedBytes,
+                                    doubtful.length == 0 ? "" : " and " + doubtful.length + " more are in doubt"));
         }
     }
 
@@ -194,8 +215,8 @@ final class CreditRule {
     private static final class Account {
         private static final long[] NONE = {};
 
-        long ackedReceipts;
-        long ackedBytes;
+        long owedReceipts;
+        long owedBytes;
         long creditedReceipts;
         long creditedBytes;
         boolean listed;

@@ -1,5 +1,6 @@
 package hearthcast.lab.check;
 
+import hearthcast.lab.check.RequestRule.Outage;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.RunFacts;
@@ -43,15 +44,14 @@ final class Evidence {
     private long boxes;
     private int summaries;
 
-    private record Outage(long fromUs, long untilUs) {}
-
-    Evidence(RunFacts run, Naming naming) {
+    /** @param honestReceipts whether every receipt in the record was earned, as in Hearthcast's own runs */
+    Evidence(RunFacts run, Naming naming, boolean honestReceipts) {
         this.run = run;
         regions = new Regions(run.regions());
         total = newScore();
         requests = new Striped<>(() -> new RequestRule(findings, naming));
         slots = new Striped<>(() -> new SlotRule(findings, naming));
-        credit = new Striped<>(() -> new CreditRule(findings, naming));
+        credit = new Striped<>(() -> new CreditRule(findings, naming, honestReceipts));
         cap = new CapRule(findings, run.capBytesPerS());
     }
 
@@ -77,8 +77,8 @@ final class Evidence {
         boxes++;
     }
 
-    synchronized void viewerDown(long viewer, long fromUs, long untilUs) {
-        outages.computeIfAbsent(viewer, (long _) -> new ArrayList<>(1)).add(new Outage(fromUs, untilUs));
+    synchronized void viewerDown(long viewer, Outage outage) {
+        outages.computeIfAbsent(viewer, (long _) -> new ArrayList<>(1)).add(outage);
     }
 
     synchronized void event(String label, long fromUs, long untilUs) {
@@ -142,6 +142,13 @@ final class Evidence {
         CreditRule rule = credit.of(box);
         synchronized (rule) {
             rule.receipt(lease, box, bytes, state, atUs);
+        }
+    }
+
+    void diskLost(long box, long fromUs, long untilUs) {
+        CreditRule rule = credit.of(box);
+        synchronized (rule) {
+            rule.diskLost(box, fromUs, untilUs);
         }
     }
 
@@ -253,12 +260,7 @@ final class Evidence {
     }
 
     private void finishRequests() {
-        inParallel(requests, (rule, score) -> rule.finish(this::wasDown, score));
-    }
-
-    private boolean wasDown(long viewer, long fromUs, long untilUs) {
-        return outages.getOrDefault(viewer, List.of()).stream()
-                .anyMatch(outage -> outage.fromUs() <= untilUs && outage.untilUs() >= fromUs);
+        inParallel(requests, (rule, score) -> rule.finish(viewer -> outages.getOrDefault(viewer, List.of()), score));
     }
 
     private long receipts(ReceiptState state) {

@@ -55,8 +55,7 @@ final class RecordFolders {
 
     /** The run as its writers described it. For rows from elsewhere, as the report beside them does, if there is one. */
     RunFacts run() {
-        List<Path> files =
-                files(RunFile.GLOB).stream().filter(file -> !isCutShort(file)).toList();
+        List<Path> files = runFiles();
         if (files.isEmpty()) {
             return reported(dirs.getFirst().resolve(Report.JSON_FILE));
         }
@@ -67,6 +66,15 @@ final class RecordFolders {
             }
         }
         return run;
+    }
+
+    /** Whether Hearthcast wrote the record, and not another program. */
+    boolean isOwn() {
+        return !runFiles().isEmpty();
+    }
+
+    private List<Path> runFiles() {
+        return files(RunFile.GLOB).stream().filter(file -> !isCutShort(file)).toList();
     }
 
     /** Whether a JSON file lacks its end, as after a power cut. */
@@ -104,7 +112,8 @@ final class RecordFolders {
                     Math.max(
                             1,
                             report.path("checked").path("boxes_sampled_one_in").asInt(1)),
-                    report.path("top_kbps").asInt(0));
+                    report.path("top_kbps").asInt(0),
+                    0);
         } catch (JacksonException e) {
             throw new BadInput(file + ": not JSON", e);
         }

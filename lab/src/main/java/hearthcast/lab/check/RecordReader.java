@@ -3,6 +3,7 @@ package hearthcast.lab.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.lab.record.CsvBlocks;
+import hearthcast.lab.record.FaultEffect;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.Row;
@@ -31,7 +32,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class RecordReader {
     /** Bounds on times and sizes that keep every sum from overflowing. */
-    private static final long FAR_US = 1L << 60;
+    private static final long FAR_US = RequestRule.NEVER;
 
     private static final long MAX_BYTES = 1L << 50;
     private static final long MAX_CLOCK_ERROR_US = 3_600_000_000L;
@@ -40,12 +41,14 @@ final class RecordReader {
     private static final ReceiptState[] STATES = ReceiptState.values();
     private static final Timing[] TIMINGS = Timing.values();
     private static final Measure[] MEASURES = Measure.values();
+    private static final FaultEffect[] EFFECTS = FaultEffect.values();
+    private static final byte[][] EFFECT_WORDS = RowKind.words(EFFECTS);
     private static final byte[][] STATE_WORDS = RowKind.words(STATES);
     private static final byte[][] TIMING_WORDS = RowKind.words(TIMINGS);
     private static final byte[][] MEASURE_WORDS = RowKind.words(MEASURES);
     private static final long LISTED = 1;
-    /** Records from version 0.2.0 lack it. */
-    private static final Set<String> OPTIONAL_COLUMNS = Set.of("holder");
+    /** Earlier releases' records lack them. */
+    private static final Set<String> OPTIONAL_COLUMNS = Set.of("holder", "effect");
 
     final Evidence evidence;
 
@@ -63,10 +66,13 @@ final class RecordReader {
 
     private final Map<Long, Integer> topKbpsByTitle = new ConcurrentHashMap<>();
     private final int topKbps;
+    private final boolean own;
 
-    RecordReader(RunFacts run) {
+    /** @param own whether Hearthcast wrote the record */
+    RecordReader(RunFacts run, boolean own) {
+        this.own = own;
         topKbps = run.topKbps();
-        evidence = new Evidence(run, new Naming(requests::text, boxes::text, leases::text));
+        evidence = new Evidence(run, new Naming(requests::text, boxes::text, leases::text), own);
         findings = evidence.findings;
     }
 
@@ -75,7 +81,7 @@ final class RecordReader {
         List<Block> blocks = new ArrayList<>();
         for (Path path : paths) {
             CsvBlocks file = CsvBlocks.salvage(
-                    path, kind.columns(), OPTIONAL_COLUMNS, () -> evidence.cutShort(path, restingOn(kind)));
+                    path, kind.columns(), OPTIONAL_COLUMNS, own, () -> evidence.cutShort(path, restingOn(kind)));
             if (file != null) {
                 IntStream.range(0, file.blocks()).forEach(index -> blocks.add(new Block(path, file, index)));
             }
@@ -188,8 +194,14 @@ final class RecordReader {
 
         /** A fault on a box excuses no viewer, even one with the same id. */
         private void fault(Row row) {
-            if (boxes.find(row, 1) == Names.NONE) {
-                evidence.viewerDown(id(row, 1), time(row, 2), row.isEmpty(3) ? FAR_US : time(row, 3));
+            long untilUs = row.isEmpty(3) ? FAR_US : time(row, 3);
+            FaultEffect effect = row.has(4) ? EFFECTS[row.oneOf(4, EFFECT_WORDS)] : FaultEffect.OTHER;
+            long box = boxes.find(row, 1);
+            if (box == Names.NONE) {
+                evidence.viewerDown(
+                        id(row, 1), new RequestRule.Outage(time(row, 2), untilUs, effect == FaultEffect.FROZEN));
+            } else if (effect == FaultEffect.OLD_DISK) {
+                evidence.diskLost(box, time(row, 2), untilUs);
             }
         }
 

@@ -6,7 +6,9 @@ import hearthcast.lab.report.Findings;
 import hearthcast.lab.report.Promise;
 import hearthcast.lab.report.Score;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * <p>One viewer's clock stamps both, so no clock error is allowed.
  */
 final class RequestRule {
+    /** Later than any time in a record. */
+    static final long NEVER = 1L << 60;
+
+    /** What a frozen viewer gets, once it runs again, to end the requests that are overdue. */
+    private static final long THAW_US = 100_000;
+
     private final Findings findings;
     private final Naming naming;
     private final Long2ObjectHashMap<Ask> open = new Long2ObjectHashMap<>();
@@ -25,7 +33,7 @@ final class RequestRule {
     record Ask(long viewer, int region, long content, int kbps, long atUs, long deadlineUs) {}
 
     /** Kept until the end, when it is known whose viewers were dead or frozen. */
-    private record Overdue(long request, Ask ask, String how) {}
+    private record Overdue(long request, Ask ask, long endedUs, String how) {}
 
     /** The publisher's side. Hashes are compared by a 64-bit digest, of which 0 means none. */
     @FunctionalInterface
@@ -33,10 +41,8 @@ final class RequestRule {
         long digest(long content, int kbps);
     }
 
-    @FunctionalInterface
-    interface Outages {
-        boolean wasDown(long viewer, long fromUs, long untilUs);
-    }
+    /** A viewer that is not merely frozen has lost its requests. */
+    record Outage(long fromUs, long untilUs, boolean frozen) {}
 
     RequestRule(Findings findings, Naming naming) {
         this.findings = findings;
@@ -76,17 +82,30 @@ final class RequestRule {
         }
     }
 
-    void finish(Outages outages, Score score) {
+    void finish(LongFunction<List<Outage>> outages, Score score) {
         open.forEachLong((request, ask) -> {
             score.refused(ask.region(), ask.atUs(), "never_ended");
-            overdue.add(new Overdue(request, ask, "never ended"));
+            overdue.add(new Overdue(request, ask, NEVER, "never ended"));
         });
         for (Overdue each : overdue) {
             Ask ask = each.ask();
-            if (!outages.wasDown(ask.viewer(), ask.atUs(), ask.deadlineUs())) {
+            if (each.endedUs() > dueUs(ask, outages.apply(ask.viewer()))) {
                 violate(Promise.DEADLINE, each.request(), ask.deadlineUs(), each.how());
             }
         }
+    }
+
+    /** The deadline, put off for as long as the viewer could not meet it. */
+    private static long dueUs(Ask ask, List<Outage> outages) {
+        long dueUs = ask.deadlineUs();
+        for (Outage outage : outages.stream()
+                .sorted(Comparator.comparingLong(Outage::fromUs))
+                .toList()) {
+            if (outage.fromUs() <= dueUs && outage.untilUs() >= ask.atUs()) {
+                dueUs = Math.max(dueUs, outage.frozen() ? outage.untilUs() + THAW_US : NEVER);
+            }
+        }
+        return dueUs;
     }
 
     private @Nullable Ask end(long request, long atUs) {
@@ -94,7 +113,8 @@ final class RequestRule {
         if (ask == null) {
             violate(Promise.DEADLINE, request, atUs, "ended twice, or without being asked");
         } else if (atUs > ask.deadlineUs()) {
-            overdue.add(new Overdue(request, ask, "ended " + seconds(atUs - ask.deadlineUs()) + " after its deadline"));
+            overdue.add(new Overdue(
+                    request, ask, atUs, "ended " + seconds(atUs - ask.deadlineUs()) + " after its deadline"));
         } else if (atUs < ask.atUs()) {
             violate(Promise.DEADLINE, request, atUs, "ended before it was asked");
         }

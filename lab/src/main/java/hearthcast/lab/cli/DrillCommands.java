@@ -71,26 +71,27 @@ final class DrillCommands {
         public Integer call() throws InterruptedException {
             Drill drill = new Drill(request());
             PrintWriter results = spec.commandLine().getOut();
-            String load;
+            Drill.Outcome outcome;
             try {
-                load = drill.run();
+                outcome = drill.run();
             } catch (DrillFailed failure) {
                 spec.commandLine().getErr().println("hearthcast: " + failure.getMessage());
                 return 1;
             }
+            outcome.problems().forEach(problem -> spec.commandLine().getErr().println("hearthcast: " + problem));
             if (!drill.plan().isAlone()) {
                 if (drill.plan().sampleOneIn() > 1) {
                     Checker.condense(out);
                 }
-                results.println(load);
+                results.println(outcome.load());
                 results.println("Gather every host's folder, then run: hearthcast check DIR...");
-                return 0;
+                return outcome.problems().isEmpty() ? 0 : 1;
             }
             Report report = Checker.check(List.of(out));
             report.writeTo(out);
             results.println(report.summary().stripTrailing());
-            results.println(load);
-            return report.kept() ? 0 : 1;
+            results.println(outcome.load());
+            return report.kept() && outcome.problems().isEmpty() ? 0 : 1;
         }
 
         private DrillRequest request() {

@@ -46,6 +46,15 @@ public final class Drill {
     private final Plan plan;
     private final World world;
     private final List<Future<?>> tasks = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+
+    /**
+     * How the drill went on this host.
+     *
+     * @param load one line on how hard the host worked
+     * @param problems what fails the drill, whatever its record shows
+     */
+    public record Outcome(String load, List<String> problems) {}
 
     private interface Task {
         void run() throws IOException, InterruptedException;
@@ -68,8 +77,8 @@ public final class Drill {
         return plan;
     }
 
-    /** Returns one line on how hard the host worked. The record is then complete. */
-    public String run() throws InterruptedException {
+    /** The record is complete when this returns. */
+    public Outcome run() throws InterruptedException {
         long identity = Objects.hash(scenario.toString(), plan.hosts(), plan.shrink(), request.startAtEpochS());
         try (Rendezvous rendezvous = new Rendezvous(plan, identity, System.nanoTime() + untilStartUs() * 1_000)) {
             boolean rejoining = isLate();
@@ -96,7 +105,8 @@ public final class Drill {
                 DrillDir.write(dir.out().resolve("load.json"), load);
                 recorder.clock(plan.host(), rendezvous.errorUs());
                 readLedger(scene, watch, rendezvous);
-                return load.summary();
+                watch.crashes().forEach(name -> problems.add(name + " ended by itself; see " + dir.log(name + ".log")));
+                return new Outcome(load.summary(), List.copyOf(problems));
             }
         } catch (IOException e) {
             throw new DrillFailed(String.valueOf(e.getMessage()), e);
@@ -187,7 +197,8 @@ public final class Drill {
         LOG.info("every fault is healed; waiting for receipts to drain");
         long limitUs = scenario.durationUs() + Scenario.DRAIN_US;
         if (!watch.fleetsReach(FleetStatus.Stage.DRAINED, untilTime(board, limitUs))) {
-            LOG.warn("some boxes still hold receipts");
+            problems.add(
+                    "boxes still held receipts " + Scenario.DRAIN_US / 1_000_000 + " s after every fault had healed");
         }
         board.finish();
         if (!watch.fleetsReach(FleetStatus.Stage.ENDED, STEP_PATIENCE)) {
@@ -213,11 +224,10 @@ public final class Drill {
         rendezvous.linger();
     }
 
-    private static void meet(Watch watch, Rendezvous rendezvous, Stage stage, Duration patience)
-            throws InterruptedException {
+    private void meet(Watch watch, Rendezvous rendezvous, Stage stage, Duration patience) throws InterruptedException {
         rendezvous.reach(stage);
         if (!watch.until(() -> rendezvous.allReached(stage), patience)) {
-            LOG.warn("going on without some hosts, which never reported {}", stage);
+            problems.add("some hosts never reported " + stage);
         }
     }
 

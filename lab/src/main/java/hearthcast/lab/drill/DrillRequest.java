@@ -2,6 +2,7 @@ package hearthcast.lab.drill;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,4 +20,9 @@ public record DrillRequest(
         double startAtEpochS,
         @Nullable Integer serverHosts,
         @Nullable Integer basePort,
-        @Nullable Integer sampleOneIn) {}
+        @Nullable Integer sampleOneIn) {
+    /** Hosts cannot agree on a random number, but no two drills on the same hosts start at the same time. */
+    long runId() {
+        return hosts.isEmpty() ? ThreadLocalRandom.current().nextLong() : Math.round(startAtEpochS * 1_000);
+    }
+}

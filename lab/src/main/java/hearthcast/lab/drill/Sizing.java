@@ -94,7 +94,8 @@ final class Sizing {
                 fleets,
                 Math.ceilDiv(lanes, Math.max(1, fleets)),
                 Math.min(heapBytes + fleets * BASE_HEAP_BYTES, (long) (MEMORY_SHARE * (double) machine.memoryBytes()))
-                        / Math.max(1, fleets));
+                        / Math.max(1, fleets),
+                request.runId());
     }
 
     /** A quarter of the hosts, but three as soon as they can be spared, so that replicas are apart. */

@@ -45,7 +45,8 @@ final class FleetBox {
                     hit.event(),
                     Long.toString(id),
                     hit.span().fromUs(),
-                    hit.span().untilUs());
+                    hit.span().untilUs(),
+                    hit.effect());
         }
         lane.at(atUs, () -> {
             history = world.history(home, atUs, wallStartS);

@@ -75,18 +75,20 @@ public final class CsvBlocks {
      * {@code onCutShort} is then run, now or when that row is reached, and the rest is read. Null if nothing is left.
      *
      * @param optional the columns that the header may lack
+     * @param endsLines whether its writer ends every line, so that a last one without a line feed has been cut
      */
     public static @Nullable CsvBlocks salvage(
-            Path path, List<String> columns, Set<String> optional, Runnable onCutShort) {
+            Path path, List<String> columns, Set<String> optional, boolean endsLines, Runnable onCutShort) {
         long whole = sizeOf(path);
         long written = lengthUpTo(path, whole, each -> each != 0);
         long lines = lengthUpTo(path, written, each -> each == '\n');
         // UTF-16 ends in a single zero, and gets its own message.
         boolean zeroed = written == 0 || whole - written > 1;
-        long size = zeroed ? lines : whole;
-        // A last line need not end in a line feed, so only a header that is too short shows a cut.
+        boolean cut = zeroed || (endsLines && lines < written);
+        long size = cut ? lines : whole;
+        // Another writer's last line need not end in a line feed, so only a header that is too short shows a cut.
         boolean headless = size == 0 || (lines == 0 && isStartOfHeader(path, size, columns));
-        if (zeroed || headless) {
+        if (cut || headless) {
             onCutShort.run();
         }
         return headless ? null : new CsvBlocks(path, columns, optional, size, onCutShort);

@@ -75,7 +75,7 @@ public final class CsvRecorder implements Recorder {
         try {
             List<Path> record = new ArrayList<>();
             for (RowKind kind : RowKind.values()) {
-                record.addAll(ours(folder, RowKind.word(kind) + "-*.csv", kind.header()));
+                record.addAll(ours(folder, RowKind.word(kind) + "-*.csv", kind.opening()));
             }
             List<Path> runs = ours(folder, RunFile.GLOB, RunFile.OPENING);
             if (runs.isEmpty() && !record.isEmpty()) {
@@ -156,12 +156,13 @@ public final class CsvRecorder implements Recorder {
     }
 
     @Override
-    public void fault(int event, String node, long fromUs, long untilUs) {
+    public void fault(int event, String node, long fromUs, long untilUs, FaultEffect effect) {
         row(RowKind.FAULTS)
                 .number(event)
                 .text(node)
                 .number(fromUs)
                 .number(untilUs)
+                .word(effect)
                 .end();
     }
 

@@ -23,7 +23,11 @@ public interface Recorder extends AutoCloseable {
     void manifest(int title, int segment, int kbps, byte[] sha256);
 
     /** An event hit a process or home. A viewer named here need not end the requests that the fault overlaps. */
-    void fault(int event, String node, long fromUs, long untilUs);
+    default void fault(int event, String node, long fromUs, long untilUs) {
+        fault(event, node, fromUs, untilUs, FaultEffect.OTHER);
+    }
+
+    void fault(int event, String node, long fromUs, long untilUs, FaultEffect effect);
 
     void ask(long request, long viewer, int region, int title, int segment, int kbps, long atUs, long deadlineUs);
 

@@ -13,7 +13,7 @@ public enum RowKind {
     HOMES("home,nat,ipv6"),
     SLOTS("box,at_us,slots"),
     MANIFEST("title,segment,kbps,sha256"),
-    FAULTS("event,node,from_us,until_us"),
+    FAULTS("event,node,from_us,until_us,effect"),
     ASKS("request,viewer,region,title,segment,kbps,at_us,deadline_us"),
     ENDS("request,at_us,outcome,kbps,sha256,reason"),
     LEASES("lease,box,holder,from_us,until_us"),
@@ -39,6 +39,11 @@ public enum RowKind {
 
     RowKind(String header) {
         this.header = header;
+    }
+
+    /** What its header begins with, also in a record from before {@code faults} gained its last column. */
+    String opening() {
+        return this == FAULTS ? header.substring(0, header.lastIndexOf(',')) : header;
     }
 
     public String header() {

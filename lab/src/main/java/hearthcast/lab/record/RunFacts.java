@@ -12,6 +12,7 @@ import java.util.List;
  * @param leased whether the policy uses leases and receipts at all
  * @param sampleOneIn slots, leases, receipts and balances are recorded for one box in this many
  * @param topKbps the top rung of every title, or 0 if unknown
+ * @param id tells this run from others of the same scenario and seed; 0 in a record that predates it
  */
 public record RunFacts(
         String mode,
@@ -25,7 +26,8 @@ public record RunFacts(
         List<String> regions,
         boolean leased,
         int sampleOneIn,
-        int topKbps) {
+        int topKbps,
+        long id) {
     public RunFacts {
         regions = List.copyOf(regions);
         if (shrink < 1 || sampleOneIn < 1) {
@@ -50,7 +52,8 @@ public record RunFacts(
                 regions,
                 leased,
                 sampleOneIn,
-                topKbps);
+                topKbps,
+                id);
     }
 
     /** Every host draws the same sample, and it is unrelated to a box's shard or class. */

@@ -13,6 +13,7 @@ import java.util.List;
  * @param sampleOneIn leases and receipts are recorded for one box in this many
  * @param fleets how many fleet processes this host runs
  * @param lanes how many threads of homes each of those has
+ * @param runId the same on all of this drill's hosts, and on no other drill's
  */
 public record Plan(
         int shrink,
@@ -24,7 +25,8 @@ public record Plan(
         int sampleOneIn,
         int fleets,
         int lanes,
-        long fleetHeapBytes) {
+        long fleetHeapBytes,
+        long runId) {
     public static final int ANY_PORT = 0;
     /** Above the base port, this many are for servers; each thread of homes takes one after them. */
     public static final int SERVER_PORTS = 1_000;
@@ -47,6 +49,6 @@ public record Plan(
     }
 
     public RunFacts run(World world) {
-        return ScenarioFacts.of(world, "drill", "hearthcast", true, sampleOneIn);
+        return ScenarioFacts.of(world, "drill", "hearthcast", true, sampleOneIn, runId);
     }
 }

@@ -20,7 +20,7 @@ final class Mischief {
     private static final int RESTARTS = 4;
 
     /** The record's number for a fault that is no event of the scenario. */
-    private static final int NO_EVENT = -1;
+    static final int NO_EVENT = -1;
 
     private final Simulation simulation;
     private final Studio studio;

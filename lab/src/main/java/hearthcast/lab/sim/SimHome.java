@@ -4,6 +4,7 @@ import hearthcast.core.Home;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.ledger.Submitter;
+import hearthcast.lab.record.FaultEffect;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.sim.net.Incarnation;
 import hearthcast.lab.sim.net.Machine;
@@ -66,7 +67,12 @@ final class SimHome extends HomeWitness implements Runnable {
     void rollBackDisk(long copiedUs, long restoredUs) {
         desk.lane.at(copiedUs, () -> {
             BoxDisk backup = disk == null ? null : disk.copy();
-            desk.lane.at(restoredUs, () -> disk = backup);
+            desk.lane.at(restoredUs, () -> {
+                disk = backup;
+                desk.lane
+                        .recorder()
+                        .fault(Mischief.NO_EVENT, Long.toString(id()), copiedUs, restoredUs, FaultEffect.OLD_DISK);
+            });
         });
     }
 
@@ -90,7 +96,8 @@ final class SimHome extends HomeWitness implements Runnable {
                             hit.event(),
                             Long.toString(id),
                             hit.span().fromUs(),
-                            hit.span().untilUs());
+                            hit.span().untilUs(),
+                            hit.effect());
         }
         studio.world.describe(machine.number(), desk.lane.recorder());
         if (driver == null) {

@@ -1,5 +1,6 @@
 package hearthcast.lab.world;
 
+import hearthcast.lab.record.FaultEffect;
 import java.util.List;
 
 /**
@@ -38,7 +39,11 @@ public record BoxLife(List<Span> absences, List<Hit> hits, List<Span> busy) {
      * @param event the event's place in the file
      * @param state {@link State#RUNNING} for a slowdown
      */
-    public record Hit(int event, Span span, State state, double uplinkShare) {}
+    public record Hit(int event, Span span, State state, double uplinkShare) {
+        public FaultEffect effect() {
+            return state == State.PAUSED ? FaultEffect.FROZEN : FaultEffect.OTHER;
+        }
+    }
 
     public State stateAt(long atUs) {
         for (Span absence : absences) {

@@ -5,12 +5,24 @@ import hearthcast.lab.record.RunFacts;
 import hearthcast.lab.scenario.Event;
 import hearthcast.lab.scenario.Scenario;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** What the record says about a scenario itself. */
 public final class ScenarioFacts {
     private ScenarioFacts() {}
 
+    /** For a run in one process, which gets an id of its own. */
     public static RunFacts of(World world, String mode, String policy, boolean leased, int sampleOneIn) {
+        return of(
+                world,
+                mode,
+                policy,
+                leased,
+                sampleOneIn,
+                ThreadLocalRandom.current().nextLong());
+    }
+
+    public static RunFacts of(World world, String mode, String policy, boolean leased, int sampleOneIn, long id) {
         Scenario scenario = world.scenario();
         List<String> regions =
                 scenario.regions().stream().map(Scenario.Area::name).toList();
@@ -26,7 +38,8 @@ public final class ScenarioFacts {
                 regions,
                 leased,
                 sampleOneIn,
-                scenario.catalog().ladderKbps().getFirst());
+                scenario.catalog().ladderKbps().getFirst(),
+                id);
     }
 
     /** Marks the events on the plots, and lists those that come too late to be applied. Call it once in a run. */

@@ -118,7 +118,8 @@ class AuditTest {
                 List.of("east", "west"),
                 true,
                 sampleOneIn,
-                0);
+                0,
+                1);
     }
 
     /** Leases are named differently in files, so the wording of violations is left out. */

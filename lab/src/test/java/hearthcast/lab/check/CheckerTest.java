@@ -11,6 +11,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import hearthcast.BadInput;
 import hearthcast.lab.cli.Main;
+import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.report.Promise;
 import hearthcast.lab.report.Report;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -87,6 +89,16 @@ class CheckerTest {
                         "dropped after the viewer's pause",
                         sound().replace("ends", "r4").add("faults", "0,bob,0,5999999"),
                         "r4 never ended",
+                        DEADLINE),
+                broken(
+                        "dropped though the viewer ran again",
+                        withFaults("0,bob,7000000,7001000,frozen").replace("ends", "r4"),
+                        "r4 never ended",
+                        DEADLINE),
+                broken(
+                        "late long after the viewer ran again",
+                        withFaults("0,bob,9000000,12000000,frozen").replace("ends", "r4", "r4,12100001,refused,,,x"),
+                        "r4 ended",
                         DEADLINE),
                 broken("ended twice", sound().add("ends", "r4,9500000,refused,,,again"), "r4 ended twice", DEADLINE),
                 broken(
@@ -221,6 +233,17 @@ class CheckerTest {
                 argumentSet("ended on the deadline", sound().replace("ends", "r1", "r1,5000000,played,4000,aa,")),
                 argumentSet(
                         "the viewer was frozen", sound().replace("ends", "r4").add("faults", "0,bob,9000000,")),
+                argumentSet(
+                        "the viewer never ran again",
+                        withFaults("0,bob,9000000,,frozen").replace("ends", "r4")),
+                argumentSet(
+                        "the viewer died while frozen",
+                        withFaults("0,bob,9000000,12000000,frozen", "1,bob,11000000,11000001,other")
+                                .replace("ends", "r4")),
+                argumentSet(
+                        "ended as the second of two pauses did",
+                        withFaults("1,bob,12000000,15000000,frozen", "0,bob,9000000,12000000,frozen")
+                                .replace("ends", "r4", "r4,15100000,refused,,,x")),
                 argumentSet("leases back to back", sound().add("leases", "L4,one,3000000,5000000")),
                 argumentSet(
                         "spent in time",
@@ -306,6 +329,79 @@ class CheckerTest {
     }
 
     @Test
+    void aLastLineWithoutItsEndIsACutOnlyInHearthcastsOwnRecord() throws IOException {
+        sound().writeTo(dir);
+        Files.writeString(dir.resolve("record/egress-lost.csv"), "at_us,bytes\n5,1\n70,1");
+        assertThat(check(dir).violations()).isEmpty();
+
+        claimAsOwn();
+
+        assertThat(check(dir).violations()).containsExactly("cap: evidence is missing: egress-lost.csv is cut short");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"expired, 1 receipts and 1000 bytes are owed", "rejected, 'was earned, but rejected'"})
+    void aLedgerThatTurnsAnHonestReceiptDownBreaksCredit(String verdict, String named) throws IOException {
+        sound().replace("receipts", "L2,two,1000,acked", "L2,two,1000," + verdict + ",6000000")
+                .replace("ledger", "two")
+                .writeTo(dir);
+        assertThat(check(dir).violations())
+                .as("another program's boxes may lie")
+                .isEmpty();
+
+        claimAsOwn();
+
+        assertThat(check(dir).violations()).singleElement().asString().contains("credit: ", named);
+    }
+
+    @Test
+    void anHonestReceiptMayExpireOnceItHasBeenCredited() throws IOException {
+        sound().replace("receipts", "L2,two,1000,acked", "L2,two,1000,expired,6000000")
+                .writeTo(dir);
+        claimAsOwn();
+
+        assertThat(check(dir).violations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000000, true", "4000001, false"})
+    void aReceiptThatTheBoxsOwnDiskLostMayExpireUnpaid(long copiedUs, boolean kept) throws IOException {
+        withFaults("-1,two," + copiedUs + ",5000000,old_disk")
+                .replace("receipts", "L2,two,1000,acked", "L2,two,1000,expired,6000000")
+                .replace("ledger", "two")
+                .writeTo(dir);
+        claimAsOwn();
+
+        assertThat(check(dir).kept(CREDIT)).isEqualTo(kept);
+    }
+
+    @Test
+    void anEarlierReleasesRecordCanBeReplaced() throws IOException {
+        Path faults = Files.createDirectory(dir.resolve("record")).resolve("faults-sim-0.csv");
+        Files.writeString(faults, "event,node,from_us,until_us\n0,7,1,2\n");
+        Files.writeString(dir.resolve("record/run-sim-0.json"), "{\"version\":1,\"run\":{\"mode\":\"sim\"}}");
+
+        CsvRecorder.clear(dir);
+
+        assertThat(faults).doesNotExist();
+    }
+
+    @Test
+    void twoRunsOfOneScenarioAndSeedAreRefusedAndTheirReportsLeftAlone() throws IOException {
+        String first = dir.resolve("first").toString();
+        String second = dir.resolve("second").toString();
+        assertThat(command("sim", "scenarios/drill/two-crashes.toml", "--out", first))
+                .isZero();
+        assertThat(command("sim", "scenarios/drill/two-crashes.toml", "--out", second))
+                .isZero();
+        String report = Files.readString(Path.of(first, "report.json"));
+
+        assertThat(command("check", first, second)).isEqualTo(2);
+        assertThat(Path.of(first, "report.json")).hasContent(report);
+        assertThat(command("check", first)).isZero();
+    }
+
+    @Test
     void aSchedulersHostThatLostPowerCostsNoPromise() throws IOException {
         sound().writeTo(dir);
         Files.writeString(dir.resolve("record/run-host3.json"), "");
@@ -364,6 +460,15 @@ class CheckerTest {
         assertThat(Files.readString(dir.resolve("series.csv"))).contains("'=<script>");
     }
 
+    /** As release 0.3.0 described a run, without an id. */
+    private void claimAsOwn() throws IOException {
+        Files.writeString(dir.resolve("record/run-0.json"), """
+                {"version": 1, "run": {"mode": "drill", "policy": "hearthcast", "scenario": "test", "seed": 1, "shrink": 1,
+                 "capMbps": 8, "warmupUs": 0, "durationUs": 10000000, "regions": ["east"], "leased": true, "sampleOneIn": 1,
+                 "topKbps": 4000}}
+                """);
+    }
+
     private static int command(String... words) {
         PrintWriter ignored = new PrintWriter(new StringWriter());
         return Main.commandLine().setOut(ignored).setErr(ignored).execute(words);
@@ -375,6 +480,12 @@ class CheckerTest {
 
     private static HandRecord sound() {
         return new HandRecord();
+    }
+
+    private static HandRecord withFaults(String... faults) {
+        return sound().without("faults")
+                .add("faults", "event,node,from_us,until_us,effect")
+                .add("faults", faults);
     }
 
     private static HandRecord unanswered() {

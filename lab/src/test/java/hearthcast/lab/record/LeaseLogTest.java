@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LeaseLogTest {
     @Test
     void eachHoldersLeaseIsOneRowThatEndsAtExpiryOrWhenGivenUp(@TempDir Path dir) throws IOException {
-        RunFacts run = new RunFacts("sim", "hearthcast", "test", 1, 1, 8, 0, 1, List.of("east"), true, 1, 0);
+        RunFacts run = new RunFacts("sim", "hearthcast", "test", 1, 1, 8, 0, 1, List.of("east"), true, 1, 0, 1);
         try (Recorder recorder = CsvRecorder.buffered(dir, "w", run);
                 LeaseLog log = new LeaseLog(recorder)) {
             log.sought(ticket(7, 0, 100), 5, 50);
