@@ -27,7 +27,7 @@ cp "$root"/{LICENSE,NOTICE} "$home"
 # The launcher, and a Java runtime for this kind of machine. Arguments go to jlink.
 add_runtime() {
   mkdir "$home/jvm"
-  cp -R "$root/packaging/bin" "$home"
+  cp -R "$root/packaging/bin" "$build/native" "$home"
   cp "$build"/jvm/{commands.conf,required.options} "$home/jvm"
   ln -s bin/hearthcast "$home/hearthcast"
   # The last four are for looking into a running process: jcmd, flight recordings, and the benchmarks' heap readings.

@@ -43,6 +43,7 @@ public final class Child {
         List<String> command = new ArrayList<>(wrapper);
         command.add(JAVA.toString());
         command.addAll(FLAGS.of(args.getFirst(), jvmFlags));
+        command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), ChildMain.class.getName(), PROGRAM));
         command.addAll(args);
         ProcessBuilder builder = new ProcessBuilder(command)

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One story, since each step needs the last: a copy of the sources, its release, that release's demo, the manual. */
@@ -126,6 +127,14 @@ class ReleaseTest {
                     .isEqualTo(Files.readAllBytes(installed.resolve("demo-data/sample/360p/00.m4s")));
         }
         assertThat(segment.getHeaderField("Hearthcast-Source")).isEqualTo("peer");
+        if (OS.LINUX.isCurrentOs()) {
+            assertThat(info.processes())
+                    .as("none needs a temporary folder that it can run code from")
+                    .flatMap(member -> Files.readAllLines(Path.of("/proc/" + member.pid() + "/maps")))
+                    .filteredOn(mapping -> mapping.contains("libnetty"))
+                    .isNotEmpty()
+                    .allMatch(mapping -> mapping.contains(installed.getFileName() + "/native/"));
+        }
         assertThat(info.processes())
                 .allSatisfy(member -> assertThat(ProcessHandle.of(member.pid())
                                 .orElseThrow()

@@ -100,6 +100,7 @@ public final class OriginProcess implements AutoCloseable {
         channels.serve(admin);
         resources.add(FolderLock.take(dataDir));
         loop = resources.add(new Loop("origin"));
+        loop.requireSocketQueues();
         directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
         Verifier verifier = directory.verifier();
         store = resources.add(

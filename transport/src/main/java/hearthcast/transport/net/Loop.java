@@ -1,5 +1,6 @@
 package hearthcast.transport.net;
 
+import hearthcast.BadInput;
 import hearthcast.protocol.Address;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -126,6 +127,16 @@ public final class Loop implements Executor, AutoCloseable {
 
     public Timer after(long delayUs, Runnable task) {
         return at(nowUs() + delayUs, task);
+    }
+
+    /** On Linux the cap rests on seeing what waits in each socket, which only the native transport can. */
+    public void requireSocketQueues() {
+        if (!epoll && System.getProperty("os.name").equals("Linux")) {
+            throw new BadInput(
+                    "cannot load Netty's epoll library, without which an origin cannot keep to the cap. Start it with"
+                            + " bin/hearthcast, from a folder that is not mounted noexec, on x86-64 or ARM64",
+                    Epoll.unavailabilityCause());
+        }
     }
 
     public boolean isCurrent() {

@@ -26,6 +26,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoopTest {
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void onLinuxALoopThatCannotSeeIntoItsSocketsIsRefusedForTheCap() {
+        try (Loop portable = new Loop("test", failures::add, false)) {
+            assertThatThrownBy(portable::requireSocketQueues)
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageContaining("noexec");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void datagramsCrossInBatchesAndOneBadAddressLosesNoOthers(boolean epoll) throws Exception {
