@@ -116,7 +116,9 @@ public final class Pools {
 
     /** Whether recent first lists had enough boxes, and those have not fallen silent together since. */
     public boolean isPlentiful() {
-        boolean isOver = wasPlentiful && nowUs() - thinUs > SHAKEN_US;
+        // A home that started during an outage has seen nothing better, but it has seen its boxes go.
+        boolean wasOutage = wasPlentiful || (thinUs != Times.LONG_AGO && Math.abs(doubtedUs - thinUs) < SHAKEN_US);
+        boolean isOver = wasOutage && nowUs() - thinUs > SHAKEN_US;
         return (plenty > PLENTIFUL || isOver) && nowUs() - doubtedUs > SHAKEN_US;
     }
 

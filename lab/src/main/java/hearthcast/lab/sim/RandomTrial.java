@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -43,14 +44,18 @@ public record RandomTrial(long seed, long requests, List<String> problems) {
     }
 
     private static RandomTrial run(long seed, Policy policy) {
-        Scenario scenario = RandomScenario.draw(seed);
+        return run(RandomScenario.draw(seed), policy, _ -> {});
+    }
+
+    /** @param preparation changes the simulation before it runs */
+    static RandomTrial run(Scenario scenario, Policy policy, Consumer<Simulation> preparation) {
         Simulator simulator = new Simulator(scenario, policy, new PrintWriter(Writer.nullWriter()), false)
                 .impatient()
-                .with(simulation -> Mischief.addTo(simulation, _ -> {}));
+                .with(preparation.andThen(simulation -> Mischief.addTo(simulation, _ -> {})));
         try {
             return judge(scenario, simulator.runUnrecorded(), simulator.drained());
         } catch (RuntimeException e) {
-            return new RandomTrial(seed, 0, List.of(describe(e)));
+            return new RandomTrial(scenario.seed(), 0, List.of(describe(e)));
         }
     }
 

@@ -2,6 +2,7 @@ package hearthcast.lab.sim.net;
 
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.world.World;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The modelled transport: what all transfers have in common. */
@@ -25,19 +27,18 @@ public final class Transfers {
     final Stock stock;
     private final List<Trunk> trunks = new ArrayList<>();
 
-    /** One blank array for each track, shared by all its segments, so that cores see true sizes. */
-    private final byte[][] blanks;
+    /** One blank array for each size, shared by all segments and parts, so that cores see true sizes. */
+    private final Map<Integer, byte[]> blanks = new ConcurrentHashMap<>();
 
-    private final Map<Integer, byte[]> partBlanks = new ConcurrentHashMap<>();
+    private LongToIntFunction sizes;
     private @Nullable OriginPacer pacer;
 
     public Transfers(World world, Network network, Stock stock) {
         this.world = world;
         this.network = network;
         this.stock = stock;
-        blanks = world.programme().tracks().stream()
-                .map(track -> new byte[track.segmentBytes()])
-                .toArray(byte[][]::new);
+        List<Track> tracks = world.programme().tracks();
+        sizes = segment -> tracks.get(SegmentKey.track(segment)).segmentBytes();
         if (world.inboundBytesPerS() != Region.UNLIMITED) {
             world.scenario().regions().forEach(_ -> trunks.add(new Trunk(world.inboundBytesPerS(), network.lanes)));
         }
@@ -56,12 +57,17 @@ public final class Transfers {
         pacer = new OriginPacer(origin, limiter);
     }
 
+    /** Gives segments other sizes than their tracks' means. There should be few in all. Call it before the run. */
+    public void sizeBy(LongToIntFunction bytesOfSegment) {
+        sizes = bytesOfSegment;
+    }
+
     byte[] blank(long segment) {
-        return blanks[SegmentKey.track(segment)];
+        return blankPart(sizes.applyAsInt(segment));
     }
 
     byte[] blankPart(int bytes) {
-        return partBlanks.computeIfAbsent(bytes, byte[]::new);
+        return blanks.computeIfAbsent(bytes, byte[]::new);
     }
 
     /** The limited link between the two, if there is one. */
