@@ -266,7 +266,7 @@ final class Stage implements Directory {
     }
 
     boolean isServing(Ticket ticket) {
-        return hosts.containsKey(addressOf(ticket.box()));
+        return hosts.containsKey(addressOf(ticket.box())) && sources.containsKey(ticket.box());
     }
 
     /** Shows a ticket to the latest start of its source. An upload counts until it is ended or its connection is dropped. */

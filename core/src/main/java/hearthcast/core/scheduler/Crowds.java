@@ -116,7 +116,11 @@ final class Crowds {
     void onBeat(Member box, BeatDecoder beat, long nowUs) {
         box.roomBytes = beat.roomBytes();
         BeatDecoder.CopiesDecoder listed = beat.copies();
-        for (int left = Sizes.MAX_COPIES; left > 0 && listed.hasNext(); left--) {
+        // Old copies go only after a while, so a flood of beats that all list new ones would make each ask search them
+        // all.
+        for (int left = Sizes.MAX_COPIES;
+                left > 0 && listed.hasNext() && box.copies.size() < 2 * Sizes.MAX_COPIES;
+                left--) {
             Reel reel = Reel.of(directory.catalog(), listed.next().segment());
             int stripe = listed.stripe();
             if (reel != null

@@ -79,7 +79,8 @@ final class Registry {
 
     void onJoin(JoinDecoder join, long nowUs) {
         offered.read(join.candidates(), link.sender());
-        boolean sane = join.slots() > 0 && join.slots() <= Offer.MAX_SLOTS && join.uplinkBytesPerS() > 0;
+        boolean sane =
+                join.term() != 0 && join.slots() > 0 && join.slots() <= Offer.MAX_SLOTS && join.uplinkBytesPerS() > 0;
         boolean proven = join.cookie() == cookie(join.stampUs()) && nowUs - join.stampUs() < COOKIE_VALID_US;
         Member box = sane && proven ? roster.byId(link.inbound().home()) : null;
         if (sane && proven && box == null) {
