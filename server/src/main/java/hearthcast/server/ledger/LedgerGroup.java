@@ -78,7 +78,7 @@ final class LedgerGroup {
         return leader(health());
     }
 
-    /** Tries again, on a new leader if need be, until the patience runs out. So the call must be idempotent. */
+    /** Tries again, on a new leader if need be, until the patience runs out. So the call must be idempotent. Waiting for a turn takes no patience. */
     <T> T call(Call<T> call) throws IOException {
         long startNs = System.nanoTime();
         while (true) {
@@ -87,7 +87,9 @@ final class LedgerGroup {
                 lastLeader = leader;
                 return call.on(leader);
             } catch (IOException e) {
-                if (System.nanoTime() - startNs > patience.toNanos()
+                boolean isBusy = String.valueOf(e.getMessage()).endsWith(LedgerRoutes.BUSY);
+                startNs = isBusy ? System.nanoTime() : startNs;
+                if ((!isBusy && System.nanoTime() - startNs > patience.toNanos())
                         || Thread.currentThread().isInterrupted()) {
                     throw new IOException("ledger group " + number + " is unavailable: " + e.getMessage(), e);
                 }

@@ -43,6 +43,9 @@ final class LedgerRoutes {
 
     static final int MAX_ADOPT_BYTES = Replica.MAX_COMMAND_BYTES / 2;
 
+    /** Ends the message of a call that only has to wait its turn. */
+    static final String BUSY = "other exports or backups are under way";
+
     private static final String WAITING =
             "receipts wait on their boxes until the restore is settled; `hearthcast ledger reconcile` says what that needs";
     private static final Pattern PERIOD_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
@@ -97,7 +100,7 @@ final class LedgerRoutes {
 
     private AdminReply export(AdminRequest request) throws IOException {
         String name = request.optional("period");
-        SharedAccounts.View view = read(_ -> accounts.download());
+        SharedAccounts.View view = download();
         try {
             Function<Account, Earned> part =
                     name == null ? Account::total : kept(view.preamble().periods(), name);
@@ -109,8 +112,12 @@ final class LedgerRoutes {
     }
 
     private AdminReply backup() throws IOException {
-        SharedAccounts.View view = read(_ -> accounts.download());
+        SharedAccounts.View view = download();
         return stream(view, view::writeTo);
+    }
+
+    private SharedAccounts.View download() throws IOException {
+        return read(_ -> accounts.download()).orElseThrow(() -> new IOException(BUSY));
     }
 
     private AdminReply snapshot() {

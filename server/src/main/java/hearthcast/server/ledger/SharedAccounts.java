@@ -9,28 +9,40 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The accounts as a replica's state machine. Snapshots and exports read them from other threads, holding the lock for
  * one chunk at a time; the lock is fair, so an entry waits for at most one chunk of each.
  */
 final class SharedAccounts implements StateMachine {
-    /** Exports and backups that may be open at once. One more cuts off the oldest. */
+    /** Exports and backups that may be open at once. */
     static final int MAX_DOWNLOADS = 4;
+
+    /** One that has read nothing for so long gives way to another. */
+    static final Duration IDLE_LIMIT = Duration.ofSeconds(20);
 
     /** A download that leaves this many changed accounts unread is cut off, since they pile up in memory. */
     private static final int MAX_WAITING_ACCOUNTS = 1 << 20;
 
     private final ReentrantLock lock = new ReentrantLock(true);
     private final List<View> downloads = new ArrayList<>();
+    private final LongSupplier nowNs;
     private Accounts accounts;
 
     SharedAccounts(Accounts accounts) {
+        this(accounts, System::nanoTime);
+    }
+
+    SharedAccounts(Accounts accounts, LongSupplier nowNs) {
         this.accounts = accounts;
+        this.nowNs = nowNs;
     }
 
     @Override
@@ -50,14 +62,20 @@ final class SharedAccounts implements StateMachine {
         return new View(with(Accounts::scan));
     }
 
-    /** A view for a client, which may be slow or may never come back to release it. */
-    View download() {
+    /** A view for a client, which may be slow or may never come back to release it. Empty if it has to wait for others. */
+    Optional<View> download() {
         return with(_ -> {
             if (downloads.size() == MAX_DOWNLOADS) {
-                downloads.getFirst().release();
+                downloads.stream()
+                        .filter(view -> nowNs.getAsLong() - view.readAtNs > IDLE_LIMIT.toNanos())
+                        .findFirst()
+                        .ifPresent(View::release);
+            }
+            if (downloads.size() == MAX_DOWNLOADS) {
+                return Optional.empty();
             }
             downloads.add(capture());
-            return downloads.getLast();
+            return Optional.of(downloads.getLast());
         });
     }
 
@@ -84,6 +102,7 @@ final class SharedAccounts implements StateMachine {
     final class View implements Snapshot, ChunkSource {
         private final Scan scan;
         private volatile boolean released;
+        private volatile long readAtNs = nowNs.getAsLong();
 
         private View(Scan scan) {
             this.scan = scan;
@@ -99,8 +118,9 @@ final class SharedAccounts implements StateMachine {
 
         Records next() throws IOException {
             Records chunk = with(_ -> scan.next());
+            readAtNs = nowNs.getAsLong();
             if (released) {
-                throw new IOException("cut off: the reader was too slow, or too many were open");
+                throw new IOException("cut off: the reader was too slow");
             }
             return chunk;
         }

@@ -33,7 +33,8 @@ class SharedAccountsTest {
     private static final int REPEAT = 1;
     private static final int TOO_OLD = 2;
 
-    private final SharedAccounts accounts = new SharedAccounts(new Accounts());
+    private long nowNs;
+    private final SharedAccounts accounts = new SharedAccounts(new Accounts(), () -> nowNs);
 
     @Test
     void aSnapshotHoldsItsMomentIncludingWhichLeasesWereCredited() throws IOException {
@@ -71,12 +72,19 @@ class SharedAccountsTest {
     }
 
     @Test
-    void abandonedDownloadsAreCutOffAndNeverEndAsIfComplete() throws IOException {
+    void abandonedDownloadsAreCutOffAndNeverEndAsIfCompleteWhileAnotherWaitsForThoseThatRead() throws IOException {
         SharedAccounts.View snapshot = accounts.capture();
-        SharedAccounts.View abandoned = accounts.download();
-        for (int more = 0; more < SharedAccounts.MAX_DOWNLOADS; more++) {
-            accounts.download();
+        SharedAccounts.View reading = accounts.download().orElseThrow();
+        SharedAccounts.View abandoned = accounts.download().orElseThrow();
+        for (int open = 2; open < SharedAccounts.MAX_DOWNLOADS; open++) {
+            assertThat(accounts.download()).isPresent();
         }
+        nowNs += SharedAccounts.IDLE_LIMIT.toNanos();
+        reading.next();
+        assertThat(accounts.download()).isEmpty();
+        nowNs++;
+        assertThat(accounts.download()).isPresent();
+        assertThat(reading.next().size()).isZero();
         assertThatThrownBy(abandoned::next).hasMessageContaining("cut off");
         assertThat(snapshot.next().size()).isZero();
     }
