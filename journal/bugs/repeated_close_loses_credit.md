@@ -12,7 +12,7 @@ So the ledger's own open leases passed for paid ones.
 two is finished from the backup. Evidence must have the period as closed, and come from a ledger that was sure itself. It is
 [adopted with its open credit](restore_drops_paid_balances.md), so even a later state writes nothing off.
 
-**Cost.** A close reads `latest.backup` through, up to three times. With `payouts/` lost, the case's second form now stops at a refusal that asks for
-[`--accept-replays`](known_replay_paid_twice.md), so a copy of it was given that word.
+**Cost.** A close reads `latest.backup` through, up to three times. The case no longer runs, since a close is over once the period's file exists. A copy kills the ledger after
+the first file, whichever that is, and gives [`--accept-replays`](known_replay_paid_twice.md) in the forms that lose `latest.backup`.
 
 **Tests.** `LedgerRestoreTest.noRepeatedCommandLosesCreditAndNoReplayIsPaidWhileTheEvidenceIsAway` and `aCloseThatDiedAfterItsBackupIsPaidFromThatAndOnlyOnce`.

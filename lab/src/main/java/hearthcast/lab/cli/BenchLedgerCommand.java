@@ -47,7 +47,7 @@ final class BenchLedgerCommand implements Callable<Integer> {
     @Option(
             names = "--cluster",
             paramLabel = "DIR",
-            description = "Load this running cluster instead of a new one. Its synthetic accounts stay for good.")
+            description = "Load this running cluster, in which no real box has earned, instead of a new one.")
     @Nullable
     Path cluster;
 

@@ -1,17 +1,20 @@
 package hearthcast.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.box.receipts.FileReceiptStore;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.lab.bench.ledger.LedgerBench;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
+import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.LedgerClient;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -19,6 +22,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -66,6 +70,21 @@ class LedgerClusterTest extends LedgerStories {
             }
             return ledger("balance", "" + box).contains(box + ",2,2000");
         });
+    }
+
+    @Test
+    void theBenchmarksAccountsAreNeverPaidBesideRealBoxesAndItRefusesALedgerWithAny() throws Exception {
+        start(1);
+        long invented = HomeId.of(0, BenchAccounts.REGION, 1);
+        credit(invented, 0);
+        assertThat(ledger("export")).containsExactly(HEADER, invented + ",1,1000");
+        credit(ANN, 0);
+        ledger("close", "2027-01");
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",1,1000");
+        assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",1,1000");
+
+        LedgerBench.Settings settings = new LedgerBench.Settings(1_000, Duration.ofSeconds(1), 1, 100L);
+        assertThatThrownBy(() -> LedgerBench.on(cluster, settings, _ -> {})).hasMessageContaining("real boxes");
     }
 
     @Test

@@ -7,6 +7,7 @@ import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.daemon.cli.Options;
+import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.LedgerClient;
 import hearthcast.server.ledger.Payouts;
 import hearthcast.server.ledger.Reconciliation;
@@ -90,10 +91,16 @@ final class LedgerTasks {
             out.print(HEADER + (split ? ",viewer_bytes,copy_bytes\n" : "\n"));
             Consumer<Earned> rows = row -> out.print(csv(row.balance())
                     + (split ? "," + (row.bytes() - row.copyBytes()) + "," + row.copyBytes() : "") + "\n");
+            BenchAccounts invented = new BenchAccounts(cluster.open().spec());
             if (period == null) {
-                ledger.exportTotals(rows);
+                ledger.exportTotals(invented.passes(rows));
             } else {
-                payouts(ledger).export(period, rows);
+                payouts(ledger).export(period, invented.passes(rows));
+            }
+            if (invented.leftOut() > 0) {
+                command.commandLine()
+                        .getErr()
+                        .println("Left out " + invented.leftOut() + " accounts that `bench ledger` invented.");
             }
         }
     }

@@ -69,12 +69,12 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Every box that has been credited, in no particular order. */
     public void export(Consumer<Balance> rows) throws IOException {
-        exportTotals(row -> rows.accept(row.balance()));
+        exportTotals(List.of(row -> rows.accept(row.balance())));
     }
 
-    /** The same, with the bytes for copies. No row is delivered until every group has answered in full. */
-    public void exportTotals(Consumer<Earned> rows) throws IOException {
-        export(scratch -> download(LedgerRoutes.EXPORT, allGroups(), scratch), rows);
+    /** The same, with the bytes for copies, to each pass in turn. No row is delivered until every group has answered in full. */
+    public void exportTotals(List<Consumer<Earned>> passes) throws IOException {
+        export(scratch -> download(LedgerRoutes.EXPORT, allGroups(), scratch), passes);
     }
 
     /** Each group's periods. */
@@ -143,12 +143,15 @@ public final class LedgerClient implements AutoCloseable {
         return scratch -> download(LedgerRoutes.EXPORT + "?period=" + name, from, scratch);
     }
 
-    static void export(Archive.Source source, Consumer<Earned> rows) throws IOException {
+    static void export(Archive.Source source, List<Consumer<Earned>> passes) throws IOException {
         Path scratch = Files.createTempDirectory("hearthcast-export-");
         try {
-            for (Path part : source.fetch(scratch).values()) {
-                try (InputStream in = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
-                    BalanceStream.read(in, rows);
+            SortedMap<Integer, Path> parts = source.fetch(scratch);
+            for (Consumer<Earned> rows : passes) {
+                for (Path part : parts.values()) {
+                    try (InputStream in = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
+                        BalanceStream.read(in, rows);
+                    }
                 }
             }
         } finally {

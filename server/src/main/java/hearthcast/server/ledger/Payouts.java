@@ -44,10 +44,10 @@ public final class Payouts {
         }
     }
 
-    /** No row is delivered unless all can be. */
-    public void export(String name, Consumer<Earned> rows) throws IOException {
+    /** Gives all rows to each pass in turn. No row is delivered unless all can be. */
+    public void export(String name, List<Consumer<Earned>> passes) throws IOException {
         if (files.has(LedgerRoutes.checkedName(name))) {
-            files.read(name, rows);
+            passes.forEach(rows -> files.read(name, rows));
             return;
         }
         PeriodSpans spans = new PeriodSpans(ledger.periods());
@@ -61,7 +61,7 @@ public final class Payouts {
         if (spans.holders(name).isEmpty()) {
             throw missing(name);
         }
-        LedgerClient.export(ledger.payout(name, spans.holders(name)), rows);
+        LedgerClient.export(ledger.payout(name, spans.holders(name)), passes);
     }
 
     public boolean isExportable(List<Periods> groups, String name) {

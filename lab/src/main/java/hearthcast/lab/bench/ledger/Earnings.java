@@ -11,6 +11,7 @@ import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.server.ledger.BenchAccounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,8 +21,7 @@ import java.util.SplittableRandom;
  * One thread owns an instance.
  */
 final class Earnings {
-    /** No real box is enrolled in this region, so a run against a standing cluster touches no real account. */
-    static final int REGION = 255;
+    static final int REGION = BenchAccounts.REGION;
 
     private static final double UPLOADS_PER_BOX_S = 2.75e6 / 14e6;
 

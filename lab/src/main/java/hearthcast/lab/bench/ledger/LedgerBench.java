@@ -1,9 +1,11 @@
 package hearthcast.lab.bench.ledger;
 
+import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.common.process.Health;
 import hearthcast.lab.bench.BenchCluster;
+import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.LedgerClient;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
@@ -26,6 +28,8 @@ public final class LedgerBench {
     private static final double STEP = 1.4;
     private static final double RESOLUTION = 1.1;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final String STAY =
+            ", and invented accounts would stay in it for good: leave out --cluster, or use a cluster made for the test";
 
     /** A null {@code ratePerS} asks for a search. */
     public record Settings(
@@ -85,10 +89,19 @@ public final class LedgerBench {
     /** Loads a cluster that is already running, riding out its outages. */
     public static Map<String, Object> on(ClusterDir cluster, Settings settings, Consumer<String> progress)
             throws IOException {
-        try (LedgerClient ledger = new LedgerClient(cluster, PATIENCE);
-                ReceiptGenerator generator =
-                        new ReceiptGenerator(cluster, ledger, settings.boxes(), settings.threads())) {
-            return new LedgerBench(settings, progress, ledger, generator, () -> Duration.ZERO).measure();
+        try (LedgerClient ledger = new LedgerClient(cluster, PATIENCE)) {
+            ledger.export(balance -> {
+                if (Earnings.place(balance.box()) < 0) {
+                    throw new BadInput("this ledger has credited real boxes, such as " + balance.box() + STAY);
+                }
+            });
+            if (!BenchAccounts.isRegionFree(cluster.spec())) {
+                throw new BadInput("this cluster has real boxes in every region" + STAY);
+            }
+            try (ReceiptGenerator generator =
+                    new ReceiptGenerator(cluster, ledger, settings.boxes(), settings.threads())) {
+                return new LedgerBench(settings, progress, ledger, generator, () -> Duration.ZERO).measure();
+            }
         }
     }
 
