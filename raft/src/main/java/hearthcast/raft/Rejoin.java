@@ -53,7 +53,9 @@ final class Rejoin {
         heard.putAll(answers);
         answers.forEach((peer, standing) -> {
             term = Math.max(term, standing.term());
-            if (!standing.lost() || (!own.lost() && !lowest.containsKey(peer))) {
+            // Places in two histories cannot be compared, and a majority does not show which is the later.
+            boolean isComparable = lineages(Stream.of(own, standing)).size() < 2;
+            if (isComparable && (!standing.lost() || (!own.lost() && !lowest.containsKey(peer)))) {
                 lower(peer, standing.last());
             }
         });
@@ -112,7 +114,8 @@ final class Rejoin {
     String obstacle(String recoverCommand) {
         String risk = ", run `" + recoverCommand + "`, which gives up whatever only the lost disks held";
         if (lineages(Stream.concat(Stream.of(own), heard.values().stream())).size() > 1) {
-            return "the replicas were founded from different data, as after a restore on only some of them; restore all three, or empty the data directory of the odd one";
+            return "the replicas were founded from different data, as after a restore on only some of them, or with disks from before one;"
+                    + " restore the rest, or empty the data directories that are out of date, which may be two";
         }
         if (!own.hasSnapshot()
                 && latest.size() == peers.size()

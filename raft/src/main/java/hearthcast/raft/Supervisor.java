@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Supervisor {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final String OTHER_LINEAGE = "founded from other data";
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration RETRY = Duration.ofSeconds(1);
 
@@ -83,9 +84,13 @@ final class Supervisor {
     }
 
     RatisSession session(int callersLineage) throws IOException {
+        Standing resting = atRest;
+        if (resting != null && resting.hasSnapshot() && resting.lineage() != callersLineage) {
+            throw new IOException(OTHER_LINEAGE);
+        }
         RatisSession current = session();
         if (current.lineage() != callersLineage) {
-            throw new IOException("founded from other data");
+            throw new IOException(OTHER_LINEAGE);
         }
         return current;
     }

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import hearthcast.common.process.Health.State;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -219,7 +219,7 @@ class LostDiskTest {
         group.stop(first);
         Disks.wipe(group.dir(first));
         Replica.create(group.dir(first), Group.CLUSTER, Group.NAME, first, group.machine(first));
-        List<Long> backup = group.machine(first).ids();
+        byte[] backup = Files.readAllBytes(group.dir(first).resolve("snapshot"));
         group.start(first);
 
         group.awaitDetail(first, "founded from different data");
@@ -227,7 +227,9 @@ class LostDiskTest {
         Thread.sleep(ELECTIONS_MS);
         assertRefusesVote(first, second, "founded from other data");
 
-        assertThat(group.machine(first).ids()).isEqualTo(backup);
+        assertThat(group.machine(first).ids()).isEmpty();
+        assertThat(Disks.segments(group.dir(first))).isEmpty();
+        assertThat(group.dir(first).resolve("snapshot")).hasBinaryContent(backup);
         assertThat(group.replica(first).health().isServing()).isFalse();
     }
 

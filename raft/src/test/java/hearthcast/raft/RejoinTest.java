@@ -77,6 +77,16 @@ class RejoinTest {
     }
 
     @Test
+    void twoDisksFromBeforeARestoreDoNotOutvoteTheThird() {
+        whole.onAnswers(Map.of(1, sound(9, 9, 80), 2, new Standing(2, TermIndex.valueOf(2, 5), 0, 8, false, 1)));
+        assertThat(whole.floor()).isEmpty();
+
+        whole.onAnswers(Map.of(1, sound(9, 9, 80), 2, lost()));
+
+        assertThat(whole.floor()).contains(TermIndex.valueOf(9, 80));
+    }
+
+    @Test
     void emptyReplicaCopiesNeitherOfTwoLineages() {
         wiped.onAnswers(Map.of(1, sound(3, 3, 80), 2, new Standing(9, TermIndex.valueOf(9, 5), 0, 8, false, 0)));
         wiped.onAnswers(Map.of(1, sound(3, 3, 80)));
