@@ -1,5 +1,6 @@
 package hearthcast.transport.peer;
 
+import hearthcast.core.ledger.Outbox;
 import hearthcast.protocol.Env;
 import hearthcast.transport.media.Dialer;
 import hearthcast.transport.seal.HolderEnd;
@@ -21,8 +22,8 @@ final class PeerDownload implements Dialer.Call {
 
     private static final int LONGEST_REPEAT_US = 300_000;
 
-    /** A proof is worth repeating for longer than a source waits for it. */
-    private static final int PROOF_PATIENCE_US = 3_000_000;
+    /** A proof is worth repeating for as long as a source that has heard nothing would still take it. */
+    private static final long PROOF_PATIENCE_US = PeerUpload.IDLE_US + Outbox.RIPE_US;
 
     private static final int BARE_CLOSE_PATIENCE_US = 500_000;
 

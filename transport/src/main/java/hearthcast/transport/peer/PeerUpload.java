@@ -2,6 +2,7 @@ package hearthcast.transport.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import hearthcast.core.ledger.Outbox;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.transport.media.Manifest;
@@ -37,6 +38,7 @@ final class PeerUpload implements UploadBytes.Listener {
     private Source.@Nullable Upload slot;
     private long address;
     private long heardUs;
+    private long endedUs;
     private int limit = Reassembly.WINDOW_BYTES;
 
     /** Null unless it was admitted. A new route pauses the uplink, which a ticket that is turned away must not. */
@@ -82,8 +84,13 @@ final class PeerUpload implements UploadBytes.Listener {
         return lastWord == null;
     }
 
+    /** When it is ended if it is open, and otherwise forgotten. Its keys are kept for as long as a proof would count. */
     long idleAtUs() {
-        return heardUs + IDLE_US;
+        return awaitsProof() ? Math.max(heardUs + IDLE_US, endedUs + Outbox.RIPE_US) : heardUs + IDLE_US;
+    }
+
+    boolean awaitsProof() {
+        return lastWord == PacketKind.END && slot != null;
     }
 
     void onHeard() {
@@ -167,6 +174,7 @@ final class PeerUpload implements UploadBytes.Listener {
         boolean wasOpen = isOpen();
         if (wasOpen) {
             lastWord = word;
+            endedUs = env.nowUs();
             if (bytes != null) {
                 bytes.close();
                 flight.clear();

@@ -10,7 +10,6 @@ import hearthcast.transport.seal.Pull;
 import hearthcast.transport.seal.SourceEnd;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +93,13 @@ final class PeerUploads {
 
     private PeerUpload add(long transfer, SourceEnd keys, long address) {
         if (byTransfer.size() >= MOST_KEPT) {
-            byTransfer.values().removeIf(upload -> !upload.isOpen());
+            byTransfer.values().removeIf(upload -> !upload.isOpen() && !upload.awaitsProof());
+        }
+        if (byTransfer.size() >= MOST_KEPT) {
+            byTransfer.values().stream()
+                    .filter(PeerUpload::awaitsProof)
+                    .findFirst()
+                    .ifPresent(byTransfer.values()::remove);
         }
         PeerUpload upload = new PeerUpload(env, supply, uplink, thread, keys, address);
         byTransfer.put(transfer, upload);
@@ -118,17 +123,16 @@ final class PeerUploads {
 
     private void sweep() {
         long now = env.nowUs();
-        List<PeerUpload> abandoned = new ArrayList<>();
-        sweepAtUs = Long.MAX_VALUE;
-        for (PeerUpload upload : byTransfer.values()) {
-            if (now < upload.idleAtUs()) {
-                sweepAtUs = Math.min(sweepAtUs, upload.idleAtUs());
-            } else if (upload.isOpen()) {
-                abandoned.add(upload);
+        for (PeerUpload upload : List.copyOf(byTransfer.values())) {
+            if (upload.isOpen() && now >= upload.idleAtUs()) {
+                upload.end(PacketKind.END, Proof.NONE);
             }
         }
         byTransfer.values().removeIf(upload -> now >= upload.idleAtUs());
-        abandoned.forEach(upload -> upload.end(PacketKind.END, Proof.NONE));
+        sweepAtUs = byTransfer.values().stream()
+                .mapToLong(PeerUpload::idleAtUs)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private void wakeToSweep(long atUs) {

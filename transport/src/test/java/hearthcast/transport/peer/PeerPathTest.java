@@ -86,6 +86,22 @@ class PeerPathTest {
         assertThat(tapped).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_600_000, 4_000_000})
+    void aHolderWhoseLineDropsOutLosesItsSlotButStillPaysForWhatItGot(int silentUs) {
+        Fetch fetch = viewer.fetch(5_000_000);
+        street.run(SECOND / 2);
+        street.loss = 1;
+        street.run(SECOND / 5);
+        int verified = fetch.transfer.verifiedBytes();
+        fetch.transfer.close(verified, 7);
+        street.run(silentUs - SECOND / 5);
+        street.loss = 0;
+        street.run(10 * SECOND);
+
+        assertThat(street.proofs).containsExactly(Proof.NONE, new Proof(verified, 7));
+    }
+
     @Test
     void aHolderThatVanishesFreesItsSlotAndHoldsNobodyUp() {
         viewer.fetch(5_000_000);
