@@ -185,7 +185,7 @@
     <field name="address" id="3" type="Endpoint"/>
     <field name="alternate" id="4" type="Endpoint"/>
   </sbe:message>
-  <sbe:message name="Withdraw" id="58" description="Ends a grant, because its holder has too many newer ones.">
+  <sbe:message name="Withdraw" id="58" description="Ends a grant: its holder has too many newer ones or is revoked, or uploads are off.">
     <field name="holder" id="1" type="int64"/>
     <field name="startByUs" id="2" type="int64" description="The grant's, which tells it from the holder's others."/>
   </sbe:message>

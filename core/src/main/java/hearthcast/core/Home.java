@@ -3,6 +3,7 @@ package hearthcast.core;
 import hearthcast.core.box.BoxAgent;
 import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
+import hearthcast.core.box.Postponed;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.core.link.HomeLink;
@@ -40,6 +41,7 @@ public final class Home implements Node, Viewer, Source {
     private final Reach reach;
     private final Asker asker;
     private final Fetcher fetcher;
+    private final Postponed postponed;
     private final @Nullable BoxAgent box;
 
     /** What a box offers, and what it keeps on disk. */
@@ -62,16 +64,22 @@ public final class Home implements Node, Viewer, Source {
         this.box = box == null
                 ? null
                 : new BoxAgent(link, reach, asker, transport, box.offer(), box.cache(), box.history(), box.receipts());
+        this.postponed = new Postponed(link, (datagram, length, from) -> take(datagram, length, from, false));
     }
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
+        take(datagram, length, from, box != null);
+    }
+
+    private void take(DirectBuffer datagram, int length, long from, boolean mayWait) {
         Inbound inbound = INBOUND.get();
         // A single byte only opens its sender's router, and arrives where that is near.
         if (length > 1
                 && !(inbound.frame(datagram, length)
                         && inbound.home() == link.me().id()
-                        && isGenuine(inbound, length, from))) {
+                        && ((mayWait && postponed.keeps(inbound, datagram, length, from))
+                                || isGenuine(inbound, length, from)))) {
             link.counters().increment(HomeCounter.DATAGRAMS_REFUSED);
         }
     }
@@ -114,6 +122,7 @@ public final class Home implements Node, Viewer, Source {
         reach.onWake();
         fetcher.onWake();
         if (box != null) {
+            postponed.onWake();
             box.onWake();
         }
     }

@@ -9,7 +9,9 @@ import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transfer;
 import hearthcast.protocol.transfer.Transport;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
@@ -165,6 +167,9 @@ final class ScriptedTransport implements Transport, Assembly {
     /** What each segment or part holds once it is in. */
     byte[] content = {};
 
+    /** The addresses of origins that say that they lack everything. */
+    final Set<Long> emptyOrigins = new HashSet<>();
+
     private final Stage stage;
 
     ScriptedTransport(Stage stage) {
@@ -181,7 +186,9 @@ final class ScriptedTransport implements Transport, Assembly {
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
         Scripted transfer = new Scripted(ticket, first, end, listener);
         transfers.add(transfer);
-        if (stage.leadsToSource(address, ticket)) {
+        if (emptyOrigins.contains(address)) {
+            stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.MISSING)));
+        } else if (stage.leadsToSource(address, ticket)) {
             stage.path.accept(transfer::onArrival);
         }
         return transfer;

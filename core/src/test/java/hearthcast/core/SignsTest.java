@@ -52,6 +52,26 @@ class SignsTest {
     }
 
     @Test
+    void aLongerRouteToTheOriginIsNotTakenForTheShardsOwnQueue() {
+        Stage town = new Stage(SHARD_A);
+        Shard shard = town.shard(SHARD_A);
+        town.origin(50_000_000);
+        shard.expect(new Queued(0, 0));
+        town.runMs(3_000);
+        town.path = arrival -> town.after(64_000, arrival);
+        town.runMs(3_000);
+        new Puppet(town, 50).ask(Stage.SEGMENT, _ -> {});
+        town.runMs(200);
+
+        assertThat(town.sent(AnswerDecoder.TEMPLATE_ID)
+                        .getLast()
+                        .read(new AnswerDecoder())
+                        .flags()
+                        .congested())
+                .isFalse();
+    }
+
+    @Test
     void welcomesThatItsCoreDidNotAskForLeaveAHomeLendingAndPlaying() {
         stage = new Stage(SHARD_A, SHARD_B);
         List<Shard> shards = List.of(stage.shard(SHARD_A), stage.shard(SHARD_B));

@@ -108,6 +108,10 @@ final class Stage implements Directory {
     final Routers routers = new Routers();
     Predicate<Datagram> lost = _ -> false;
     long revoked = -1;
+
+    /** Those of the shards. */
+    Keyring keys = KEYS;
+
     long nowUs = 1_000_000;
     long asks;
     long wakes;
@@ -134,7 +138,8 @@ final class Stage implements Directory {
     /** The serials of the homes that have doubted their directory. */
     final Set<Integer> doubters = new HashSet<>();
 
-    private Topology topology;
+    Topology topology;
+
     private final Map<Long, Host> hosts = new HashMap<>();
     private final Map<Long, Source> sources = new HashMap<>();
     private final SlotCheck slots = new SlotCheck();
@@ -199,7 +204,7 @@ final class Stage implements Directory {
     /** Starts a shard, in place of any that had the address. */
     Shard shard(long address) {
         int place = topology.regions().getFirst().shards().indexOf(address);
-        return start(address, env -> new Shard(env, 0, place, this, () -> KEYS, Tuning.DEFAULT));
+        return start(address, env -> new Shard(env, 0, place, this, () -> keys, Tuning.DEFAULT));
     }
 
     /** The place of the shard that is the box's first choice. */

@@ -8,6 +8,7 @@ import hearthcast.client.cluster.TrustStore;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ public final class HomeDirectory extends CachedDirectory {
     private final JoinFile join;
     private final int region;
     private final Played played = new Played();
+    private final Doubts doubts = new Doubts();
     private volatile @Nullable Credentials me;
     private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
     private volatile long polledNs = System.nanoTime();
@@ -97,6 +99,13 @@ public final class HomeDirectory extends CachedDirectory {
     public void refreshSoon() {
         if (demands.availablePermits() == 0) {
             demands.release();
+        }
+    }
+
+    @Override
+    public void doubt() {
+        if (doubts.heed(listing().version(), Loop.nowUs())) {
+            refreshSoon();
         }
     }
 

@@ -1,6 +1,8 @@
 package hearthcast.core.guard;
 
+import hearthcast.protocol.Times;
 import hearthcast.protocol.wire.Sizes;
+import java.util.function.LongPredicate;
 
 /**
  * The grants that each home has from one shard. Any grant can hold a slot, and the shard hears of no lease, so the only
@@ -34,6 +36,12 @@ public final class Holdings {
     private static final long SWEEP_EVERY_US = 120_000_000 / HomeTable.PARTS;
     private static final long[] NO_PAGE = {};
 
+    /** A withdrawal may be lost, so the accounts are gone through so often, this long apart, and about so many in a tick. */
+    private static final int RECALL_ROUNDS = 3;
+
+    private static final long RECALLS_APART_US = 1_000_000;
+    private static final int RECALLED_PER_TICK = 2_048;
+
     /** The place of each account's newest grant, above a count that may include some that are over. */
     private final HomeTable newest;
 
@@ -43,6 +51,9 @@ public final class Holdings {
     private long nextPlace = PAGE_GRANTS;
     private int swept;
     private long sweptUs;
+    private LongPredicate barred = _ -> false;
+    private int partsToRecall;
+    private long recallUs;
 
     public Holdings(long salt, Issuer issuer) {
         newest = new HomeTable(salt);
@@ -67,7 +78,23 @@ public final class Holdings {
         newest.put(account, place << COUNT_BITS | (count > most ? trim(account, place, most, nowUs) : count));
     }
 
+    /** Withdraws every open grant of these accounts, in the ticks that follow. It takes the place of any earlier call. */
+    public void recall(LongPredicate accounts) {
+        barred = accounts;
+        partsToRecall = RECALL_ROUNDS * HomeTable.PARTS + partsToRecall % HomeTable.PARTS;
+        recallUs = Times.LONG_AGO;
+    }
+
     public void onTick(long nowUs) {
+        for (long left = RECALLED_PER_TICK; left > 0 && partsToRecall > 0 && nowUs >= recallUs; ) {
+            int part = --partsToRecall % HomeTable.PARTS;
+            left -= newest.size(part)
+                    + newest.homes(part)
+                            .filter(barred)
+                            .map(account -> withdrawAll(account, nowUs))
+                            .sum();
+            recallUs = part == 0 ? nowUs + RECALLS_APART_US : recallUs;
+        }
         while (oldestPlace + PAGE_GRANTS < nextPlace && !isOpen(oldestPlace + PAGE_GRANTS - 1, nowUs)) {
             pages[pageOf(oldestPlace)] = NO_PAGE;
             oldestPlace += PAGE_GRANTS;
@@ -77,6 +104,15 @@ public final class Holdings {
             swept = (swept + 1) % HomeTable.PARTS;
             newest.update(swept, state -> state >>> COUNT_BITS < oldestPlace ? 0 : state);
         }
+    }
+
+    /** Returns how many it had. */
+    private int withdrawAll(long account, long nowUs) {
+        int count = 0;
+        for (long place = newest.get(account) >>> COUNT_BITS; isOpen(place, nowUs); place = previous(place), count++) {
+            issuer.withdraw(account, box(place), cell(place, START_BY));
+        }
+        return count;
     }
 
     /** Returns how many are left. */

@@ -2,6 +2,8 @@ package hearthcast.core.guard;
 
 import hearthcast.protocol.Scatter;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A number other than 0 for each of some homes: a hash table with linear probing.
@@ -60,6 +62,14 @@ public final class HomeTable {
 
     int size(int part) {
         return sizes[part];
+    }
+
+    /** The homes of one part. */
+    LongStream homes(int part) {
+        long[] cells = parts[part];
+        return IntStream.range(0, cells.length / 2)
+                .filter(cell -> cells[2 * cell + 1] != 0)
+                .mapToLong(cell -> cells[2 * cell]);
     }
 
     /** Changes each number of one part. A result of 0 removes the home. */

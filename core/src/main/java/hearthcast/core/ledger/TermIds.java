@@ -1,6 +1,7 @@
 package hearthcast.core.ledger;
 
 import hearthcast.protocol.Env;
+import hearthcast.protocol.Times;
 
 /**
  * Names a box's terms so that the ledger can tell each from all that came before.
@@ -26,9 +27,6 @@ public final class TermIds {
 
     /** A restored ledger answers so much higher, to clear the thousands of starts that it may have forgotten. */
     static final long RESTORE_LEAP = LEAP << 12;
-
-    /** The year 2100, which leaves a range for many more starts. */
-    private static final long LATEST_CALENDAR_MS = 4_102_444_800_000L;
 
     private final Env env;
     private long highest;
@@ -62,7 +60,7 @@ public final class TermIds {
             highest += highest == last && last != 0 ? 1 : env.random().nextLong(2 * LEAP, 3 * LEAP);
             last = highest;
         } else if (last == 0) {
-            long calendar = BLIND | Math.clamp(shardMs, 0, LATEST_CALENDAR_MS) << COUNT_BITS;
+            long calendar = BLIND | Math.clamp(shardMs, 0, Times.LATEST_CALENDAR_MS) << COUNT_BITS;
             last = (start(Math.max(calendar, highestBlind)) + env.random().nextLong(1, START_SPREAD_MS)) << COUNT_BITS;
         } else {
             last++;

@@ -194,7 +194,10 @@ public final class Origin implements Node, Source {
         }
         Reel reel = Reel.of(directory.catalog(), ticket.segment());
         Edge edge = edges.get(SegmentKey.rendition(ticket.segment()));
-        if (!lending
+        if (!lending && directory.topology().origins().size() == 1) {
+            // It is still starting, and there is nowhere else to send the home.
+            return turnAway(OriginCounter.LEASES_OVER_BACKLOG);
+        } else if (!lending
                 || reel == null
                 || (reel.isLive()
                         ? edge != null && ticket.segment() > edge.segment

@@ -4,6 +4,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.reach.Reach;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskEncoder;
@@ -60,7 +61,7 @@ public final class Asker {
     public Asker(HomeLink link, Reach reach) {
         this.link = link;
         this.reach = reach;
-        this.nextNumber = link.env().wallMs() * NUMBERS_PER_MS;
+        this.nextNumber = Math.clamp(link.env().wallMs(), 1, Times.LATEST_CALENDAR_MS) * NUMBERS_PER_MS;
     }
 
     /** An ask for no boxes, to be filled in and then given to {@link #send}. */

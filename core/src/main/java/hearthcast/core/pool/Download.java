@@ -26,8 +26,15 @@ public abstract class Download {
     /** All of a home's downloads together hold no more. Those that can wait leave two for those that cannot. */
     private static final int MOST_SLOTS = MOST_SOURCES + 2;
 
-    /** After so many origins have said so, a segment that no box has does not exist. */
+    /** After so many origins have said so, a segment that no box has does not exist. One is asked again after this long. */
     private static final int MOST_MISSING = 3;
+
+    private static final long MISSING_FOR_US = 30_000_000;
+
+    /** The rests between asks for a live segment that is late double so often, or less for one that a player awaits. */
+    private static final int MOST_DOUBLINGS = 7;
+
+    private static final int AWAITED_DOUBLINGS = 3;
 
     /** A pass for another origin is awaited this long. Origins ask each other, so a player waits only once. */
     private static final long OTHER_PASS_US = 500_000;
@@ -61,6 +68,7 @@ public abstract class Download {
     private int originRefusals;
     private int originMisses;
     private int missedAt = -1;
+    private boolean missedEarly;
     private boolean leased;
     private long uncoveredUs = Times.NEVER;
     private long originRestsUntilUs;
@@ -108,6 +116,10 @@ public abstract class Download {
 
     /** Whether it is behind its plan. */
     protected boolean isLate() {
+        return false;
+    }
+
+    protected boolean isAwaited() {
         return false;
     }
 
@@ -188,6 +200,13 @@ public abstract class Download {
         }
         double leftS = covered == -1 ? longestS : Math.max(longestS, missingBytes() / bytesPerS);
         return nowUs + (long) (1e6 * Math.min(leftS, 1e6)) + (covered == -1 ? 0 : 2 * home.roundTripUs());
+    }
+
+    /** What origins said of it earlier may no longer be true. */
+    public final void forgetMisses() {
+        originRestsUntilUs = originMisses > 0 ? 0 : originRestsUntilUs;
+        originMisses = 0;
+        missedEarly = false;
     }
 
     /** Ends every transfer, blaming nobody. */
@@ -278,6 +297,9 @@ public abstract class Download {
 
     /** Drops silent sources, and takes from each what a later one has begun to send. */
     final void review(long nowUs) {
+        if (missedEarly && sequence <= pool.edge.sequence()) {
+            forgetMisses();
+        }
         int later = verified;
         for (int at = ranges.size() - 1; at >= 0; at--) {
             Range range = ranges.get(at);
@@ -342,18 +364,9 @@ public abstract class Download {
             home.origins.onLowestFailed();
         }
         boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
+        Origins.Access used = Objects.requireNonNull(range.access);
         if (how == Transfer.End.MISSING) {
-            // A live segment may be a moment late, or the stream may have ended.
-            originRestsUntilUs = nowUs
-                    + Backoff.jittered(100_000, pool.reel.isLive() ? Math.min(2 * originMisses, 7) : 0, home.random());
-            originMisses++;
-            // Another origin may have it, and a pass for that one has to be asked for.
-            if (!pool.reel.isLive()
-                    && home.origins.hasChoice()
-                    && (home.forCopy || (originMisses == 1 && home.origins.onMissing(segment)))) {
-                missedAt = Objects.requireNonNull(range.access).place();
-                originRestsUntilUs = nowUs + OTHER_PASS_US;
-            }
+            onMissing(used, nowUs);
         } else {
             originRefusals++;
             originRestsUntilUs =
@@ -364,8 +377,47 @@ public abstract class Download {
             if (!pool.reel.isLive()) {
                 home.origins.onRefused(!home.forCopy ? 2_000_000 : range.rank == Rank.RESCUE ? 400_000 : 8_000_000);
             }
+            if (!busy) {
+                onOriginFailed(used, nowUs);
+            }
         }
-        if (!busy && home.origins.onFailed(Objects.requireNonNull(range.access))) {
+    }
+
+    /** Another origin may have it, so a rest ends as soon as there is a pass for one. */
+    private void onMissing(Origins.Access used, long nowUs) {
+        boolean hasOther = home.origins.onMissing(used);
+        if (hasOther) {
+            pool.onShort(rung);
+        }
+        if (pool.reel.isLive()) {
+            // It may also be a moment late, or the stream may have ended. So two origins are asked, and then it rests
+            // in full.
+            int rounds = hasOther ? originMisses / 2 : originMisses;
+            originRestsUntilUs = nowUs
+                    + Backoff.jittered(
+                            100_000,
+                            Math.min(2 * rounds, isAwaited() ? AWAITED_DOUBLINGS : MOST_DOUBLINGS),
+                            home.random());
+            missedEarly |= sequence > pool.edge.sequence();
+            missedAt = hasOther && originMisses % 2 == 0 ? used.place() : -1;
+        } else if (originMisses + 1 >= MOST_MISSING) {
+            originRestsUntilUs = nowUs + Backoff.spread(MISSING_FOR_US, home.random());
+        } else if (hasOther && (home.forCopy || (originMisses == 0 && home.origins.isNews(segment)))) {
+            originRestsUntilUs = nowUs + OTHER_PASS_US;
+            missedAt = used.place();
+        } else {
+            originRestsUntilUs = nowUs + Backoff.jittered(100_000, 0, home.random());
+        }
+        originMisses++;
+    }
+
+    /** Asking the same origin again before the next pass has come would cost another wait for its silence. */
+    private void onOriginFailed(Origins.Access used, long nowUs) {
+        if (home.origins.onFailed(used)) {
+            pool.askAfresh();
+            originRestsUntilUs = nowUs + OTHER_PASS_US;
+            missedAt = used.place();
+        } else if (home.origins.hasChoice()) {
             pool.onShort(rung);
         }
     }
@@ -379,9 +431,7 @@ public abstract class Download {
         } else {
             home.origins.onTrouble();
             home.origins.onLowestFailed();
-            if (home.origins.onFailed(Objects.requireNonNull(range.access))) {
-                pool.onShort(rung);
-            }
+            onOriginFailed(Objects.requireNonNull(range.access), home.nowUs());
         }
     }
 
@@ -447,9 +497,7 @@ public abstract class Download {
             missedAt = -1;
             originRestsUntilUs = nowUs;
         }
-        return nowUs >= originRestsUntilUs
-                && ranges.size() < 2 * MOST_SOURCES
-                && (pool.reel.isLive() || originMisses < MOST_MISSING);
+        return nowUs >= originRestsUntilUs && ranges.size() < 2 * MOST_SOURCES;
     }
 
     private boolean dialOrigin(int free, long nowUs) {

@@ -11,9 +11,14 @@ import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.wire.Sizes;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A home's pass for an origin, and how welcome it has lately been there. */
+/**
+ * A home's passes for origins, and how welcome it has lately been there. It uses the latest. When that origin fails, it turns
+ * at once to another for which it still has one, and asks for passes that avoid the first.
+ */
 public final class Origins {
     /** After a refusal that mattered, the origin is not counted on for this long. */
     private static final long WARY_US = 25_000_000;
@@ -23,15 +28,24 @@ public final class Origins {
 
     private static final long FIRST_REST_US = 150_000;
 
+    /** An origin that has failed is avoided for this long, however well the others do. */
+    private static final long AVOIDED_US = 30_000_000;
+
     /** @param place the origin's, in the directory */
     record Access(Pass pass, Key key, int place, long address, long endUs) {}
 
     private final HomeLink link;
+
+    /** Until when each origin that was silent, or is not in the home's directory, is avoided, by its place. */
+    private final Map<Integer, Long> failedUntilUs = new TreeMap<>();
+
+    private final Map<Integer, Access> passes = new TreeMap<>();
     private @Nullable Access access;
+    private long missing = -1;
     private int serial;
     private int refusals;
-    private int failedPlace = -1;
-    private long missing = -1;
+    private int lackingPlace;
+    private long lackedUs = Times.LONG_AGO;
     private double spareBytesPerS;
     private long restsUntilUs;
     private long failedUs = Times.LONG_AGO;
@@ -68,25 +82,35 @@ public final class Origins {
                 .signed(new Plea(serial, rank, dueUs, false), link.mac(under.key), 0);
     }
 
-    /** The place of an origin that the next pass should not be for, or -1. */
-    int failedPlace() {
-        return failedPlace;
+    /** Adds the origins that the next pass should not be for, as far as an ask has room. */
+    void avoidIn(List<Long> sources) {
+        failedUntilUs.values().removeIf(untilUs -> untilUs <= link.nowUs());
+        failedUntilUs.keySet().forEach(place -> sources.addFirst((long) ~place));
+        if (link.nowUs() - lackedUs < AVOIDED_US) {
+            sources.addFirst((long) ~lackingPlace);
+        }
+        sources.subList(Math.min(sources.size(), Sizes.MAX_AVOIDED), sources.size())
+                .clear();
     }
 
     void onPass(AnswerDecoder.PassDecoder field) {
         List<Long> origins = link.directory().topology().origins();
-        if (field.origin() < origins.size()) {
+        int place = field.origin();
+        if (place >= origins.size()) {
+            link.directory().doubt();
+            failedUntilUs.put(place, link.nowUs() + AVOIDED_US);
+        } else {
             Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
             Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
             long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
-            access = new Access(pass, key, field.origin(), origins.get(field.origin()), endUs);
+            access = new Access(pass, key, place, origins.get(place), endUs);
+            passes.put(place, access);
             spareBytesPerS = field.spareBytesPerS();
         }
     }
 
     void onServed() {
         refusals = 0;
-        failedPlace = -1;
     }
 
     /** @param mostUs the longest rest */
@@ -109,20 +133,56 @@ public final class Origins {
         failedUs = link.nowUs();
     }
 
-    /** It is silent, or lacks a segment. Returns whether there is another to ask for. */
+    /**
+     * It is silent, or has sent nonsense. Once all have failed, they are tried in turn. Returns whether that is news, and a
+     * pass for another is needed.
+     */
     boolean onFailed(Access used) {
-        failedPlace = used.place;
-        return hasChoice();
+        boolean isNews = !hasFailed(used.place);
+        if (!turnFrom(used)) {
+            failedUntilUs.clear();
+            turnFrom(used);
+        }
+        failedUntilUs.put(used.place, link.nowUs() + AVOIDED_US);
+        return isNews && hasChoice() && access != null && access.place == used.place;
     }
 
-    /** An origin lacks this segment. Returns whether that is news, as it is not when the player has asked again. */
-    boolean onMissing(long segment) {
+    boolean hasChoice() {
+        return link.directory().topology().origins().size() > 1;
+    }
+
+    /** It lacks a segment, which may be no fault of its own. Returns whether there is another that has not failed. */
+    boolean onMissing(Access used) {
+        boolean hasOther = turnFrom(used);
+        lackingPlace = used.place;
+        lackedUs = hasOther ? link.nowUs() : Times.LONG_AGO;
+        return hasOther;
+    }
+
+    /** Whether it is news that an origin lacks this segment, as it is not when the player has asked again. */
+    boolean isNews(long segment) {
         boolean isNews = missing != segment;
         missing = segment;
         return isNews;
     }
 
-    boolean hasChoice() {
-        return link.directory().topology().origins().size() > 1;
+    private boolean hasFailed(int place) {
+        return link.nowUs() < failedUntilUs.getOrDefault(place, Times.LONG_AGO);
+    }
+
+    private boolean turnFrom(Access used) {
+        int origins = link.directory().topology().origins().size();
+        boolean hasOther = false;
+        for (int step = 1; step < origins; step++) {
+            int place = (used.place + step) % origins;
+            if (!hasFailed(place)) {
+                hasOther = true;
+                Access held = passes.get(place);
+                if (access != null && access.place == used.place && held != null && link.nowUs() < held.endUs) {
+                    access = held;
+                }
+            }
+        }
+        return hasOther;
     }
 }

@@ -98,6 +98,12 @@ public final class Pool {
         }
     }
 
+    /** It has something new to ask for, so the pauses that keep it from repeating itself do not apply. */
+    void askAfresh() {
+        search.askAfresh();
+        poke();
+    }
+
     /** Whether no shard has answered yet. */
     public boolean isNew() {
         return search.isNew();

@@ -56,6 +56,7 @@ final class Search {
     private final Pools home;
     private final Pool pool;
     private final List<Long> shards = new ArrayList<>(4);
+    private List<Region> regions = List.of();
     private long[] countedUs = {};
     private int near;
     private int place;
@@ -77,6 +78,7 @@ final class Search {
     private long undecidedUs = Times.NEVER;
     private boolean insists;
     private boolean isShort;
+    private boolean afresh;
     private boolean crowd;
     private boolean judged;
     private boolean congested;
@@ -127,6 +129,12 @@ final class Search {
         return true;
     }
 
+    void askAfresh() {
+        isShort = true;
+        afresh = true;
+        againUs = Math.min(againUs, home.nowUs());
+    }
+
     /** Boxes may have gone, so the nearest shards are worth asking again, once those that are left have answered. */
     void onDoubt() {
         long now = home.nowUs();
@@ -138,6 +146,9 @@ final class Search {
 
     /** Asks if that is due, and returns when it next has to look. */
     long tend(long nowUs) {
+        if (!regions.equals(home.link.directory().topology().regions())) {
+            listShards();
+        }
         if (nowUs >= overdueUs) {
             onOverdue(nowUs);
         }
@@ -177,6 +188,7 @@ final class Search {
 
         insists = dire && isNew() && !home.forCopy && asks < INSISTENT_ASKS;
         boolean free = insists
+                || afresh
                 || asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
@@ -244,9 +256,7 @@ final class Search {
                 .modest(asks == 0 && !urgent && count == LIST && home.isPlentiful())
                 .crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
-        if (home.origins.failedPlace() >= 0) {
-            avoid.add((long) ~home.origins.failedPlace());
-        }
+        home.origins.avoidIn(avoid);
         int grants = Math.min(
                 Sizes.MAX_GRANTS,
                 live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
@@ -260,6 +270,7 @@ final class Search {
                 + 2 * home.alarm.lateUs(nowUs);
         overdueUs += Math.clamp(unanswered - 1, 0, 8) * (insists ? SLOWER_US / 3 : SLOWER_US);
         overdueUs += home.jam.graceUs(nowUs);
+        afresh = false;
         asks++;
         unanswered++;
     }
@@ -421,7 +432,7 @@ final class Search {
         add(link.shard(crowd ? link.me().id() : key, swap));
         add(link.shard(crowd ? link.me().id() : key, 1 - swap));
         near = shards.size();
-        List<Region> regions = link.directory().topology().regions();
+        regions = link.directory().topology().regions();
         int others = link.ownRegion().inboundBytesPerS() == 0 ? 0 : regions.size() - 1;
         int start = others == 0 ? 0 : home.random().nextInt(others);
         for (int rank = 0; rank < 2; rank++) {

@@ -7,6 +7,7 @@ import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.auth.Run;
@@ -42,6 +43,8 @@ final class Answers implements Holdings.Issuer {
     private final NoticeEncoder notice = new NoticeEncoder();
     private final @Nullable Grant[] grants = new Grant[Sizes.MAX_GRANTS];
     private final Key[] keys = new Key[Sizes.MAX_GRANTS];
+    private Keyring keyring;
+    private boolean lending = true;
     private long segment;
     private int granted;
 
@@ -50,6 +53,7 @@ final class Answers implements Holdings.Issuer {
         this.link = link;
         this.roster = roster;
         this.counters = counters;
+        keyring = link.keyring();
     }
 
     /**
@@ -130,7 +134,14 @@ final class Answers implements Holdings.Issuer {
         link.reply(answer);
     }
 
-    void onTick(long nowUs) {
+    /** Boxes may not poll for minutes, so it is the shard that ends grants after a revocation, or when uploads are switched off. */
+    void onTick(boolean peerUpload, long nowUs) {
+        Keyring latest = link.keyring();
+        if (!latest.equals(keyring) || peerUpload != lending) {
+            keyring = latest;
+            lending = peerUpload;
+            holdings.recall(account -> !peerUpload || latest.isRevoked(home(account)));
+        }
         holdings.onTick(nowUs);
     }
 
@@ -145,9 +156,13 @@ final class Answers implements Holdings.Issuer {
         // The roster keeps a box's index for longer than a grant lasts.
         Member box = roster.at(index);
         if (box != null) {
-            link.begin(withdrawal).holder(account < 0 ? ~account : account).startByUs(startByUs);
+            link.begin(withdrawal).holder(home(account)).startByUs(startByUs);
             link.send(box.candidates.address, box.id, box.epoch, withdrawal);
         }
+    }
+
+    private static long home(long account) {
+        return account < 0 ? ~account : account;
     }
 
     /** Covers the largest lease on any rung that is granted. A lower rung's peak can outweigh a higher one's. */

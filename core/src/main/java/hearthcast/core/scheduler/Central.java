@@ -105,12 +105,13 @@ final class Central {
         return chosen;
     }
 
-    void onCapacity(CapacityDecoder told, long nowUs) {
+    /** @param unqueued whether it is known not to have waited here, so that its trip is all the route's */
+    void onCapacity(CapacityDecoder told, boolean unqueued, long nowUs) {
         Origin origin = told.origin() < origins.size() ? origins.get(told.origin()) : null;
         if (origin != null && told.stampUs() > origin.stampUs && told.stampUs() <= nowUs) {
             long tripUs = nowUs - told.stampUs();
-            // The quickest drifts up, in case the path has changed.
-            origin.leastTripUs = Math.min(tripUs, origin.leastTripUs + 100);
+            // Otherwise the quickest drifts up, in case the path has changed.
+            origin.leastTripUs = unqueued ? tripUs : Math.min(tripUs, origin.leastTripUs + 100);
             origin.queuedUs = tripUs - origin.leastTripUs;
             origin.stampUs = told.stampUs();
             origin.calendarLeadUs = told.wallMs() * 1_000 - nowUs;

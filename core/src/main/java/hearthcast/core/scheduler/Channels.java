@@ -117,6 +117,7 @@ final class Channels {
         }
         boolean begins = edge.sequence < 2
                 && reel.top() > 0
+                && directory.topology().peerUpload()
                 && region.choice(~reel.title().id(), 0) == place;
         Crowd crowd = begins ? crowds.of(reel, nowUs) : crowds.find(reel);
         if (crowd == null || (crowd.news >= 0 && edge.sequence <= SegmentKey.sequence(crowd.news))) {

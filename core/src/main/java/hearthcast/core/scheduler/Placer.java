@@ -50,6 +50,7 @@ final class Placer {
     private double ease = 1;
     private double missShare;
     private boolean young;
+    private boolean lending = true;
 
     Placer(
             Roster roster,
@@ -78,6 +79,11 @@ final class Placer {
     /** Whether the shard has lately been behind with its datagrams. */
     boolean isCongested() {
         return ease < 0.6;
+    }
+
+    /** While uploads are switched off it names no box, though those that have not polled yet are still here. */
+    void lend(boolean on) {
+        lending = on;
     }
 
     void onTick(boolean behind, boolean isYoung, long elapsedUs) {
@@ -112,7 +118,9 @@ final class Placer {
                 && ask.count > 0
                 && !overLimit
                 && !crowded;
-        if (reel != null && names) {
+        if (reel != null && names && !lending) {
+            count(ask, reel, link == null && !ask.forCopy);
+        } else if (reel != null && names) {
             more = name(ask, reel, link, account);
             grantsByHome.count(account, list.size(), ask.nowUs);
         }

@@ -204,11 +204,12 @@ public final class Shard implements Node {
         abroad.onTick(topology.regions(), nowUs);
         crowds.onTick(nowUs);
         orders.onTick();
+        placer.lend(topology.peerUpload());
         placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
-        answers.onTick(nowUs);
+        answers.onTick(topology.peerUpload(), nowUs);
         report();
         env.wakeAt(nowUs + TICK_US);
     }
@@ -300,7 +301,7 @@ public final class Shard implements Node {
 
     private boolean fromServer(Inbound inbound) {
         switch (inbound.type()) {
-            case CapacityDecoder.TEMPLATE_ID -> central.onCapacity(inbound.read(capacity), nowUs);
+            case CapacityDecoder.TEMPLATE_ID -> central.onCapacity(inbound.read(capacity), backlog.isEmpty(), nowUs);
             case PublishedDecoder.TEMPLATE_ID ->
                 edges.onPublished(
                         inbound.read(published),
@@ -360,7 +361,8 @@ public final class Shard implements Node {
                             && ownRegion().choice(shelf, 0) == place);
             draft = null;
         }
-        boolean settled = !isArriving() && !placer.isCongested() && !census.isGrowing();
+        boolean settled =
+                directory.topology().peerUpload() && !isArriving() && !placer.isCongested() && !census.isGrowing();
         replicator.onTick(elapsedUs, settled, runs.isCold(), nowUs - watchedUs < WATCHED_US, nowUs);
     }
 

@@ -19,13 +19,20 @@ final class StandingQueue {
     private final AskDecoder ask = new AskDecoder();
     private long longSinceUs = Long.MAX_VALUE;
     private boolean overloaded;
+    private boolean empty;
     private long waitedMs;
 
     /** The datagrams that come next have waited this long. */
     void onBatch(long waited, long nowUs) {
         waitedMs = waited;
+        empty = waited == 0;
         longSinceUs = waited <= STANDING_MS ? Long.MAX_VALUE : Math.min(longSinceUs, nowUs - waited * 1_000);
         overloaded = waited > 0 && (overloaded || nowUs - INTERVAL_US > longSinceUs);
+    }
+
+    /** Whether the socket is known to have no queue. Not every kind of socket can tell. */
+    boolean isEmpty() {
+        return empty;
     }
 
     boolean isShedding() {

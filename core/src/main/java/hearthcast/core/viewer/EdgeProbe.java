@@ -2,10 +2,14 @@ package hearthcast.core.viewer;
 
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
+import hearthcast.protocol.message.AnswerDecoder;
 import java.util.List;
 
 /** A request for a live rendition's highest sequence number, which only asks where the edge is and is always refused. */
 final class EdgeProbe {
+    /** A shard that names no edge may be cut off from the origins, or not know the channel yet. So many are asked. */
+    private static final int MOST_OPINIONS = 3;
+
     private final HomeLink link;
     private final Asker asker;
     private final long segment;
@@ -15,6 +19,8 @@ final class EdgeProbe {
     private long askUs;
     private long shard;
     private int asks;
+    private int edgeless;
+    private boolean awaited;
     private boolean done;
 
     EdgeProbe(HomeLink link, Asker asker, long segment, int segmentMs, int timeUs, Requester requester) {
@@ -30,7 +36,7 @@ final class EdgeProbe {
     boolean onWake() {
         long now = link.nowUs();
         if (now >= deadline.endUs()) {
-            end(Refusal.NO_SCHEDULER);
+            end(edgeless > 0 ? Refusal.NOT_PUBLISHED : Refusal.NO_SCHEDULER);
         } else if (!done) {
             if (now >= askUs) {
                 ask(now);
@@ -41,9 +47,9 @@ final class EdgeProbe {
         return done;
     }
 
-    /** Every shard knows every edge, so each home asks its own. */
+    /** Every shard should know every edge, so each home asks its own first. */
     private void ask(long nowUs) {
-        if (asks > 1) {
+        if (asks - edgeless > 1 && awaited) {
             asker.suspect(shard);
         }
         int rank = asks;
@@ -52,8 +58,20 @@ final class EdgeProbe {
             rank++;
         }
         shard = link.shard(link.me().id(), rank);
-        asker.send(shard, asker.begin(segment), segment, 0, List.of(), (_, _) -> end(Refusal.NOT_PUBLISHED));
+        asker.send(shard, asker.begin(segment), segment, 0, List.of(), this::onAnswer);
+        awaited = true;
         askUs = nowUs + (asker.overdueUs(shard, asks == 0) << Math.min(asks++ / 2, 2));
+    }
+
+    private void onAnswer(long from, AnswerDecoder answer) {
+        if (answer.liveEdge() >= 0
+                || ++edgeless >= Math.min(MOST_OPINIONS, link.ownRegion().schedulers())) {
+            end(Refusal.NOT_PUBLISHED);
+        } else if (from == shard) {
+            awaited = false;
+            askUs = link.nowUs();
+            link.env().wakeAt(askUs);
+        }
     }
 
     private void end(Refusal reason) {

@@ -170,6 +170,11 @@ final class Fetch extends Download {
     }
 
     @Override
+    protected boolean isAwaited() {
+        return requested;
+    }
+
+    @Override
     protected boolean isLate() {
         return must && activeUs > plannedUs / 2 + 2 * home.roundTripUs();
     }

@@ -165,6 +165,7 @@ final class Stream {
         Fetch fetch = Objects.requireNonNull(want.best);
         fetch.hurried = startup && !fetch.isDone();
         fetch.requested = true;
+        fetch.forgetMisses();
         descent.onRequest(fetch.isDone(), now);
         if (sequential || steered) {
             plan();

@@ -1,0 +1,112 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.LIVE;
+import static hearthcast.core.Stage.ORIGIN;
+import static hearthcast.core.Stage.SHARD_A;
+import static hearthcast.core.Stage.SHARD_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.origin.Origin;
+import hearthcast.protocol.HomeCounter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server that still answers homes, but has lost touch with the others, has no final word. */
+class CutOffServersTest {
+    private static final long SECOND_ORIGIN = ORIGIN + 10;
+    private static final long THIRD_ORIGIN = ORIGIN + 20;
+
+    private final Stage stage = new Stage(SHARD_A, SHARD_B);
+    private final List<Home> homes =
+            IntStream.range(50, 62).mapToObj(stage::viewer).toList();
+
+    CutOffServersTest() {
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+    }
+
+    @Test
+    void everyHomeLearnsTheEdgeWhileOneSchedulerCannotHearTheOrigin() {
+        stage.lost = datagram -> datagram.from() == ORIGIN && datagram.to() == SHARD_A;
+        Origin origin = stage.origin(20_000_000);
+        stage.runMs(1_000);
+        origin.onPublished(LIVE + 7);
+        stage.runMs(100);
+
+        assertThat(probe()).allMatch(ending -> ending.ends.equals(List.of("NOT_PUBLISHED")));
+        assertThat(homes).allMatch(home -> home.liveEdge(SegmentKey.rendition(LIVE)) == 7);
+    }
+
+    @Test
+    void aChannelThatHasNotBegunCostsOneAskOfEachScheduler() {
+        assertThat(probe()).allMatch(ending -> ending.ends.equals(List.of("NOT_PUBLISHED")));
+        assertThat(homes).allMatch(home -> home.counters().get(HomeCounter.ASKS) == 2);
+    }
+
+    @Test
+    void anOriginThatGetsNoNewSegmentsCostsNoLiveRequest() {
+        Origin origin = origins(SECOND_ORIGIN);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        watch(origin, 1_500_000);
+    }
+
+    @Test
+    void twoOriginsThatHomesCannotReachCostNoRequest() {
+        watch(origins(SECOND_ORIGIN, THIRD_ORIGIN), 4_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {90, -90})
+    void aHomeThatStartsWithAFarCalendarIsAnswered(long yearsAhead) {
+        stage.origin(20_000_000);
+        stage.runMs(1_000);
+        stage.aheadMs.put(Stage.address(70), yearsAhead * 365 * 86_400_000);
+        Ending ending = Ending.request(stage.viewer(70));
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    private List<Ending> probe() {
+        List<Ending> endings = homes.stream()
+                .map(home -> Ending.request(home, SegmentKey.whole(LIVE)))
+                .toList();
+        stage.runMs(100);
+        return endings;
+    }
+
+    /** The others tell shards that they can send, and serve nobody. */
+    private Origin origins(long... others) {
+        Origin sound = stage.origin(
+                100_000_000,
+                IntStream.rangeClosed(0, others.length)
+                        .mapToObj(at -> at == others.length ? ORIGIN : others[at])
+                        .toList());
+        for (long other : others) {
+            stage.start(
+                    other,
+                    env -> new Origin(env, () -> Stage.KEYS, stage, new EgressLimiter(100_000_000, env.nowUs())));
+        }
+        stage.runMs(2_000);
+        return sound;
+    }
+
+    private void watch(Origin origin, int timeUs) {
+        for (int sequence = 0; sequence < 60; sequence++) {
+            origin.onPublished(LIVE + sequence);
+            for (Home home : homes) {
+                home.request(LIVE + sequence, timeUs, false, false, new Ending());
+            }
+            stage.runMs(4_000);
+        }
+        assertThat(homes)
+                .extracting(home -> home.counters().get(HomeCounter.PLAYED))
+                .containsOnly(60L);
+    }
+}
