@@ -10,6 +10,7 @@ One whose period was gone returned as if all were well.
 
 **Fix.** The entry names how many periods its command saw, and the ledger ignores it otherwise; the command then saves the new one and tries again.
 A close fails unless its file exists. Closes in one folder also take a lock, so that an earlier `latest.backup` cannot replace a later one.
+A name that differs from an earlier one only in case is refused, since on some disks it would find that one's file and save nothing.
 
 **Cost.** A new form of entry, and `payouts/.lock`.
 

@@ -117,6 +117,26 @@ class LedgerRestoreTest extends LedgerStories {
     }
 
     @Test
+    void twoHistoriesThatEachClosedAPeriodGoOnWithBothWords() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String first = backup("first");
+        ledger("close", "here");
+        String second = backup("second");
+        IoUtil.delete(cluster.payoutsDir().toFile(), false);
+        restoreOnEachHost(first);
+        ledger("reconcile", "--nothing-paid");
+        ledger("close", "there");
+        restoreOnEachHost(second);
+        assertThat(refusal("reconcile", "--paid", "there")).contains("--accept-loss");
+        ledger("reconcile", "--paid", "there", "--accept-loss");
+        assertThat(refusal("close", "next")).contains("--accept-replays");
+        ledger("reconcile", "--paid", "there", "--accept-replays");
+        ledger("close", "next");
+        assertThat(ledger("export", "--period", "next")).containsExactly(HEADER);
+    }
+
+    @Test
     void aGroupWithOldDisksOrAStrayFileWritesNothingOffWithoutAWord() throws Exception {
         start(1);
         credit(ANN, 0);
@@ -162,6 +182,7 @@ class LedgerRestoreTest extends LedgerStories {
                         .flatMap(name ->
                                 ledger("export", "--period", name).stream().skip(1)))
                 .containsExactlyInAnyOrder(ANN + ",1,1000", BEN + ",1,1000");
+        assertThat(refusal("close", "A")).contains("only in case");
     }
 
     @Test

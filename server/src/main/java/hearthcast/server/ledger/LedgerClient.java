@@ -86,11 +86,11 @@ public final class LedgerClient implements AutoCloseable {
         return periods;
     }
 
-    /** Each group's standing. */
+    /** Each group's standing. Every change begins with this, so it refuses while one would stop an earlier release's replica. */
     public List<Standing> standings() throws IOException {
         List<Standing> standings = new ArrayList<>();
         for (LedgerGroup group : groups) {
-            standings.add(group.call(leader -> admin.get(leader, LedgerRoutes.STANDING, Standing.class)));
+            standings.add(group.callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, Standing.class)));
         }
         return standings;
     }

@@ -5,6 +5,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Health;
+import hearthcast.core.ledger.LedgerEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -80,10 +81,19 @@ final class LedgerGroup {
 
     /** Tries again, on a new leader if need be, until the patience runs out. So the call must be idempotent. Waiting for a turn takes no patience. */
     <T> T call(Call<T> call) throws IOException {
+        return call(call, 0);
+    }
+
+    /** The same, but refuses while a replica that answers could not read this program's entries. */
+    <T> T callUpgraded(Call<T> call) throws IOException {
+        return call(call, LedgerEntry.VERSION);
+    }
+
+    private <T> T call(Call<T> call, int leastFormat) throws IOException {
         long startNs = System.nanoTime();
         while (true) {
             try {
-                Server leader = checkedLeader();
+                Server leader = checkedLeader(leastFormat);
                 lastLeader = leader;
                 return call.on(leader);
             } catch (IOException e) {
@@ -141,13 +151,17 @@ final class LedgerGroup {
     }
 
     /** Groups are only ever added, so the replica that knows of most has the latest directory. */
-    private Server checkedLeader() throws IOException {
+    private Server checkedLeader(int leastFormat) throws IOException {
         List<Optional<ReplicaReport>> reports = reports();
         int inForce = 0;
         for (ReplicaReport report : reports.stream().flatMap(Optional::stream).toList()) {
             if (report.group() != number) {
                 throw new BadInput("this cluster.toml lists a replica of ledger group " + report.group() + " in group "
                         + number + OUTDATED);
+            }
+            if (report.format() < leastFormat) {
+                throw new BadInput(
+                        "ledger group " + number + " has a replica of an earlier release: upgrade all three first");
             }
             inForce = Math.max(inForce, report.groups());
         }

@@ -36,6 +36,10 @@ public final class Payouts {
             // The ledger ignores a close if it has closed another since the list was read, which may be unsaved.
             for (PeriodSpans spans = finishKept(); !spans.knows(name); spans = finishKept()) {
                 List<Periods> groups = spans.groups();
+                if (groups.getFirst().names().stream().anyMatch(name::equalsIgnoreCase)) {
+                    throw new BadInput("a period's name differs from " + name
+                            + " only in case, and some disks would give the two one file");
+                }
                 ledger.closePeriod(0, name, groups.size(), groups.getFirst().open());
             }
         });

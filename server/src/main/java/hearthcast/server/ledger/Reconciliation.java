@@ -143,14 +143,14 @@ public final class Reconciliation {
                             + ": if that period was closed after the backup, run `hearthcast ledger reconcile --paid "
                             + unproven.getFirst() + "`, and if not, move the file away");
         }
-        if (hasEvidence && !word.acceptsLoss() && !latest.continues(group, ours)) {
+        boolean adopts = hasEvidence
+                && ours.takesNotes()
+                && proven.containsAll(ours.periods().closedNames());
+        if ((adopts || (hasEvidence && !news.isEmpty())) && !word.acceptsLoss() && !latest.continues(group, ours)) {
             throw new BadInput("ledger group " + group + " was restored from a backup that " + otherHistory(latest)
                     + ": `hearthcast ledger reconcile --paid " + proven.getLast()
                     + " --accept-loss` goes on from that close, and gives up what only the backup held");
         }
-        boolean adopts = hasEvidence
-                && ours.takesNotes()
-                && proven.containsAll(ours.periods().closedNames());
         List<String> said = adopts ? unproven : news;
         boolean needsWord = switch (ours.carry()) {
             case NONE -> false;
