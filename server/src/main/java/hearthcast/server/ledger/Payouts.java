@@ -36,6 +36,10 @@ public final class Payouts {
             // The ledger ignores a close if it has closed another since the list was read, which may be unsaved.
             for (PeriodSpans spans = finishKept(); !spans.knows(name); spans = finishKept()) {
                 List<Periods> groups = spans.groups();
+                if (groups.getFirst().names().stream().anyMatch(name::equalsIgnoreCase)) {
+                    throw new BadInput("a period's name differs from " + name
+                            + " only in case, and some disks would give the two one file");
+                }
                 ledger.closePeriod(0, name, groups.size(), groups.getFirst().open());
             }
         });
@@ -44,10 +48,10 @@ public final class Payouts {
         }
     }
 
-    /** No row is delivered unless all can be. */
-    public void export(String name, Consumer<Earned> rows) throws IOException {
+    /** Gives all rows to each pass in turn. No row is delivered unless all can be. */
+    public void export(String name, List<Consumer<Earned>> passes) throws IOException {
         if (files.has(LedgerRoutes.checkedName(name))) {
-            files.read(name, rows);
+            passes.forEach(rows -> files.read(name, rows));
             return;
         }
         PeriodSpans spans = new PeriodSpans(ledger.periods());
@@ -61,7 +65,7 @@ public final class Payouts {
         if (spans.holders(name).isEmpty()) {
             throw missing(name);
         }
-        LedgerClient.export(ledger.payout(name, spans.holders(name)), rows);
+        LedgerClient.export(ledger.payout(name, spans.holders(name)), passes);
     }
 
     public boolean isExportable(List<Periods> groups, String name) {
