@@ -86,7 +86,7 @@ class SenselessValuesTest {
                 }
             }
             rogues.get(random.nextInt(ROGUES)).speak();
-            stage.runMs(round % 2 * 80);
+            stage.runMs(round % 2 * 80L);
             stage.sent.clear();
         }
         stage.runMs(120_000);
