@@ -3,7 +3,7 @@
 **Found by** the manual, which warned: "never point it at a ledger that pays people".
 
 **How it showed.** `bench ledger --cluster` with 1,000 boxes ran against a cluster with one real box. The next payout listed the 1,000 beside it.
-The same happened when the benchmark ran first, as a trial before launch.
+A trial before launch would leave them in the first payout in the same way.
 
 **Cause.** Its accounts are ordinary ones in region 255, and accounts are never removed.
 

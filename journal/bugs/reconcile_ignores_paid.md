@@ -1,6 +1,6 @@
-# reconcile_ignores_paid
+# reconcile_ignores_paid, upgraded_group_pays_twice
 
-**Found by** a model tester of the ledger.
+**Found by** a model tester of the ledger. One of the operator's tools met it after a single restore, with a period that the first 0.2.0 build had closed, which has no span either.
 
 **How it showed.** Two groups were restored one after the other, without the period's file. The second `reconcile --paid` exited with 0 and
 changed nothing, and the next period paid that group's 9 receipts again.

@@ -3,7 +3,7 @@
 **Found by** `journal/payouts.md`, which knew it: "`restore` takes the memory of leases but not the balances".
 
 **How it showed.** Back up, earn, close a period, lose the disks and restore the backup with `payouts/` at hand. The balances were
-then lower than what the periods had paid. Credit that came between the close and its `latest.backup` was worse off: its leases counted as paid,
+then 13 receipts, where the period had paid 27. Credit that came between the close and its `latest.backup` was worse off: its leases counted as paid,
 and no period held it.
 
 **Cause.** The restore and `reconcile` read the close's accounts only for their leases, and marked credit as paid by subtraction.

@@ -3,6 +3,7 @@ package hearthcast.lab.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Server;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
@@ -166,6 +167,26 @@ class LedgerRestoreTest extends LedgerStories {
         Files.delete(stray);
         ledger("close", "2027-02");
         assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, ANN + ",1,1000");
+    }
+
+    @Test
+    void aReplicaOfANewerGroupIsNotFoundedEmptyAloneAndAnotherClustersBackupIsRefused() throws Exception {
+        start(1);
+        String backup = backup("nightly");
+        stopLedger();
+        ClusterDir other =
+                NewCluster.init(dir.resolve("other"), TestCluster.builder().build());
+        Files.writeString(
+                cluster.specFile(),
+                ClusterFile.write(TestCluster.builder().ledgerGroups(2).build()));
+        Path replica = Replicas.dir(
+                cluster.dataDir(ClusterDir.open(cluster.path()).spec().ledgers().get(3)));
+        assertThat(ledger("restore", backup, "--index", "3")).anyMatch(line -> line.startsWith("Left ledger-3"));
+        assertThat(replica).doesNotExist();
+        assertThat(ledger("restore", backup, "--index", "3", "--all-lost")).contains("Restored ledger-3");
+
+        cluster = other;
+        assertThat(refusal("restore", backup)).contains("is a ledger backup of cluster");
     }
 
     @Test

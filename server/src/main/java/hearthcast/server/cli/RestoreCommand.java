@@ -80,10 +80,12 @@ abstract class RestoreCommand implements Runnable {
         } catch (IOException e) {
             throw new BadInput("cannot restore " + file + ": " + e, e);
         }
-        replicas.forEach(replica -> out.println(
-                dataDirs.containsKey(replica)
-                        ? "Restored " + replica.name()
-                        : "Left " + replica.name() + " as it is: its group is newer than the backup"));
+        replicas.forEach(
+                replica -> out.println(
+                        dataDirs.containsKey(replica)
+                                ? "Restored " + replica.name()
+                                : "Left " + replica.name()
+                                        + " as it is: its group is newer than the backup. If all three have lost their data, add --all-lost"));
         out.println("This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
     }
 
@@ -95,13 +97,19 @@ abstract class RestoreCommand implements Runnable {
                 HOW
             })
     static final class OfLedger extends RestoreCommand {
+        @Option(
+                names = "--all-lost",
+                description =
+                        "With --index: all three replicas of a group that the backup lacks have lost their data, so it starts empty.")
+        boolean areAllLost;
+
         OfLedger() {
             super(Role.LEDGER);
         }
 
         @Override
         Set<Server> spared(Map<Server, Path> dataDirs) {
-            return Restore.spared(file, dataDirs);
+            return Restore.spared(file, dataDirs, areAllLost);
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
@@ -23,7 +24,7 @@ import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.agrona.IoUtil;
 
-/** A ZIP file with one entry for each ledger group that it covers. One that cannot be read is {@link BadInput}. */
+/** A ZIP file with one entry for each ledger group that it covers, and its cluster in the comment. One that cannot be read is {@link BadInput}. */
 enum Archive {
     /** Entries in {@link AccountsFormat}. */
     BACKUP("ledger backup", "accounts"),
@@ -31,6 +32,7 @@ enum Archive {
     PAYOUT("record of a payout", "payout");
 
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final String OF_CLUSTER = "cluster ";
 
     /** Puts each group's entry in a file under {@code scratch}. */
     interface Source {
@@ -54,13 +56,14 @@ enum Archive {
     }
 
     /** The file appears complete or not at all. */
-    void write(Path file, Source source) throws IOException {
+    void write(Path file, UUID cluster, Source source) throws IOException {
         Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Path scratch = Files.createTempDirectory(folder, Draft.PREFIX);
         try (Draft draft = Draft.ownerOnly(file)) {
             SortedMap<Integer, Path> groups = source.fetch(scratch);
             try (ZipOutputStream zip =
                     new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(draft.path()), BUFFER_BYTES))) {
+                zip.setComment(OF_CLUSTER + cluster);
                 zip.setLevel(Deflater.NO_COMPRESSION);
                 for (Map.Entry<Integer, Path> group : groups.entrySet()) {
                     zip.putNextEntry(new ZipEntry(entryName(group.getKey())));
@@ -70,6 +73,14 @@ enum Archive {
             draft.commit();
         } finally {
             IoUtil.delete(scratch.toFile(), true);
+        }
+    }
+
+    /** Every cluster gives out the same ids to its boxes. A file of an earlier release names none, and passes. */
+    void requireOf(UUID cluster, Path file) {
+        String comment = open(file, zip -> Objects.toString(zip.getComment(), ""));
+        if (comment.startsWith(OF_CLUSTER) && !comment.equals(OF_CLUSTER + cluster)) {
+            throw new BadInput(file + " is a " + what + " of " + comment + ", and this is " + OF_CLUSTER + cluster);
         }
     }
 

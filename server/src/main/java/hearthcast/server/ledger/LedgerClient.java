@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
@@ -34,6 +35,7 @@ import org.agrona.IoUtil;
 public final class LedgerClient implements AutoCloseable {
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
+    private final UUID clusterId;
     private final AdminClient admin;
     private final List<LedgerGroup> groups;
 
@@ -43,6 +45,7 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Each call waits up to {@code patience} for a group to have a leader, then throws {@link IOException}. */
     public LedgerClient(ClusterDir cluster, Duration patience) {
+        this.clusterId = cluster.clusterId();
         this.admin = AdminClient.operator(cluster);
         this.groups = IntStream.range(0, cluster.spec().ledgerGroups())
                 .mapToObj(group -> new LedgerGroup(group, cluster.spec(), admin, patience))
@@ -97,7 +100,7 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Writes every group's whole state to a file, in place of any other. It appears complete or not at all. */
     public void backup(Path file) throws IOException {
-        Archive.BACKUP.write(file, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
+        Archive.BACKUP.write(file, clusterId, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
     }
 
     /** Asks each of the group's replicas to start a snapshot now; {@link #health} counts those finished. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,11 @@ final class PayoutFiles {
     }
 
     private final Path folder;
+    private final UUID cluster;
 
     PayoutFiles(ClusterDir cluster) {
         folder = cluster.payoutsDir();
+        this.cluster = cluster.clusterId();
     }
 
     Path file(String name) {
@@ -39,9 +42,16 @@ final class PayoutFiles {
         return folder.resolve("latest.backup");
     }
 
+    LatestClose latest() {
+        if (Files.exists(backup())) {
+            Archive.BACKUP.requireOf(cluster, backup());
+        }
+        return LatestClose.read(backup());
+    }
+
     LatestClose latestIfSound() {
         try {
-            return LatestClose.read(backup());
+            return latest();
         } catch (BadInput damaged) {
             LoggerFactory.getLogger(PayoutFiles.class).warn(damaged.getMessage());
             return LatestClose.none(backup());
@@ -102,7 +112,7 @@ final class PayoutFiles {
     }
 
     void save(String name, Archive.Source source) throws IOException {
-        Archive.PAYOUT.write(file(name), source);
+        Archive.PAYOUT.write(file(name), cluster, source);
     }
 
     void read(String name, Consumer<Earned> rows) {

@@ -99,8 +99,7 @@ public final class Reconciliation {
 
     /** A damaged file stops nothing while no group needs it, since the next close replaces it. */
     private LatestClose latest(List<Standing> groups) throws IOException {
-        LatestClose latest =
-                groups.stream().allMatch(Standing::mayClose) ? files.latestIfSound() : LatestClose.read(files.backup());
+        LatestClose latest = groups.stream().allMatch(Standing::mayClose) ? files.latestIfSound() : files.latest();
         files.saveFrom(latest);
         return latest;
     }

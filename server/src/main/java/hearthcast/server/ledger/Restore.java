@@ -24,16 +24,19 @@ import java.util.stream.Collectors;
 public final class Restore {
     private Restore() {}
 
-    /** The replicas of groups that were added after the backup and still have data here. Restoring them would only lose it. */
-    public static Set<Server> spared(Path backup, Map<Server, Path> dataDirs) {
+    /**
+     * The replicas of groups that were added after the backup, unless all three are seen to have no data. Restoring one would
+     * only lose it, or outvote the one on another host that has it.
+     */
+    public static Set<Server> spared(Path backup, Map<Server, Path> dataDirs, boolean areAllLost) {
         List<Integer> saved = Archive.BACKUP.groups(backup);
-        Set<Integer> groups = dataDirs.entrySet().stream()
-                .filter(replica -> Files.exists(Replicas.dir(replica.getValue()).resolve("snapshot")))
-                .map(replica -> group(replica.getKey()))
-                .filter(group -> !saved.contains(group))
-                .collect(Collectors.toSet());
+        Map<Integer, Long> empty = dataDirs.entrySet().stream()
+                .filter(replica ->
+                        !Files.exists(Replicas.dir(replica.getValue()).resolve("snapshot")))
+                .collect(Collectors.groupingBy(replica -> group(replica.getKey()), Collectors.counting()));
+        long needed = areAllLost ? Math.min(dataDirs.size(), ClusterSpec.REPLICAS) : ClusterSpec.REPLICAS;
         return dataDirs.keySet().stream()
-                .filter(replica -> groups.contains(group(replica)))
+                .filter(replica -> !saved.contains(group(replica)) && empty.getOrDefault(group(replica), 0L) < needed)
                 .collect(Collectors.toSet());
     }
 
@@ -47,6 +50,7 @@ public final class Restore {
     public static List<Path> from(Path backup, ClusterDir cluster, Map<Server, Path> dataDirs, Consumer<String> report)
             throws IOException {
         List<Integer> groups = Archive.BACKUP.verify(backup);
+        Archive.BACKUP.requireOf(cluster.clusterId(), backup);
         if (groups.getLast() >= cluster.spec().ledgerGroups()) {
             throw new BadInput(backup + " holds " + groups.size() + " ledger groups, but the cluster has "
                     + cluster.spec().ledgerGroups());
@@ -54,8 +58,9 @@ public final class Restore {
         checkStopped(cluster, dataDirs.keySet());
         // Only when all are restored here, since replicas must start alike and other hosts may lack the file.
         // Otherwise the file reaches them through the log, when they are reconciled.
-        Path file = new PayoutFiles(cluster).backup();
-        LatestClose latest = dataDirs.size() >= ClusterSpec.REPLICAS ? LatestClose.read(file) : LatestClose.none(file);
+        PayoutFiles files = new PayoutFiles(cluster);
+        LatestClose latest =
+                dataDirs.size() >= ClusterSpec.REPLICAS ? files.latest() : LatestClose.none(files.backup());
         Set<String> remarks = new LinkedHashSet<>();
         List<Path> earlier = Refounding.found(
                 dataDirs, replica -> new SharedAccounts(restored(group(replica), backup, latest, remarks::add)));

@@ -1,0 +1,11 @@
+# ledger_restores_foreign_backup
+
+**Found by** a model tester of the operator's tools, from reading.
+
+**How it showed.** Its script was not run before the fix. `ledger restore` took any backup, and every cluster gives out the same box ids, so a test cluster's credit would be paid to real boxes.
+
+**Cause.** A backup did not name its cluster.
+
+**Fix.** The ZIP's comment does, and `restore` and `reconcile` refuse another cluster's. Files of earlier releases name none, and pass.
+
+**Test.** `LedgerRestoreTest.aReplicaOfANewerGroupIsNotFoundedEmptyAloneAndAnotherClustersBackupIsRefused`.
