@@ -62,6 +62,11 @@ final class BoxMetrics {
             admin.health(
                     "usage", () -> lender == null ? null : lender.allowance().trouble());
             admin.health(
+                    "receipts",
+                    () -> lender != null && lender.cannotKeepReceipts()
+                            ? "the disk would not take them, so nothing is lent"
+                            : null);
+            admin.health(
                     "cache",
                     () -> lender != null && lender.cache().isInTrouble() ? "the disk would not take a segment" : null);
         }

@@ -46,7 +46,7 @@ public final class BoxProcess implements AutoCloseable {
 
         HomeHost host = resources.add(new HomeHost(loop, socket, join, settings.region(), dataDir));
         Lender lender = Lender.isNeeded(settings)
-                ? new Lender(resources, loop, host, host.directory().verifier(), settings)
+                ? new Lender(resources, loop, host, host.directory().verifier(), join, settings)
                 : null;
         resources.add(loop); // again, so that the core stops before its disks are closed
         BoxMetrics metrics = new BoxMetrics(admin, host, lender, loop);

@@ -2,12 +2,15 @@ package hearthcast.box;
 
 import hearthcast.box.receipts.FileReceiptStore;
 import hearthcast.client.HomeHost;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.process.Resources;
 import hearthcast.core.Home;
 import hearthcast.core.box.Offer;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.daemon.DiskThreads;
 import hearthcast.daemon.MirroredFile;
+import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.transport.media.Verifier;
@@ -18,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +52,8 @@ final class Lender implements Source {
     private Offer advertised;
     private long reviews;
 
-    Lender(Resources resources, Loop loop, HomeHost host, Verifier verifier, BoxSettings settings) throws IOException {
+    Lender(Resources resources, Loop loop, HomeHost host, Verifier verifier, JoinFile join, BoxSettings settings)
+            throws IOException {
         this.loop = loop;
         this.host = host;
         Path dataDir = settings.dataDir();
@@ -60,6 +65,9 @@ final class Lender implements Source {
                 new Allowance(household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), saver::offer);
         cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
+        List<Receipt> held = receipts.load();
+        receipts.setFormerIds(Enrolment.former(
+                join, dataDir, id -> held.stream().anyMatch(receipt -> receipt.box() == id)));
         resources.add(() -> {
             allowance.close();
             saveHistory(history.toBytes());
@@ -102,8 +110,12 @@ final class Lender implements Source {
         return receipts.load().size();
     }
 
+    boolean cannotKeepReceipts() {
+        return receipts.isFailing();
+    }
+
     int slots() {
-        return allowance.pause() == null ? household.slots() : 0;
+        return allowance.pause() == null && !receipts.isFailing() ? household.slots() : 0;
     }
 
     @Override
@@ -113,7 +125,7 @@ final class Lender implements Source {
 
     @Override
     public @Nullable Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        return allowance.mayUpload() ? host.home().open(ticket, first, end, cutOff) : null;
+        return allowance.mayUpload() && !receipts.isFailing() ? host.home().open(ticket, first, end, cutOff) : null;
     }
 
     private Offer offer() {
@@ -121,6 +133,7 @@ final class Lender implements Source {
     }
 
     private void review() {
+        receipts.retry();
         Offer offer = offer();
         if (!offer.equals(advertised)) {
             LOG.info("now offering {} slots and {} bytes of cache", offer.slots(), offer.cacheBytes());

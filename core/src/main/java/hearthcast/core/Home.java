@@ -77,9 +77,10 @@ public final class Home implements Node, Viewer, Source {
         // A single byte only opens its sender's router, and arrives where that is near.
         if (length > 1
                 && !(inbound.frame(datagram, length)
-                        && inbound.home() == link.me().id()
-                        && ((mayWait && postponed.keeps(inbound, datagram, length, from))
-                                || isGenuine(inbound, length, from)))) {
+                        && (inbound.home() == link.me().id()
+                                ? (mayWait && postponed.keeps(inbound, datagram, length, from))
+                                        || isGenuine(inbound, length, from)
+                                : box != null && box.onFormerMessage(inbound)))) {
             link.counters().increment(HomeCounter.DATAGRAMS_REFUSED);
         }
     }

@@ -5,8 +5,16 @@ import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Puppet.Granted;
+import hearthcast.core.box.Offer;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.MemoryReceiptStore;
+import hearthcast.core.predict.UptimeHistory;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.HaveDecoder;
+import hearthcast.protocol.transfer.Chunks;
 import org.junit.jupiter.api.Test;
 
 /** A receipt that waits for an older grant is credited within 100 s, and the older grant loses no credit. */
@@ -37,6 +45,33 @@ class HeldReceiptsTest {
             new Puppet(stage, home).grant(SEGMENT);
         }
         assertBothAreCredited(old, accounts);
+    }
+
+    @Test
+    void aFormerIdIsCreditedItsOwnReceiptsAndOneWhoseKeyIsLostHoldsUpNobody() {
+        Accounts accounts = stage.ledger();
+        Credentials former = Stage.KEYS.credentials(Stage.id(7));
+        Credentials lost = new Credentials(Stage.id(8), 9, former.key());
+        MemoryReceiptStore disk = new MemoryReceiptStore(former, lost);
+        Receipt stuck = new Receipt(lost.id(), 1, 0, 9, 9, 1_000, 0, 0);
+        disk.add(stuck);
+        disk.add(receipt(former.id()));
+        disk.add(receipt(Stage.id(1)));
+        stage.home(
+                1,
+                new Home.Box(new Offer(2, 1_000_000, 0), MemoryCache.full(stage.catalog), new UptimeHistory(), disk));
+        stage.runMs(60_000);
+        assertThat(accounts.balance(former.id()).receipts()).isOne();
+        assertThat(accounts.balance(Stage.id(1)).receipts()).isOne();
+        assertThat(disk.load()).containsExactly(stuck);
+    }
+
+    private static Receipt receipt(long box) {
+        Mac mac = new Mac();
+        mac.useMasterKey(Stage.KEYS, 0);
+        long mint = mac.mintRun(box, 2, 0, 9, Worth.of(1_000, Chunks.COUNT), 16, false);
+        mac.useHomeKey(Stage.KEYS, 0, 9);
+        return new Receipt(box, 2, 0, 9, 0, 1_000, mint, mac.proof(mint, 0, 1_000), Receipt.OF_RUN);
     }
 
     private void assertBothAreCredited(Granted old, Accounts accounts) {

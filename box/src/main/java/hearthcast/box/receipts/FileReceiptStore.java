@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.box.receipts.ReceiptJournal.Change;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A real box's receipts, in a journal that its own thread appends to, syncs, and rewrites when it is mostly history.
- * While the disk fails, receipts stay in memory and are still submitted; each later change tries the disk again.
+ * While the disk fails, receipts stay in memory and are still submitted; each later change or {@link #retry} tries the disk again.
  */
 public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileReceiptStore.class);
@@ -38,8 +39,8 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     private boolean needsRewrite;
     private boolean flushQueued;
 
-    // The writer's own.
-    private boolean failing;
+    private volatile List<Credentials> formerIds = List.of();
+    private volatile boolean failing;
 
     private FileReceiptStore(Path file, ReceiptJournal.Contents contents) {
         this.file = file;
@@ -69,6 +70,28 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     @Override
     public synchronized long highestTerm() {
         return highestTerm;
+    }
+
+    @Override
+    public List<Credentials> formerIds() {
+        return formerIds;
+    }
+
+    /** Call before the core starts. */
+    public void setFormerIds(List<Credentials> ids) {
+        formerIds = List.copyOf(ids);
+    }
+
+    /** Whether the latest write failed, so that a restart would lose receipts. */
+    public boolean isFailing() {
+        return failing;
+    }
+
+    /** Writes again if the latest write failed. Does not wait. */
+    public synchronized void retry() {
+        if (failing) {
+            queueFlush();
+        }
     }
 
     @Override
@@ -131,10 +154,10 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
             failing = false;
         } catch (IOException e) {
             if (!failing) {
-                LOG.warn("cannot write {}, so a restart would lose unsent receipts: {}", file, e.toString());
+                LOG.warn("cannot write {}, so the box lends nothing until it can: {}", file, e.toString());
             }
-            failing = true;
             synchronized (this) {
+                failing = true;
                 needsRewrite = true;
             }
         }

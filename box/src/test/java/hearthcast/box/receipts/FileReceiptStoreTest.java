@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileReceiptStoreTest {
@@ -68,6 +69,26 @@ class FileReceiptStoreTest {
             store.add(receipt(1));
         }
         assertThat(reopened(file)).containsExactly(receipt(0), receipt(1));
+    }
+
+    @Test
+    @Timeout(60)
+    void saysThatItIsFailingUntilARetryHasWrittenAllWithNoFurtherChange() throws IOException {
+        Path obstacle = Files.createFile(dir.resolve("box"));
+        Path file = obstacle.resolve("receipts");
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.add(receipt(0));
+            while (!store.isFailing()) {
+                Thread.onSpinWait();
+            }
+            Files.delete(obstacle);
+            store.retry();
+            while (store.isFailing()) {
+                Thread.onSpinWait();
+            }
+            assertThat(ReceiptJournal.replay(Files.readAllBytes(file), file).held())
+                    .containsExactly(receipt(0));
+        }
     }
 
     @Test

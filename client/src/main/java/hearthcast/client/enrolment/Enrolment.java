@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,8 +53,14 @@ public final class Enrolment {
         }
         var application = new Application(join.enrolmentToken(), region == null ? "" : region);
         Credentials enrolled = enrol(join, dataDir, application);
+        file.keepAsFormer();
         file.write(enrolled);
         return enrolled;
+    }
+
+    /** The credentials that a box had before it enrolled again. Those that are no longer needed are deleted. */
+    public static List<Credentials> former(JoinFile join, Path dataDir, LongPredicate isNeeded) throws IOException {
+        return new IdentityFile(dataDir, join.cluster()).former(isNeeded);
     }
 
     /** Exchanges the stored key for the current epoch's, in one try. The old one works until it is retired. */

@@ -6,11 +6,15 @@ import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -21,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class IdentityFile {
     private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
     private static final int FORMAT = 1;
+    private static final String FORMER = "identity.former-";
     private static final String CHECKSUM = "sha256";
 
     /** @param isChecked false for a file of version 0.2.0, which has no checksum */
@@ -32,11 +37,13 @@ final class IdentityFile {
         }
     }
 
+    private final Path dataDir;
     private final Path main;
     private final Path spare;
     private final UUID cluster;
 
     IdentityFile(Path dataDir, UUID cluster) {
+        this.dataDir = dataDir;
         this.main = dataDir.resolve("identity.json");
         this.spare = dataDir.resolve("identity.spare");
         this.cluster = cluster;
@@ -68,6 +75,39 @@ final class IdentityFile {
             if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
                 DurableFiles.write(file, bytes);
             }
+        }
+    }
+
+    /** Call before enrolling anew. The spare is then the last copy of the key that the old id's receipts need. */
+    void keepAsFormer() throws IOException {
+        Credentials old = Files.exists(spare) ? readIfOurs(spare) : null;
+        if (old != null) {
+            DurableFiles.rename(spare, spare.resolveSibling(FORMER + old.id()));
+        }
+    }
+
+    /** The former ids that are still needed. The others' files go. */
+    List<Credentials> former(LongPredicate isNeeded) throws IOException {
+        List<Credentials> needed = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(dataDir, FORMER + "*")) {
+            for (Path file : files) {
+                Credentials old = readIfOurs(file);
+                if (old != null && isNeeded.test(old.id())) {
+                    needed.add(old);
+                } else if (old != null) {
+                    Files.delete(file);
+                }
+            }
+        }
+        return needed;
+    }
+
+    private @Nullable Credentials readIfOurs(Path file) {
+        try {
+            return read(file).credentials();
+        } catch (IOException | JacksonException | BadInput e) {
+            LOG.warn("cannot use the former identity in {}: {}", file, e.getMessage());
+            return null;
         }
     }
 

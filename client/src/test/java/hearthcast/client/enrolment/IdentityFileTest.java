@@ -36,6 +36,19 @@ class IdentityFileTest {
     }
 
     @Test
+    void enrollingAgainKeepsTheFormerKeyWhileItIsNeeded() throws IOException {
+        IdentityFile file = new IdentityFile(folder, CLUSTER);
+        file.keepAsFormer();
+        file.write(ME);
+        Files.delete(folder.resolve("identity.json"));
+        file.keepAsFormer();
+        file.write(new Credentials(ME.id() + 1, 2, new Key(1, 2)));
+        assertThat(file.former(id -> id == ME.id())).containsExactly(ME);
+        assertThat(file.former(_ -> false)).isEmpty();
+        assertThat(folder.toFile().list()).containsExactlyInAnyOrder("identity.json", "identity.spare");
+    }
+
+    @Test
     void withBothCopiesDamagedItSaysSo() throws IOException {
         IdentityFile file = new IdentityFile(folder, CLUSTER);
         file.write(ME);

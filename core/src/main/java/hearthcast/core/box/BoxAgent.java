@@ -100,6 +100,11 @@ public final class BoxAgent implements Source {
         return pools.onPeerMessage(inbound, from);
     }
 
+    /** See {@link Outbox#onFormerMessage}. */
+    public boolean onFormerMessage(Inbound inbound) {
+        return outbox.onFormerMessage(inbound);
+    }
+
     /** Takes a message from a server, and returns whether it was for the box. */
     public boolean onMessage(Inbound inbound) {
         switch (inbound.type()) {

@@ -1,5 +1,6 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,17 @@ import java.util.List;
 /** Stands for a box's disk in a harness, which keeps it while the box is away. */
 public final class MemoryReceiptStore implements ReceiptStore {
     private final List<Receipt> receipts = new ArrayList<>();
+    private final List<Credentials> formerIds;
     private long highestTerm;
+
+    public MemoryReceiptStore(Credentials... formerIds) {
+        this.formerIds = List.of(formerIds);
+    }
+
+    @Override
+    public List<Credentials> formerIds() {
+        return formerIds;
+    }
 
     @Override
     public List<Receipt> load() {

@@ -6,6 +6,7 @@ import hearthcast.protocol.Witness;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.message.RecalledDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
@@ -20,6 +21,9 @@ import java.util.List;
  * the box's thread.
  *
  * <p>It also asks the ledger for the box's highest term, at start and whenever a receipt expires, for {@link TermIds}.
+ *
+ * <p>Only the id that earned a receipt can claim it. So each former id of a box that has enrolled again has an outbox of its own
+ * inside this one, and a key that the ledger has lost holds up nobody else's receipts.
  */
 public final class Outbox {
     /** The most receipts that a box holds: over three hours of uploading at 20 Mbps. */
@@ -53,12 +57,19 @@ public final class Outbox {
     private final TermIds terms;
     private final Errand submission;
     private final Errand recall;
+    private final List<Outbox> former;
+    private final boolean lends;
 
     private List<Receipt> inFlight = List.of();
     private int depthInFlight;
 
     public Outbox(Env env, Credentials me, Directory directory, ReceiptStore store, Witness witness) {
+        this(env, me, directory, store, witness, true);
+    }
+
+    private Outbox(Env env, Credentials me, Directory directory, ReceiptStore store, Witness witness, boolean lends) {
         this.env = env;
+        this.lends = lends;
         this.me = me;
         this.directory = directory;
         this.store = store;
@@ -67,11 +78,21 @@ public final class Outbox {
         this.submission = new Errand(env, this::replicas, this::cutBatch, this::submit);
         this.recall = new Errand(
                 env, this::replicas, () -> true, (replica, id) -> new Submitter().recall(env, replica, me, id));
-        recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
-        for (Receipt receipt : store.load()) {
-            terms.onDisk(receipt.term());
-            backlog.add(receipt, env.nowUs() - MOST_HOLD_US);
+        if (lends) {
+            recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
         }
+        for (Receipt receipt : store.load()) {
+            if (receipt.box() == me.id()) {
+                terms.onDisk(receipt.term());
+                backlog.add(receipt, env.nowUs() - MOST_HOLD_US);
+            }
+        }
+        this.former = lends
+                ? store.formerIds().stream()
+                        .filter(id -> id.id() != me.id())
+                        .map(id -> new Outbox(env, id, directory, store, witness, false))
+                        .toList()
+                : List.of();
         if (backlog.size() > 0) {
             submission.startBy(env.nowUs() + env.random().nextLong(RESTART_SPREAD_US));
         }
@@ -140,7 +161,18 @@ public final class Outbox {
         return true;
     }
 
+    /** Takes a framed datagram for another id, whose seal has not been checked. False unless it is the ledger's, for a former one. */
+    public boolean onFormerMessage(Inbound framed) {
+        return former.stream()
+                .anyMatch(outbox -> outbox.me.id() == framed.home()
+                        && framed.isSealed(new Mac().use(outbox.me.key()))
+                        && outbox.onMessage(framed));
+    }
+
     public void onWake() {
+        for (int i = 0; i < former.size(); i++) {
+            former.get(i).onWake();
+        }
         submission.onWake();
         // A batch in flight already tests whether the ledger is back, and one knock is enough.
         if (inFlight.isEmpty()) {
@@ -187,7 +219,7 @@ public final class Outbox {
         answered.forEach(backlog::remove);
         store.remove(answered);
         scheduleNextBatch();
-        if (verdicts.contains(Verdict.EXPIRED)) {
+        if (lends && verdicts.contains(Verdict.EXPIRED)) {
             terms.onExpired(answered.get(verdicts.indexOf(Verdict.EXPIRED)).term());
             recall.startBy(env.nowUs());
         }

@@ -1,5 +1,6 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import java.util.List;
 
@@ -14,6 +15,9 @@ public interface ReceiptStore {
 
     /** The highest term of any receipt that was ever added, or 0. */
     long highestTerm();
+
+    /** The ids that the box had before it enrolled again, as far as their keys are known. */
+    List<Credentials> formerIds();
 
     void add(Receipt receipt);
 
