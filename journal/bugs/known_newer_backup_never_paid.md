@@ -6,7 +6,7 @@
 
 **Cause.** Any close that a backup lacks was taken to have come later in the same history.
 
-**Fix.** Accounts carry a `History`: their count of receipts, and the count at each restore. A restore's name is a hash of the first claims after it, so that
+**Fix.** Accounts carry an `Ancestry`: their count of receipts, and the count at each restore. A restore's name is a hash of the first claims after it, so that
 three hosts agree without talking, and two restores of one file differ. `restore` and `reconcile` refuse a backup that the last close did not follow from.
 `--accept-loss` goes on from the close. Merging by amounts was rejected: when both lines have earned more, it silently loses the smaller part.
 

@@ -19,7 +19,7 @@ public final class Accounts {
     Periods periods;
     Doubt doubt;
 
-    private List<History.Fork> forks;
+    private List<Ancestry.Fork> forks;
     private boolean keepsGaps;
     private long receipts;
     private long bytes;
@@ -61,12 +61,12 @@ public final class Accounts {
         return this;
     }
 
-    public Standing standing() {
+    public GroupStanding standing() {
         return reconciler.standing();
     }
 
-    public History history() {
-        return new History(forks, receipts);
+    public Ancestry history() {
+        return new Ancestry(forks, receipts);
     }
 
     public boolean keepsGaps() {
@@ -84,8 +84,8 @@ public final class Accounts {
         scans.removeIf(Scan::hasPassedAll);
         if (entry.order != null) {
             obey(entry.order);
-        } else if (entry.claims > 0 && !forks.isEmpty() && forks.getLast().name() == History.Fork.UNNAMED) {
-            fork(new History(forks, forks.getLast().receipts()), entry.fingerprint() | 1);
+        } else if (entry.claims > 0 && !forks.isEmpty() && forks.getLast().name() == Ancestry.Fork.UNNAMED) {
+            fork(new Ancestry(forks, forks.getLast().receipts()), entry.fingerprint() | 1);
         }
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
@@ -154,14 +154,14 @@ public final class Accounts {
                 .toList();
     }
 
-    void fork(History from, long name) {
-        forks = Stream.concat(from.forks().stream(), Stream.of(new History.Fork(from.receipts(), name)))
+    void fork(Ancestry from, long name) {
+        forks = Stream.concat(from.forks().stream(), Stream.of(new Ancestry.Fork(from.receipts(), name)))
                 .toList();
     }
 
     /** That of the latest fork which has one. */
     long forkName() {
-        List<History.Fork> named = history().forks();
+        List<Ancestry.Fork> named = history().forks();
         return named.isEmpty() ? 1 : named.getLast().name();
     }
 

@@ -44,7 +44,7 @@ final class BlindStarts {
                 return Outcome.TOO_OLD;
             }
             end(records, record, start(records, record, PREVIOUS), keepsGaps);
-            Gaps.onNewStart(records, record);
+            SkippedLeases.onNewStart(records, record);
             System.arraycopy(words, at + live, words, at + PREVIOUS, LIVE_WORDS);
             Arrays.fill(words, at + live, at + live + LIVE_WORDS, 0);
         }

@@ -9,7 +9,7 @@ import hearthcast.protocol.auth.Run;
  *
  * <ul>
  *   <li>For runs: that term, the top grant, and for each of the {@link #GRANTS} up to it, how far its leases have been
- *       credited. One at or below that mark has come before, unless it is among the {@link Gaps}. The
+ *       credited. One at or below that mark has come before, unless it is among the {@link SkippedLeases}. The
  *       marks of as many earlier grants as the box's {@link Depth} asks for lie beside the record, a byte each, newest first.
  *   <li>For single leases: the {@link #TERMS} highest terms, each with its top number and a bit for each of the
  *       {@link #NUMBERS} up to it.
@@ -33,7 +33,7 @@ final class Credited {
 
     private final long[] words;
     private final byte[][] olderMarks;
-    private final Gaps gaps;
+    private final SkippedLeases gaps;
     private final int record;
     private final int at;
     private final int topHalf;
@@ -42,7 +42,7 @@ final class Credited {
     Credited(Records records, int record, int word, int topsWord, boolean isOfPreviousStart) {
         this.words = records.words;
         this.olderMarks = records.olderMarks;
-        this.gaps = new Gaps(records, record, isOfPreviousStart);
+        this.gaps = new SkippedLeases(records, record, isOfPreviousStart);
         this.record = record;
         this.at = record * Account.WORDS + word;
         this.topHalf = 2 * (record * Account.WORDS + topsWord);

@@ -57,7 +57,7 @@ public final class Doubt {
      * @param unchecked periods that count as paid, but whose leases the group has not seen
      * @param isCaughtUp the restore took the latest close in place of an older backup, and so has what that lacked
      */
-    public record Basis(History history, List<String> unchecked, boolean acceptsReplays, boolean isCaughtUp) {
+    public record Basis(Ancestry history, List<String> unchecked, boolean acceptsReplays, boolean isCaughtUp) {
         public boolean awaitsLeases() {
             return !unchecked.isEmpty() && !acceptsReplays;
         }
@@ -154,12 +154,12 @@ public final class Doubt {
                 .toList();
     }
 
-    Standing.Carry carry() {
+    GroupStanding.Carry carry() {
         List<Note> carried = notes().stream().filter(Note::isCarried).toList();
         if (carried.isEmpty()) {
-            return Standing.Carry.NONE;
+            return GroupStanding.Carry.NONE;
         }
-        return carried.stream().allMatch(Note::hasLease) ? Standing.Carry.NOTED : Standing.Carry.UNNOTED;
+        return carried.stream().allMatch(Note::hasLease) ? GroupStanding.Carry.NOTED : GroupStanding.Carry.UNNOTED;
     }
 
     /** This doubt in a backup that has been restored in turn, given its open period. */
@@ -181,7 +181,7 @@ public final class Doubt {
 
     /** What is left once the group is reconciled. Carried credit is never dropped alone: the rest would pass for all. */
     Doubt settled(List<Earned> stillOpen, Basis next) {
-        if (!next.awaitsLeases() && carry() != Standing.Carry.NONE) {
+        if (!next.awaitsLeases() && carry() != GroupStanding.Carry.NONE) {
             return none();
         }
         Limit whenFull = next.awaitsLeases() ? Limit.WAIT : Limit.FORGET;

@@ -42,7 +42,7 @@ final class EarlierReconciler {
             boolean keepsNotes = wasRestored
                     && carried != Doubt.Carried.CHECKED
                     && doubt.takesNotes()
-                    && doubt.carry() != Standing.Carry.UNNOTED;
+                    && doubt.carry() != GroupStanding.Carry.UNNOTED;
             accounts.doubt = keepsNotes ? new Doubt(List.of(), Doubt.Limit.FORGET, doubt.notes()) : Doubt.none();
         } else if (wasRestored) {
             accounts.doubt = Doubt.none();
@@ -50,10 +50,10 @@ final class EarlierReconciler {
         accounts.periods = accounts.periods.reconciled(paid);
     }
 
-    private static boolean isSettled(Standing.Carry carry, Doubt.Carried known) {
+    private static boolean isSettled(GroupStanding.Carry carry, Doubt.Carried known) {
         return switch (known) {
-            case UNKNOWN -> carry == Standing.Carry.NONE;
-            case CHECKED -> carry != Standing.Carry.UNNOTED;
+            case UNKNOWN -> carry == GroupStanding.Carry.NONE;
+            case CHECKED -> carry != GroupStanding.Carry.UNNOTED;
             case PAID, UNPAID -> true;
         };
     }

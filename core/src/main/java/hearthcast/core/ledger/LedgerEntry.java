@@ -88,7 +88,7 @@ public final class LedgerEntry {
     }
 
     public static byte[] settling(Settlement told) {
-        List<History.Fork> forks = told.adopted().forks();
+        List<Ancestry.Fork> forks = told.adopted().forks();
         byte[] names = String.join(
                         " ",
                         Stream.concat(told.shown().stream(), told.said().stream())
@@ -113,7 +113,7 @@ public final class LedgerEntry {
     }
 
     /**
-     * From here on the group remembers {@link Gaps}, and lists all {@link BlindStarts}. Claims mean something else to a replica
+     * From here on the group remembers {@link SkippedLeases}, and lists all {@link BlindStarts}. Claims mean something else to a replica
      * that does neither, so this waits until all three can read it.
      */
     public static byte[] keepingGaps() {
@@ -269,15 +269,15 @@ public final class LedgerEntry {
             Doubt.Carried carried = readCarried(in);
             boolean acceptsReplays = in.get() != 0;
             long receipts = in.getLong();
-            List<History.Fork> forks = new ArrayList<>();
+            List<Ancestry.Fork> forks = new ArrayList<>();
             for (int left = in.getInt(); left > 0; left--) {
-                forks.add(new History.Fork(in.getLong(), in.getLong()));
+                forks.add(new Ancestry.Fork(in.getLong(), in.getLong()));
             }
             int shown = in.getInt();
             List<String> names = readNames(in);
             return new Settlement(
                     names.subList(0, shown),
-                    new History(forks, receipts),
+                    new Ancestry(forks, receipts),
                     names.subList(shown, names.size()),
                     carried,
                     acceptsReplays);

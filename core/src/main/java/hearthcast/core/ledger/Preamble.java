@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param keepsGaps see {@link LedgerEntry#keepingGaps}
  */
-public record Preamble(Periods periods, Doubt doubt, List<History.Fork> forks, boolean keepsGaps) {
+public record Preamble(Periods periods, Doubt doubt, List<Ancestry.Fork> forks, boolean keepsGaps) {
     /** Of a group whose log may begin with entries of any release. */
     public static Preamble founding() {
         return new Preamble(Periods.NONE, Doubt.none(), List.of(), false);

@@ -20,9 +20,9 @@ final class Reconciler {
         this.accounts = accounts;
     }
 
-    Standing standing() {
+    GroupStanding standing() {
         Doubt doubt = accounts.doubt;
-        return new Standing(accounts.periods, basis(), recallsRestore(), doubt.takesNotes(), doubt.carry());
+        return new GroupStanding(accounts.periods, basis(), recallsRestore(), doubt.takesNotes(), doubt.carry());
     }
 
     /** Whether credit given since a restore may have been paid already. */
@@ -46,10 +46,10 @@ final class Reconciler {
             doubt = new Doubt(accounts.open(), Doubt.Limit.WAIT, List.of());
             basis = new Doubt.Basis(accounts.history(), List.of(), false, isCaughtUp);
         }
-        boolean mayForget = hasLatestClose && doubt.carry() == Standing.Carry.NONE && !basis.awaitsLeases();
+        boolean mayForget = hasLatestClose && doubt.carry() == GroupStanding.Carry.NONE && !basis.awaitsLeases();
         accounts.doubt = doubt.with(basis, mayForget ? Doubt.Limit.FORGET : Doubt.Limit.WAIT);
         accounts.periods = accounts.periods.doubted();
-        accounts.fork(accounts.history(), History.Fork.UNNAMED);
+        accounts.fork(accounts.history(), Ancestry.Fork.UNNAMED);
     }
 
     /** Half of a close is no state to pay from, so the group is in doubt until it is {@link #settle settled}. */
@@ -110,11 +110,11 @@ final class Reconciler {
                     .forEach(hasAdopted ? accounts::takeBack : accounts::markPaid);
         }
         if (hasAdopted) {
-            accounts.fork(told.adopted(), doubt.isEmpty() ? History.Fork.UNNAMED : accounts.forkName());
+            accounts.fork(told.adopted(), doubt.isEmpty() ? Ancestry.Fork.UNNAMED : accounts.forkName());
         }
         Doubt.Basis next = new Doubt.Basis(
                 hasAdopted ? told.adopted() : basis.history(),
-                doubt.carry() == Standing.Carry.UNNOTED ? missed : unseen,
+                doubt.carry() == GroupStanding.Carry.UNNOTED ? missed : unseen,
                 told.acceptsReplays() || (basis.acceptsReplays() && !hasNews),
                 false);
         accounts.periods = before.reconciled(all);
@@ -134,7 +134,7 @@ final class Reconciler {
         long since = receipts(accounts.open()) - receipts(doubt.open());
         List<String> forgotten = accounts.periods.forgotten();
         return new Doubt.Basis(
-                new History(List.of(), accounts.receipts() - since),
+                new Ancestry(List.of(), accounts.receipts() - since),
                 accounts.periods.inDoubt() ? List.of() : List.of(forgotten.getLast()),
                 false,
                 false);

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 
 /**
  * Some accounts side by side: {@link Account#WORDS} longs for each, and beside them its {@link Credited older marks}, its
- * {@link Gaps} and its ended {@link BlindStarts}. The arrays of the last two are replaced, never changed, so copies share them.
+ * {@link SkippedLeases} and its ended {@link BlindStarts}. The arrays of the last two are replaced, never changed, so copies share them.
  */
 public final class Records {
     static final byte[] NO_MARKS = {};

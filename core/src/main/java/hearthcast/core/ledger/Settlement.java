@@ -12,4 +12,4 @@ import java.util.List;
  * @param acceptsReplays lets it close periods although it has not seen which leases were paid
  */
 public record Settlement(
-        List<String> shown, History adopted, List<String> said, Doubt.Carried carried, boolean acceptsReplays) {}
+        List<String> shown, Ancestry adopted, List<String> said, Doubt.Carried carried, boolean acceptsReplays) {}

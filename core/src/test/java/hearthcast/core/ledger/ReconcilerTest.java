@@ -47,7 +47,7 @@ class ReconcilerTest {
                     }
                 }
                 case 3 -> {
-                    Standing ours = accounts.standing();
+                    GroupStanding ours = accounts.standing();
                     if (ours.periods().names().containsAll(latest.periods().names())
                             && ours.basis().unchecked().isEmpty()) {
                         settle(accounts, null, List.of(), Carried.UNKNOWN, false);
@@ -163,7 +163,7 @@ class ReconcilerTest {
             }
             claim(accounts, 3);
             assertThat(accounts.standing().mayClose()).isFalse();
-            assertThat(accounts.standing().basis().history()).isEqualTo(new History(List.of(), 1));
+            assertThat(accounts.standing().basis().history()).isEqualTo(new Ancestry(List.of(), 1));
             adopt(accounts, latest, Carried.UNKNOWN);
             assertThat(close(accounts, "two")).isEqualTo(1);
             assertThat(accounts.receipts()).isEqualTo(4);
@@ -203,7 +203,7 @@ class ReconcilerTest {
             Accounts accounts, Accounts adopted, List<String> said, Carried carried, boolean accepts) {
         byte[] settling = LedgerEntry.settling(
                 adopted == null
-                        ? new Settlement(List.of(), History.EMPTY, said, carried, accepts)
+                        ? new Settlement(List.of(), Ancestry.EMPTY, said, carried, accepts)
                         : new Settlement(adopted.periods().names(), adopted.history(), said, carried, accepts));
         apply(accounts, settling);
         apply(accounts, settling);

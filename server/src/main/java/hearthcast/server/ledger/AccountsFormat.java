@@ -2,9 +2,9 @@ package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
-import hearthcast.core.ledger.History;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
@@ -163,22 +163,22 @@ final class AccountsFormat {
     private static Doubt.@Nullable Basis readBasis(DataInputStream in) throws IOException {
         return in.readBoolean()
                 ? new Doubt.Basis(
-                        new History(readForks(in), in.readLong()), readNames(in), in.readBoolean(), in.readBoolean())
+                        new Ancestry(readForks(in), in.readLong()), readNames(in), in.readBoolean(), in.readBoolean())
                 : null;
     }
 
-    private static void writeForks(List<History.Fork> forks, DataOutputStream out) throws IOException {
+    private static void writeForks(List<Ancestry.Fork> forks, DataOutputStream out) throws IOException {
         out.writeInt(forks.size());
-        for (History.Fork fork : forks) {
+        for (Ancestry.Fork fork : forks) {
             out.writeLong(fork.receipts());
             out.writeLong(fork.name());
         }
     }
 
-    private static List<History.Fork> readForks(DataInputStream in) throws IOException {
-        List<History.Fork> forks = new ArrayList<>();
+    private static List<Ancestry.Fork> readForks(DataInputStream in) throws IOException {
+        List<Ancestry.Fork> forks = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            forks.add(new History.Fork(in.readLong(), in.readLong()));
+            forks.add(new Ancestry.Fork(in.readLong(), in.readLong()));
         }
         return List.copyOf(forks);
     }

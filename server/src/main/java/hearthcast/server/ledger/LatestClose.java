@@ -1,10 +1,10 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.History;
+import hearthcast.core.ledger.Ancestry;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
-import hearthcast.core.ledger.Standing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -58,7 +58,7 @@ final class LatestClose {
      * Whether it closed a period whose leases the group has not seen. Having been told of one is no evidence, and nor is
      * anything from a ledger that was unsure itself.
      */
-    boolean isNewsTo(int group, Standing ours) {
+    boolean isNewsTo(int group, GroupStanding ours) {
         return periods(group).closedNames().stream()
                         .anyMatch(name -> !ours.periods().knows(name)
                                 || ours.basis().unchecked().contains(name))
@@ -66,17 +66,17 @@ final class LatestClose {
     }
 
     /** Whether the close came after what the group was restored from, in the same history. */
-    boolean continues(int group, Standing ours) {
+    boolean continues(int group, GroupStanding ours) {
         return ours.periods().names().stream()
                         .allMatch(name -> periods(group).knows(name)
                                 || ours.basis().unchecked().contains(name))
                 && ours.basis().history().isWithin(history(group));
     }
 
-    History history(int group) {
+    Ancestry history(int group) {
         long[] receipts = {0};
         forEachChunk(group, chunk -> receipts[0] += chunk.receipts());
-        return new History(groups.get(group).forks(), receipts[0]);
+        return new Ancestry(groups.get(group).forks(), receipts[0]);
     }
 
     void forEachChunk(int group, ChunkSource.Use chunks) {

@@ -6,10 +6,10 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
-import hearthcast.core.ledger.Standing;
 import hearthcast.protocol.auth.HomeId;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -90,10 +90,10 @@ public final class LedgerClient implements AutoCloseable {
     }
 
     /** Each group's standing. Every change begins with this, so it refuses while one would stop an earlier release's replica. */
-    public List<Standing> standings() throws IOException {
-        List<Standing> standings = new ArrayList<>();
+    public List<GroupStanding> standings() throws IOException {
+        List<GroupStanding> standings = new ArrayList<>();
         for (LedgerGroup group : groups) {
-            standings.add(group.callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, Standing.class)));
+            standings.add(group.callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, GroupStanding.class)));
         }
         return standings;
     }
@@ -127,12 +127,13 @@ public final class LedgerClient implements AutoCloseable {
         groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
     }
 
-    Standing settle(int group, Settlement told) throws IOException {
-        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.SETTLE, told, Standing.class));
+    GroupStanding settle(int group, Settlement told) throws IOException {
+        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.SETTLE, told, GroupStanding.class));
     }
 
-    Standing rollBack(int group) throws IOException {
-        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.ROLL_BACK, List.of(), Standing.class));
+    GroupStanding rollBack(int group) throws IOException {
+        return groups.get(group)
+                .call(leader -> admin.post(leader, LedgerRoutes.ROLL_BACK, List.of(), GroupStanding.class));
     }
 
     void adopt(int group, Records closed, int theirOpenPeriod) throws IOException {

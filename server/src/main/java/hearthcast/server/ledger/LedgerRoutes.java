@@ -4,11 +4,11 @@ import hearthcast.BadInput;
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
-import hearthcast.core.ledger.Standing;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -129,7 +129,8 @@ final class LedgerRoutes {
         String name = checkedName(request.query("period"));
         int groups = Math.toIntExact(request.number("groups"));
         int after = Math.toIntExact(request.number("after"));
-        Standing now = commit(LedgerEntry.closing(new Periods.Closed(name, System.currentTimeMillis(), groups), after));
+        GroupStanding now =
+                commit(LedgerEntry.closing(new Periods.Closed(name, System.currentTimeMillis(), groups), after));
         if (!now.periods().knows(name) && now.periods().open() == Periods.MAX_CLOSED) {
             throw new BadInput("the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
         }
@@ -165,7 +166,7 @@ final class LedgerRoutes {
         }
     }
 
-    private Standing commit(byte[] entry) throws IOException {
+    private GroupStanding commit(byte[] entry) throws IOException {
         await(replica.submit(entry));
         return read(Accounts::standing);
     }

@@ -3,8 +3,8 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
-import hearthcast.core.ledger.Standing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -95,12 +95,12 @@ public final class Payouts {
     }
 
     private PeriodSpans closable() throws IOException {
-        List<Standing> groups = ledger.standings();
+        List<GroupStanding> groups = ledger.standings();
         Optional<String> obstacle = reconciliation.obstacle(groups);
         if (obstacle.isPresent()) {
             throw new BadInput(obstacle.get());
         }
-        return new PeriodSpans(groups.stream().map(Standing::periods).toList());
+        return new PeriodSpans(groups.stream().map(GroupStanding::periods).toList());
     }
 
     private boolean closesAnother(PeriodSpans spans) throws IOException {

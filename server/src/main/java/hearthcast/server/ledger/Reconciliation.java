@@ -2,11 +2,11 @@ package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
-import hearthcast.core.ledger.History;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Settlement;
-import hearthcast.core.ledger.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -50,7 +50,7 @@ public final class Reconciliation {
     /** Returns the periods that the ledger learned of. */
     public List<String> reconcile(Word word) throws IOException {
         word.paid().forEach(LedgerRoutes::checkedName);
-        List<Standing> groups = ledger.standings();
+        List<GroupStanding> groups = ledger.standings();
         LatestClose latest = latest(groups);
         for (String name : word.paid()) {
             if (!files.has(name)
@@ -69,10 +69,10 @@ public final class Reconciliation {
 
     /** Reconciles the groups that the cluster folder shows to be behind, so far as that needs no word. */
     public void catchUp() throws IOException {
-        List<Standing> groups = ledger.standings();
+        List<GroupStanding> groups = ledger.standings();
         LatestClose latest = latest(groups);
         for (int group : ledger.allGroups().reversed()) {
-            Standing ours = groups.get(group);
+            GroupStanding ours = groups.get(group);
             if (ours.basis().isCaughtUp()
                     || latest.isNewsTo(group, ours)
                     || !files.unknownTo(group, ours.periods()).isEmpty()) {
@@ -82,7 +82,7 @@ public final class Reconciliation {
     }
 
     /** Why no period can be closed yet, if that is so. */
-    public Optional<String> obstacle(List<Standing> groups) {
+    public Optional<String> obstacle(List<GroupStanding> groups) {
         if (groups.stream().anyMatch(ours -> ours.periods().inDoubt())) {
             return Optional.of(IN_DOUBT);
         }
@@ -91,21 +91,22 @@ public final class Reconciliation {
             String accept = "`hearthcast ledger reconcile --paid " + names.getLast() + " --accept-replays`";
             return "the ledger cannot tell which receipts " + String.join(" and ", names)
                     + " paid, so one that a box sent again after the restore would be paid twice: "
-                    + (ours.takesNotes() && ours.carry() != Standing.Carry.UNNOTED
+                    + (ours.takesNotes() && ours.carry() != GroupStanding.Carry.UNNOTED
                             ? "copy the last close's " + files.backup() + " into place, or if it is lost, run " + accept
                             : "it has no notes to hold against that close, so run " + accept);
         });
     }
 
     /** A damaged file stops nothing while no group needs it, since the next close replaces it. */
-    private LatestClose latest(List<Standing> groups) throws IOException {
-        LatestClose latest = groups.stream().allMatch(Standing::mayClose) ? files.latestIfSound() : files.latest();
+    private LatestClose latest(List<GroupStanding> groups) throws IOException {
+        LatestClose latest = groups.stream().allMatch(GroupStanding::mayClose) ? files.latestIfSound() : files.latest();
         files.saveFrom(latest);
         return latest;
     }
 
-    private List<String> settle(int group, List<Standing> groups, LatestClose latest, Word word) throws IOException {
-        Standing ours = groups.get(group);
+    private List<String> settle(int group, List<GroupStanding> groups, LatestClose latest, Word word)
+            throws IOException {
+        GroupStanding ours = groups.get(group);
         boolean hasEvidence = latest.isNewsTo(group, ours);
         List<String> proven = hasEvidence ? latest.periods(group).names() : List.of();
         Set<String> missed = new LinkedHashSet<>(proven);
@@ -124,7 +125,7 @@ public final class Reconciliation {
             if (word.acceptsReplays()
                     && !word.acceptsLoss()
                     && !ours.periods().forgotten().isEmpty()) {
-                ledger.settle(group, new Settlement(List.of(), History.EMPTY, news, word.carried(), true));
+                ledger.settle(group, new Settlement(List.of(), Ancestry.EMPTY, news, word.carried(), true));
                 return news;
             }
             if (!word.acceptsLoss()) {
@@ -162,7 +163,7 @@ public final class Reconciliation {
 
         Settlement told = new Settlement(
                 adopts ? proven : List.of(),
-                adopts ? adopt(group, latest) : History.EMPTY,
+                adopts ? adopt(group, latest) : Ancestry.EMPTY,
                 said,
                 word.carried(),
                 word.acceptsReplays());
@@ -177,7 +178,7 @@ public final class Reconciliation {
         return "the close in " + latest.file() + " did not follow from, so nothing tells which of its credit was paid";
     }
 
-    private History adopt(int group, LatestClose latest) throws IOException {
+    private Ancestry adopt(int group, LatestClose latest) throws IOException {
         int openPeriod = latest.periods(group).open();
         try {
             latest.forEachChunk(group, chunk -> {
@@ -204,16 +205,16 @@ public final class Reconciliation {
                                 + " --accept-replays` adds it");
     }
 
-    private static boolean takesWord(Standing ours) {
+    private static boolean takesWord(GroupStanding ours) {
         return ours.periods().inDoubt() || !ours.basis().unchecked().isEmpty();
     }
 
     /** False only if the group is known to have been added after the period was closed. */
-    private static boolean maySpan(String name, int group, List<Standing> groups, LatestClose latest) {
+    private static boolean maySpan(String name, int group, List<GroupStanding> groups, LatestClose latest) {
         if (latest.periods(0).knows(name)) {
             return latest.periods(group).knows(name) || group < new PeriodSpans(latest.periods()).span(name);
         }
-        int span = new PeriodSpans(groups.stream().map(Standing::periods).toList()).span(name);
+        int span = new PeriodSpans(groups.stream().map(GroupStanding::periods).toList()).span(name);
         return span == 0 || group < span;
     }
 }

@@ -5,8 +5,8 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.History;
-import hearthcast.core.ledger.Standing;
+import hearthcast.core.ledger.Ancestry;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.server.bootstrap.Refounding;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
@@ -83,7 +83,7 @@ public final class Restore {
             int group, Path backup, LatestClose latest, Consumer<String> report) {
         boolean isSaved = Archive.BACKUP.groups(backup).contains(group);
         Accounts accounts = isSaved ? Archive.BACKUP.read(backup, group, AccountsFormat::read) : new Accounts();
-        Standing ours = accounts.doubted(latest.has(group), false).standing();
+        GroupStanding ours = accounts.doubted(latest.has(group), false).standing();
         if (!latest.isNewsTo(group, ours)) {
             if (!isSaved) {
                 report.accept("Ledger group " + group + " starts empty: the backup does not have it.");
@@ -95,8 +95,8 @@ public final class Restore {
                     + latest.file() + " instead");
         }
         // Earlier releases marked no fork, so credit that followed their restores would pass for the close's own.
-        History held = accounts.history();
-        History basis = ours.basis().history();
+        Ancestry held = accounts.history();
+        Ancestry basis = ours.basis().history();
         boolean isMarked = held.equals(basis) || !held.forks().equals(basis.forks());
         return isMarked && held.isWithin(latest.history(group)) ? Optional.empty() : Optional.of(accounts);
     }

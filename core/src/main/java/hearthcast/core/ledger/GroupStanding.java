@@ -6,7 +6,8 @@ package hearthcast.core.ledger;
  * @param recallsRestore whether it can still tell what its backup held open from credit given since
  * @param takesNotes whether it has noted every lease credited since, and so can {@link LedgerEntry#adopting adopt} a close
  */
-public record Standing(Periods periods, Doubt.Basis basis, boolean recallsRestore, boolean takesNotes, Carry carry) {
+public record GroupStanding(
+        Periods periods, Doubt.Basis basis, boolean recallsRestore, boolean takesNotes, Carry carry) {
     /** Credit that was given after one restore, and came back in the backup of the next. */
     public enum Carry {
         NONE,

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Each has a bit for 32 leases under the rest of their number, and only those with a gap exist. A record of {@link BlindStarts}
  * has two memories, told apart by the top bit.
  */
-final class Gaps {
+final class SkippedLeases {
     private static final long PREVIOUS = Long.MIN_VALUE;
     private static final long KEY = -1L << Integer.SIZE;
 
@@ -16,7 +16,7 @@ final class Gaps {
     private final int record;
     private final long owner;
 
-    Gaps(Records records, int record, boolean isOfPreviousStart) {
+    SkippedLeases(Records records, int record, boolean isOfPreviousStart) {
         this.gaps = records.gaps;
         this.record = record;
         this.owner = isOfPreviousStart ? PREVIOUS : 0;
