@@ -6,10 +6,10 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
-import hearthcast.core.ledger.Standing;
 import hearthcast.protocol.auth.HomeId;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
@@ -34,6 +35,7 @@ import org.agrona.IoUtil;
 public final class LedgerClient implements AutoCloseable {
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
+    private final UUID clusterId;
     private final AdminClient admin;
     private final List<LedgerGroup> groups;
 
@@ -43,6 +45,7 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Each call waits up to {@code patience} for a group to have a leader, then throws {@link IOException}. */
     public LedgerClient(ClusterDir cluster, Duration patience) {
+        this.clusterId = cluster.clusterId();
         this.admin = AdminClient.operator(cluster);
         this.groups = IntStream.range(0, cluster.spec().ledgerGroups())
                 .mapToObj(group -> new LedgerGroup(group, cluster.spec(), admin, patience))
@@ -87,17 +90,17 @@ public final class LedgerClient implements AutoCloseable {
     }
 
     /** Each group's standing. Every change begins with this, so it refuses while one would stop an earlier release's replica. */
-    public List<Standing> standings() throws IOException {
-        List<Standing> standings = new ArrayList<>();
+    public List<GroupStanding> standings() throws IOException {
+        List<GroupStanding> standings = new ArrayList<>();
         for (LedgerGroup group : groups) {
-            standings.add(group.callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, Standing.class)));
+            standings.add(group.callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, GroupStanding.class)));
         }
         return standings;
     }
 
     /** Writes every group's whole state to a file, in place of any other. It appears complete or not at all. */
     public void backup(Path file) throws IOException {
-        Archive.BACKUP.write(file, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
+        Archive.BACKUP.write(file, clusterId, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
     }
 
     /** Asks each of the group's replicas to start a snapshot now; {@link #health} counts those finished. */
@@ -124,12 +127,13 @@ public final class LedgerClient implements AutoCloseable {
         groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
     }
 
-    Standing settle(int group, Settlement told) throws IOException {
-        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.SETTLE, told, Standing.class));
+    GroupStanding settle(int group, Settlement told) throws IOException {
+        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.SETTLE, told, GroupStanding.class));
     }
 
-    Standing rollBack(int group) throws IOException {
-        return groups.get(group).call(leader -> admin.post(leader, LedgerRoutes.ROLL_BACK, List.of(), Standing.class));
+    GroupStanding rollBack(int group) throws IOException {
+        return groups.get(group)
+                .call(leader -> admin.post(leader, LedgerRoutes.ROLL_BACK, List.of(), GroupStanding.class));
     }
 
     void adopt(int group, Records closed, int theirOpenPeriod) throws IOException {
