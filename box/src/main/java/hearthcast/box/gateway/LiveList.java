@@ -151,7 +151,7 @@ final class LiveList {
             for (PlaylistLine tag : tags) {
                 String format = tag.attribute("KEYFORMAT");
                 if (tag.tag().equals(KEY) && (format == null || format.equals("identity"))) {
-                    key = tag.uri() != null && tag.attribute("IV") == null ? tag : null;
+                    key = tag.impliesIv() ? tag : null;
                 }
             }
             if (entry.number < from) {

@@ -2,47 +2,22 @@ package hearthcast.box.playback;
 
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveStream;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Live sources behind the habits of CDNs and ad servers, on a clock that the test moves. Segment n holds "video n". */
-class LiveCdnTest {
-    private static final int WINDOW = 6;
-    private static final long START_MS = 1_000_700;
-
-    @AutoClose
-    final MemoryCluster cluster = new MemoryCluster();
-
-    @AutoClose
-    final Cdn cdn = new Cdn();
-
-    private final List<String> notices = new CopyOnWriteArrayList<>();
+/** Live sources behind the habits of CDNs and ad servers. */
+class LiveCdnTest extends CdnStage {
     private final AtomicInteger serial = new AtomicInteger();
-    private volatile long nowMs = START_MS;
-    private long endAfterMs = 5000;
-    private LiveStream stream;
 
     LiveCdnTest() throws IOException {}
 
@@ -304,61 +279,6 @@ class LiveCdnTest {
         assertEachOnceToTheEdge(0, 494);
         assertThat(cdn.count("ad.xml") + cdn.count("lost.xml")).isEqualTo(2);
         assertThat(notices).singleElement().asString().contains("lost.xml");
-    }
-
-    private void start(String path) throws IOException {
-        stream = new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), endAfterMs, notices::add);
-        stream.start(cluster, "tv", nowMs);
-    }
-
-    private void run(int seconds) throws IOException {
-        long untilMs = nowMs + 1000L * seconds;
-        for (long atMs = nowMs; atMs <= untilMs; atMs += 50) {
-            nowMs = atMs;
-            stream.poll(cluster, atMs);
-        }
-    }
-
-    /** The clock stops 700 ms after a segment has appeared. */
-    private void assertEachOnceToTheEdge(int rung, long first) {
-        assertThat(track(rung))
-                .isEqualTo(LongStream.rangeClosed(first, nowMs / 2000)
-                        .mapToObj(n -> "video " + n)
-                        .toList());
-    }
-
-    private List<String> track(int rung) {
-        int track = TrackLayout.FIRST_MEDIA_TRACK + rung;
-        return cluster.stored.subMap(SegmentKey.of(0, track, 0), SegmentKey.of(0, track + 1, 0)).values().stream()
-                .map(bytes -> new String(bytes, UTF_8))
-                .toList();
-    }
-
-    private String playlist(String path) throws IOException {
-        return index().playlists().get(path);
-    }
-
-    private TitleIndex index() throws IOException {
-        return TitleIndex.fromBytes(cluster.stored
-                .lowerEntry(SegmentKey.of(0, TrackLayout.INDEX_TRACK + 1, 0))
-                .getValue());
-    }
-
-    private Reply plain(Ask ask, long zero) {
-        return ask.name().endsWith(".ts") ? segment(ask) : ok(window(zero, WINDOW, "", n -> "s-" + n + ".ts"));
-    }
-
-    private static Reply segment(Ask ask) {
-        return ok("video " + ask.name().replaceAll(".*-(\\d+)\\..*", "$1"));
-    }
-
-    /** @param zero the segment that it numbers 0 */
-    private String window(long zero, int length, String tags, LongFunction<String> uri) {
-        long first = nowMs / 2000 - length + 1;
-        return "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + (first - zero) + "\n" + tags
-                + LongStream.range(first, first + length)
-                        .mapToObj(n -> "#EXTINF:2,\n" + uri.apply(n) + "\n")
-                        .collect(Collectors.joining());
     }
 
     private Reply mpd(long startMs, String head, String period, long offsetS, int length) {

@@ -173,6 +173,27 @@ class LiveTest {
         assertThat(notices).last().asString().contains("without its last segments");
     }
 
+    /** As ffmpeg does with {@code single_file}. */
+    @Test
+    void aWindowThatSlidesOverOneFileUnderTheSameNumberIsPublishedOnce() throws Exception {
+        for (int segment = 0; segment < 8; segment++) {
+            Files.writeString(folder.resolve("all.ts"), "a0a1a2a3a4a5a6a7".substring(0, 2 * segment + 2));
+            StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n");
+            for (int listed = Math.max(0, segment - 2); listed <= segment; listed++) {
+                playlist.append("#EXTINF:2,\n#EXT-X-BYTERANGE:2@%d\nall.ts\n".formatted(2 * listed));
+            }
+            rewrite(playlist.toString());
+            if (stream == null) {
+                stream = new LiveStream(folder.resolve("live.m3u8"), endAfterMs, notices::add);
+                stream.start(cluster, "tv", nowMs);
+            }
+            stream.poll(cluster, nowMs);
+        }
+
+        assertThat(String.join("", track(TrackLayout.FIRST_MEDIA_TRACK))).isEqualTo("a0a1a2a3a4a5a6a7");
+        assertThat(playlist()).contains("MEDIA-SEQUENCE:5\n").doesNotContain("DISCONTINUITY");
+    }
+
     @Test
     void aHalfWrittenPlaylistChangesNothing() throws Exception {
         encode("a", 0);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.server.origin.TermUnknown;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveChannel;
@@ -105,6 +106,19 @@ class StandbyTest extends ChannelStage {
             encodeFrom(0, 6);
         }
         assertThat(track(2).values()).contains("b 900 0", "b 900 5").allMatch(text -> text.startsWith("b "));
+    }
+
+    @Test
+    void aRungThatStoodStillIsStillWatchedAfterATakeover() throws Exception {
+        LiveChannel first = start(encoder, "top.m3u8", false);
+        start(encoder, "top.m3u8", true);
+        encodeFrom(0, 2);
+        running.remove(first);
+        encode(2, HIGH);
+        encode(3, HIGH);
+
+        assertThat(track(2)).containsEntry(3, "a 900 3");
+        assertThat(index().rungs()).extracting(TitleIndex.Rung::kbps).containsExactly(LOW, HIGH);
     }
 
     @Test

@@ -27,6 +27,7 @@ public record PlaylistLine(int number, String text) {
             "EXT-X-START",
             "EXT-X-DEFINE",
             "EXT-X-ALLOW-CACHE",
+            "EXT-X-IMAGES-ONLY",
             "EXT-X-SERVER-CONTROL");
 
     private record Span(int start, int end) {}
@@ -91,6 +92,16 @@ public record PlaylistLine(int number, String text) {
         return span == null
                 ? this
                 : new PlaylistLine(number, text.substring(0, span.end) + more + text.substring(span.end));
+    }
+
+    /** Whether it is a key whose IV is each segment's number (RFC 8216, 5.2). A DRM system has its own. */
+    public boolean impliesIv() {
+        String format = attribute("KEYFORMAT");
+        String method = attribute("METHOD");
+        return tag().equals("EXT-X-KEY")
+                && attribute("IV") == null
+                && (format == null || format.equals("identity"))
+                && ("AES-128".equals(method) || "SAMPLE-AES".equals(method));
     }
 
     /** A key without an IV, with the one that it implies for the segment of this number. */

@@ -37,10 +37,16 @@ public final class StalledChannels {
     /**
      * A channel that stands still.
      *
-     * @param kbps of the one rung that does, or 0 if all of it does
+     * @param kbps of the one rung that does, {@link #AUDIO}, or 0 if all of it does
      */
     public record Frozen(int id, String name, int kbps, long stillMs) {
+        static final int AUDIO = -1;
+
         public String sentence() {
+            if (kbps == AUDIO) {
+                return "%s is frozen: an audio rendition has had no segment for %d s. Its publisher's log says why."
+                        .formatted(name, stillMs / 1000);
+            }
             return kbps == 0
                     ? "%s is frozen: nothing has been published for %d s. Its publisher or encoder has stopped, or cannot reach the origins."
                             .formatted(name, stillMs / 1000)
@@ -106,6 +112,13 @@ public final class StalledChannels {
 
     private @Nullable Frozen check(Title title, long nowMs) {
         Edge index = edge(title, TrackLayout.INDEX_TRACK);
+        // A rung that stood still before a takeover has no segment in the new edition, so its time counts from here.
+        for (int track = TrackLayout.FIRST_MEDIA_TRACK;
+                index != null && track < title.tracks().size();
+                track++) {
+            long first = SegmentKey.of(title.id(), track, 0);
+            edges.putIfAbsent(SegmentKey.rendition(first), new Edge(first - 1, index.sinceMs));
+        }
         boolean anyStill = Stream.iterate(0, track -> track < title.tracks().size(), track -> track + 1)
                 .anyMatch(track -> track != TrackLayout.ASSET_TRACK && stillMs(title, track, nowMs) > 0);
         Outline outline = index == null || !anyStill ? null : outline(index.key);
@@ -116,7 +129,11 @@ public final class StalledChannels {
             return new Frozen(title.id(), title.name(), 0, stillMs(title, TrackLayout.INDEX_TRACK, nowMs));
         }
         return outline.rungs.stream()
-                .map(rung -> new Frozen(title.id(), title.name(), rung.kbps(), stillMs(title, rung.track(), nowMs)))
+                .map(rung -> new Frozen(
+                        title.id(),
+                        title.name(),
+                        rung.kbps() == 0 ? Frozen.AUDIO : rung.kbps(),
+                        stillMs(title, rung.track(), nowMs)))
                 .filter(rung -> rung.stillMs > 0)
                 .findFirst()
                 .orElse(null);

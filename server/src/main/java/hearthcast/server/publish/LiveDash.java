@@ -292,11 +292,12 @@ final class LiveDash implements LiveManifest {
 
     /** Tells whether there is anything new for players. */
     private boolean take(Mpd from, Representation one, long nowMs) {
+        LiveTrack track = track(one);
+        track.setGrade(one.grade(), one.type().equals("audio"));
         List<Slot> slots = timeline.untaken(from, one);
         if (slots.isEmpty()) {
             return false;
         }
-        LiveTrack track = track(one);
         boolean grown = track.mendGrown(true, nowMs);
         long next = track.run().isEmpty() ? -1 : track.run().lastKey() + 1;
         boolean newRun =
@@ -328,7 +329,6 @@ final class LiveDash implements LiveManifest {
         Series series = period == null ? null : period.series.get(one.key());
         Placed initialization =
                 series != null || address == null ? null : title.place(one.reference(address, Kind.ASSET));
-        track.setGrade(one.grade());
         List<Taken> taken = track.take(ready, newRun);
         period = period != null
                 ? period

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ final class LiveFiles {
     /** Bytes that have been given a place in the title. */
     static final class Placed {
         /** With offsets from 0. What a file gained after it was placed is on the asset track. */
-        private final List<Piece> pieces = new ArrayList<>();
+        private final List<Piece> pieces = new CopyOnWriteArrayList<>();
 
         /** Of its first {@link #hashedBytes}, which are all of them unless another publisher placed it. */
         private byte[] sha256 = new byte[0];

@@ -3,15 +3,17 @@ package hearthcast.server.publish;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.LivePlaylist.Standing;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Reference.Kind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Gatherers;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,10 @@ final class LiveHls implements LiveManifest {
     /** How often a fetched top playlist is read while its rungs are well. Each read may open a session at an ad server. */
     private static final long TOP_EVERY_MS = 10_000;
 
+    private static final int SILENT_SEGMENTS = 3;
+
     private final LiveTitle title;
+    private final LiveRounds rounds = new LiveRounds();
     private final Variants variants = new Variants();
     private final Watched top;
     private final boolean sharesTracks;
@@ -36,6 +41,7 @@ final class LiveHls implements LiveManifest {
     private List<Placed> sessionFiles = List.of();
     private Map<String, String> adopted = Map.of();
     private String offered = "";
+    private long refreshedMs;
     private long topDueMs = Long.MIN_VALUE;
 
     /** @param sharesTracks whether the title has another manifest, which may have the same segments */
@@ -47,68 +53,96 @@ final class LiveHls implements LiveManifest {
 
     @Override
     public boolean refresh(boolean takes, long nowMs) {
+        refreshedMs = nowMs;
+        List<LivePlaylist> earlier = List.copyOf(media.values());
         boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
-        Stream<LivePlaylist> all = media.values().stream();
-        Stream<Boolean> changes = top.file().url() == null
-                ? all.map(one -> one.refresh(imports, takes, nowMs))
-                : all.gather(
-                        Gatherers.mapConcurrent(Math.max(1, media.size()), one -> one.refresh(imports, takes, nowMs)));
-        return changes.toList().contains(true) || relisted;
+        // A new playlist may come of a restart, so the others go first and it follows their numbering.
+        boolean joins = relisted && !earlier.isEmpty() && !earlier.containsAll(listed);
+        if (joins) {
+            earlier.forEach(LivePlaylist::hurry);
+        }
+        Collection<LivePlaylist> due = media.values();
+        Predicate<LivePlaylist> refresh =
+                one -> (!joins || earlier.contains(one)) && one.refresh(imports, takes, nowMs);
+        boolean isLocal = due.stream().noneMatch(LivePlaylist::isFetched);
+        boolean changed = isLocal ? due.stream().filter(refresh).count() > 0 : rounds.run(due, refresh, nowMs);
+        return changed || relisted;
     }
 
     @Override
     public boolean listsSegments() {
-        return listed.stream().anyMatch(one -> one.isRunning() && isVariant(one));
+        return listed.stream().anyMatch(one -> one.standing().isRunning() && isVariant(one));
     }
 
     @Override
     public boolean hasUntaken() {
-        return listed.stream().anyMatch(LivePlaylist::hasUntaken);
+        return standings().anyMatch(Standing::hasUntaken);
     }
 
     @Override
     public long sightedMs() {
-        return listed.stream().mapToLong(LivePlaylist::sightedMs).max().orElse(NEVER);
+        return standings().mapToLong(Standing::sightedMs).max().orElse(NEVER);
     }
 
     @Override
     public boolean continuesAdopted() {
-        List<LivePlaylist> known = listed.stream()
-                .filter(one -> one.isRead() && one.hasSegments() && adopted.containsKey(one.path()))
+        List<Standing> known = listed.stream()
+                .filter(one -> one.hasSegments() && adopted.containsKey(one.path()))
+                .map(LivePlaylist::standing)
+                .filter(Standing::isRead)
                 .toList();
-        return !known.isEmpty() && known.stream().allMatch(LivePlaylist::continuesAdopted);
+        return !known.isEmpty() && known.stream().allMatch(Standing::continuesAdopted);
     }
 
     @Override
     public boolean isReady(boolean partly) {
         return listed.stream().anyMatch(one -> one.hasSegments() && isVariant(one))
-                && (partly || listed.stream().allMatch(one -> isVariant(one) ? one.hasSegments() : one.isRead()));
+                && (partly
+                        || listed.stream()
+                                .allMatch(one -> isVariant(one)
+                                        ? one.hasSegments()
+                                        : one.standing().isRead()));
     }
 
     @Override
     public @Nullable RuntimeException problem() {
         return Stream.concat(
-                        Stream.ofNullable(top.problem()),
-                        listed.stream().flatMap(one -> Stream.ofNullable(one.problem())))
+                        Stream.ofNullable(top.problem()), standings().flatMap(one -> Stream.ofNullable(one.problem())))
                 .findFirst()
                 .orElse(null);
     }
 
+    /** A playlist that fell silent while a rung went on to its end is not waited for. One that outlived that rung may return. */
     @Override
     public boolean isEnded() {
-        List<LivePlaylist> running =
-                listed.stream().filter(LivePlaylist::isRunning).toList();
-        return !running.isEmpty() && running.stream().allMatch(LivePlaylist::isEnded);
+        long endMs = listed.stream()
+                .filter(this::isVariant)
+                .map(LivePlaylist::standing)
+                .filter(Standing::isEnded)
+                .mapToLong(Standing::sightedMs)
+                .max()
+                .orElse(NEVER);
+        List<Standing> running = standings().filter(Standing::isRunning).toList();
+        return !running.isEmpty()
+                && running.stream()
+                        .allMatch(one -> one.isEnded()
+                                || (endMs != NEVER
+                                        && one.sightedMs() <= endMs + segmentMs() / 2
+                                        && one.sightedMs() < refreshedMs - (long) SILENT_SEGMENTS * segmentMs()));
     }
 
     @Override
     public int segmentMs() {
         return listed.stream()
                 .filter(this::isVariant)
-                .mapToInt(LivePlaylist::segmentMs)
+                .mapToInt(one -> one.standing().segmentMs())
                 .max()
                 .orElse(0);
+    }
+
+    private Stream<Standing> standings() {
+        return listed.stream().map(LivePlaylist::standing);
     }
 
     @Override
@@ -141,7 +175,7 @@ final class LiveHls implements LiveManifest {
     }
 
     private boolean refreshTop(long nowMs) {
-        if (top.isFetched() && nowMs < topDueMs && listed.stream().allMatch(one -> one.isWell(nowMs))) {
+        if (top.isFetched() && nowMs < topDueMs && standings().allMatch(Standing::isWell)) {
             return false;
         }
         Playlist before = multivariant;
@@ -182,7 +216,7 @@ final class LiveHls implements LiveManifest {
                 .map(file -> follow(file, kept))
                 .distinct()
                 .toList();
-        media.values().removeIf(one -> !one.isRead() && !one.hasSegments() && !listed.contains(one));
+        media.values().removeIf(one -> !one.standing().isRead() && !one.hasSegments() && !listed.contains(one));
         variants.forget(path -> !media.containsKey(path));
         sessionFiles = placed;
         multivariant = kept;
@@ -201,7 +235,10 @@ final class LiveHls implements LiveManifest {
             return fresh;
         });
         playlist.moveTo(file);
-        playlist.track().setGrade(listing == null ? null : listing.gradeOf(file.path()));
+        playlist.track()
+                .setGrade(
+                        listing == null ? null : listing.gradeOf(file.path()),
+                        listing != null && listing.isAudio(file.path()));
         return playlist;
     }
 

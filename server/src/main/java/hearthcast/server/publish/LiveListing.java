@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.TitleIndex.Rung;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Rendition.Grade;
@@ -35,7 +36,19 @@ final class LiveListing {
         return title;
     }
 
-    static Ladder ladder(List<LiveTrack> current) {
+    /** What origins watch for standing still: each rung, and separate audio as one of no bandwidth. Subtitles may pause. */
+    static List<Rung> watched(List<LiveTrack> current) {
+        Map<Integer, Grade> grades = new HashMap<>();
+        for (LiveTrack track : current) {
+            Grade grade = track.grade();
+            if (track.hasHadSegments() && (grade != null || track.isSound())) {
+                grades.putIfAbsent(track.track(), grade == null ? new Grade(0, "") : grade);
+            }
+        }
+        return new Ladder(grades).rungs();
+    }
+
+    private static Ladder ladder(List<LiveTrack> current) {
         Map<Integer, Grade> grades = new HashMap<>();
         for (LiveTrack track : current) {
             if (track.grade() != null && !track.run().isEmpty()) {

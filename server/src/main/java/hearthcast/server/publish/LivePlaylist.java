@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one live media playlist, and decides which of its segments are new and whether its encoder has restarted. */
+/**
+ * Follows one live media playlist, and decides which of its segments are new and whether its encoder has restarted. One
+ * thread at a time refreshes it, and may wait long for its source. The other methods do not wait for that.
+ */
 final class LivePlaylist {
     /** How the encoder's playlist stands to what has been taken from it. */
     private enum Course {
@@ -23,6 +26,30 @@ final class LivePlaylist {
         RESTARTED
     }
 
+    /**
+     * How it stood after its last refresh.
+     *
+     * @param isRunning whether it has had a segment; until any is to be taken, a listed one counts
+     * @param isWell otherwise the top playlist may have a better URL for it
+     * @param continuesAdopted whether this encoder wrote the last segment that players got from another publisher
+     */
+    record Standing(
+            boolean isRead,
+            boolean isRunning,
+            boolean isWell,
+            boolean isEnded,
+            boolean hasUntaken,
+            boolean continuesAdopted,
+            int segmentMs,
+            long sightedMs,
+            @Nullable RuntimeException problem) {}
+
+    /** For so many segments, a fetched playlist that has gone back over the same bytes is taken for a mirror that lags. */
+    private static final int MOST_LAG = 4;
+
+    /** A duration of more than so many usual ones comes from a jump of the encoder's clock, or is a slate. */
+    private static final int LONGEST_FACTOR = 4;
+
     /** A new session lists the last segment that was taken among so many of its newest, if at all. */
     private static final int NEAR_EDGE = 4;
 
@@ -31,6 +58,11 @@ final class LivePlaylist {
     private final LiveTrack track;
     private final LiveWindow window;
     private final LiveTitle.Trouble trouble;
+    private final LiveNumbers numbers = new LiveNumbers();
+
+    private volatile Reference entrance;
+    private volatile boolean isHurried;
+    private volatile Standing standing;
 
     private @Nullable Playlist latest;
     private List<Segment> listed = List.of();
@@ -39,6 +71,7 @@ final class LivePlaylist {
     private boolean ended;
     private long listedMs;
     private Course course = Course.CONTINUES;
+    private long behindSinceMs = Long.MAX_VALUE;
 
     /** The encoder's number of the segment to take next, or -1 for the first that it lists. */
     private long next = -1;
@@ -72,10 +105,16 @@ final class LivePlaylist {
         this.track = new LiveTrack(title, file.file().path());
         this.window = new LiveWindow(title);
         this.trouble = title.new Trouble();
+        this.entrance = file.file();
+        this.standing = standing(0);
     }
 
     String path() {
-        return file.file().path();
+        return entrance.path();
+    }
+
+    boolean isFetched() {
+        return entrance.url() != null;
     }
 
     LiveTrack track() {
@@ -83,51 +122,20 @@ final class LivePlaylist {
     }
 
     void moveTo(Reference reference) {
-        file.moveTo(reference);
+        entrance = reference;
     }
 
-    @Nullable
-    RuntimeException problem() {
-        return file.problem();
+    /** The next refresh asks its source. */
+    void hurry() {
+        isHurried = true;
     }
 
-    boolean isRead() {
-        return latest != null;
+    Standing standing() {
+        return standing;
     }
 
     boolean hasSegments() {
         return window.newest() != null;
-    }
-
-    /** Whether it has had a segment. Until any is to be taken, a listed one counts. */
-    boolean isRunning() {
-        return hasSegments() || (!isTaking && !listed.isEmpty());
-    }
-
-    boolean hasUntaken() {
-        return !listed.isEmpty() && (course == Course.RESTARTED || next < first + listed.size());
-    }
-
-    long sightedMs() {
-        return sightedMs;
-    }
-
-    /** Whether this encoder wrote the last segment that players got from another publisher. */
-    boolean continuesAdopted() {
-        return continuesAdopted;
-    }
-
-    /** Otherwise the top playlist may have a better URL for it. */
-    boolean isWell(long nowMs) {
-        return isRunning() && problem() == null && !track.isDenied() && !file.isStalled(nowMs);
-    }
-
-    boolean isEnded() {
-        return ended;
-    }
-
-    int segmentMs() {
-        return segmentMs;
     }
 
     String render(boolean over, int paceMs) {
@@ -141,16 +149,25 @@ final class LivePlaylist {
         if (newest != null) {
             track.adopt(newest);
             adopted = true;
+            standing = standing(0);
         }
     }
 
     /** Tells whether the encoder has written anything. */
     boolean refresh(Map<String, String> imports, boolean takes, long nowMs) {
         isTaking |= takes;
+        file.moveTo(entrance);
+        if (isHurried) {
+            isHurried = false;
+            file.hurry();
+        }
         if (track.isDenied()) {
             file.onDenied();
         }
-        Playlist read = file.poll(nowMs, content -> HlsPackage.readMedia(title.source, file.file(), content, imports));
+        Playlist read = file.poll(
+                nowMs,
+                content -> numbers.checked(
+                        HlsPackage.readMedia(title.source, file.file(), content, imports), track.newest()));
         // Tokens change the text of a playlist that says nothing new.
         boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
         changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next), nowMs);
@@ -161,15 +178,29 @@ final class LivePlaylist {
                 && file.problem() == null
                 && file.file().url() == null
                 && !listed.isEmpty()
-                && nowMs - listedMs > segmentMs() / 2) {
+                && nowMs - listedMs > segmentMs / 2) {
             course = Course.RESTARTED;
         }
         Playlist source = latest;
-        return (takes
-                        && source != null
-                        && course != Course.BEHIND
-                        && Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs))))
-                || changed;
+        if (takes && source != null && course != Course.BEHIND) {
+            changed |= Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs)));
+        }
+        standing = standing(nowMs);
+        return changed;
+    }
+
+    private Standing standing(long nowMs) {
+        boolean isRunning = hasSegments() || (!isTaking && !listed.isEmpty());
+        return new Standing(
+                latest != null,
+                isRunning,
+                isRunning && file.problem() == null && !track.isDenied() && !file.isStalled(nowMs),
+                ended,
+                !listed.isEmpty() && (course == Course.RESTARTED || next < first + listed.size()),
+                continuesAdopted,
+                segmentMs,
+                sightedMs,
+                file.problem());
     }
 
     private void onListing(Playlist read, long nowMs) {
@@ -179,21 +210,33 @@ final class LivePlaylist {
         listedMs = nowMs;
         shown = false;
         first = read.number("EXT-X-MEDIA-SEQUENCE");
-        segmentMs = listed.stream().mapToInt(Segment::durationMs).max().orElse(0);
+        segmentMs = (int) Math.min(
+                listed.stream().mapToInt(Segment::durationMs).max().orElse(0), (long) LONGEST_FACTOR * usualMs(listed));
         ended = read.isEnded();
         moved |= file.hasMoved();
         paused |= file.isStalled(nowMs);
         course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
+        behindSinceMs = course == Course.BEHIND ? Math.min(behindSinceMs, nowMs) : Long.MAX_VALUE;
         resumeAt = course == Course.RESTARTED && moved && !adopted ? findNewest() : -1;
         long last = first + listed.size() - 1;
         if (!listed.isEmpty() && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
             edge = last;
-            file.onNews(Edition.meanSegmentMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
+            file.onNews(usualMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
         }
         if (!listed.isEmpty()) {
             sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
             newestListed = last;
         }
+    }
+
+    /** The median duration. */
+    private static int usualMs(List<Segment> segments) {
+        return segments.stream()
+                .mapToInt(Segment::durationMs)
+                .sorted()
+                .skip(segments.size() / 2)
+                .findFirst()
+                .orElse(0);
     }
 
     /** The number after that of its last segment. */
@@ -238,9 +281,13 @@ final class LivePlaylist {
         Map<Integer, Listed> tags = window.placeTags(source, restarted, paused, from, from + ready.size());
         List<Taken> taken = track.take(ready, restarted);
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
-        window.update(source, tags, taken, restarted, next);
+        Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
+        window.update(source, tags, taken, restarted, next, added);
+        if (!taken.isEmpty()) {
+            title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
+        }
         if (restarted) {
-            title.notices.accept(path() + " started over or skipped ahead; players will see a discontinuity");
+            title.notices.accept(path() + " started over or skipped ahead; players will see a discontinuity or a jump");
         }
         course = Course.CONTINUES;
         adopted &= ready.isEmpty();
@@ -270,7 +317,9 @@ final class LivePlaylist {
             return Course.BEHIND;
         }
         if (last < next - 1) {
-            return isSame(shared, !moved) ? Course.BEHIND : Course.RESTARTED;
+            // Mirrors give the same files their own dates.
+            boolean mayLag = file.isFetched() && nowMs - (long) MOST_LAG * segmentMs < behindSinceMs;
+            return isSame(shared, !moved && !mayLag) ? Course.BEHIND : Course.RESTARTED;
         }
         // An encoder that restarts and reaches the same number has been silent for a while.
         if (steady && (last < next || (!file.isStalled(nowMs) && looksSame(shared)))) {

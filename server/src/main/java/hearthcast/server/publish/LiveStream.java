@@ -312,7 +312,7 @@ public final class LiveStream {
             return;
         }
         published = texts;
-        List<TitleIndex.Rung> rungs = LiveListing.ladder(tracks()).rungs().stream()
+        List<TitleIndex.Rung> rungs = LiveListing.watched(tracks()).stream()
                 .filter(rung -> rung.track() < offeredTracks)
                 .toList();
         byte[] index = new TitleIndex(entries().getFirst(), texts, retained, rungs).toBytes();

@@ -24,6 +24,7 @@ final class LiveTitle {
 
     final PackageFiles source;
     final LiveFiles files = new LiveFiles();
+    final LiveSeams seams = new LiveSeams();
     final Consumer<String> notices;
 
     private final Map<String, Long> offsets = new HashMap<>();

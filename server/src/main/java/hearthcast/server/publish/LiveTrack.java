@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one live rendition's segments onto its track, in order, for HLS and DASH alike. A segment is taken as soon as it
- * is listed and can be read. One that cannot is waited for until a later one can, and then leaves a gap. For one thread
- * at a time.
+ * is listed and can be read. One that cannot is waited for until a later one can, and then leaves a gap. One thread
+ * at a time takes, and any may ask what it holds.
  */
 final class LiveTrack {
     /** A long backlog is taken as what came before it is sent, so that it is never all in memory. */
@@ -72,11 +72,15 @@ final class LiveTrack {
     private final LiveTitle title;
     private final String name;
     private final LiveTitle.Trouble trouble;
-    private final NavigableMap<Long, Taken> run = new TreeMap<>();
 
-    private int track = Track.NONE;
+    /** Replaced, and never changed. */
+    private volatile NavigableMap<Long, Taken> run = new TreeMap<>();
+
+    private volatile int track = Track.NONE;
+    private volatile boolean hasHadSegments;
     private int sequence = -1;
-    private @Nullable Grade grade;
+    private volatile @Nullable Grade grade;
+    private volatile boolean isSound;
     private long settleMs;
     private long retryMs = Long.MIN_VALUE;
     private Pace requests = new Pace();
@@ -106,6 +110,7 @@ final class LiveTrack {
         if (newest.first().track() >= TrackLayout.FIRST_MEDIA_TRACK) {
             track = newest.first().track();
             sequence = newest.first().sequence();
+            hasHadSegments = true;
         }
     }
 
@@ -114,8 +119,24 @@ final class LiveTrack {
         return grade;
     }
 
-    void setGrade(@Nullable Grade now) {
+    /** @param sound whether it is audio, which is played beside a rung if it has no grade */
+    void setGrade(@Nullable Grade now, boolean sound) {
         grade = now;
+        isSound = sound;
+    }
+
+    boolean isSound() {
+        return isSound;
+    }
+
+    /** From this publisher or an earlier one. */
+    boolean hasHadSegments() {
+        return hasHadSegments;
+    }
+
+    @Nullable
+    Taken newest() {
+        return run.isEmpty() ? null : run.lastEntry().getValue();
     }
 
     /** The newest segments of this run, by the encoder's number. */
@@ -198,9 +219,7 @@ final class LiveTrack {
         List<Ready> own = track == Track.NONE ? findTrack(ready) : ready;
         String ladder = grade == null ? name : grade.ladder();
         Placed shared = known(own.getFirst());
-        if (newRun) {
-            run.clear();
-        }
+        NavigableMap<Long, Taken> next = newRun ? new TreeMap<>() : new TreeMap<>(run);
         if (shared != null && shared.first().track() == track && shared.first().sequence() > sequence) {
             sequence = shared.first().sequence() - 1;
         } else if (newRun || sequence < 0) {
@@ -209,9 +228,12 @@ final class LiveTrack {
             title.onSequence(track, ladder, own.getFirst().number, sequence + 1);
         }
         List<Taken> taken = own.stream().map(this::take).toList();
-        while (run.size() > REMEMBERED) {
-            run.pollFirstEntry();
+        taken.forEach(one -> next.put(one.number, one));
+        while (next.size() > REMEMBERED) {
+            next.pollFirstEntry();
         }
+        run = next;
+        hasHadSegments = true;
         return taken;
     }
 
@@ -240,9 +262,11 @@ final class LiveTrack {
 
     /** Whether the segments that both have are the same stretches of the programme, at the same sequence numbers. */
     boolean isInStepWith(LiveTrack other) {
-        List<Long> common = run.keySet().stream().filter(other.run::containsKey).toList();
-        List<Taken> these = common.stream().map(run::get).toList();
-        List<Taken> those = common.stream().map(other.run::get).toList();
+        NavigableMap<Long, Taken> own = run;
+        NavigableMap<Long, Taken> theirs = other.run;
+        List<Long> common = own.keySet().stream().filter(theirs::containsKey).toList();
+        List<Taken> these = common.stream().map(own::get).toList();
+        List<Taken> those = common.stream().map(theirs::get).toList();
         return !common.isEmpty()
                 && these.getLast().sequence == those.getLast().sequence
                 && Ladder.isAligned(
@@ -299,9 +323,7 @@ final class LiveTrack {
                 title.notices.accept(file.path() + " never came; players will see a gap");
             }
         }
-        Taken taken = new Taken(ready, sequence, placed, newestListedMs);
-        run.put(ready.number, taken);
-        return taken;
+        return new Taken(ready, sequence, placed, newestListedMs);
     }
 
     /** Drops those that are older than the first one that another manifest has placed. */

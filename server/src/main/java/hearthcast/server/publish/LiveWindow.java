@@ -10,6 +10,7 @@ import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Rendition.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  * <p>While the encoder runs, that is the encoder's own text. A restarted encoder begins a new <em>run</em> with its own
  * numbering, which players would take for an error or a rewind. From then on the window is spliced: the old run slides
  * out as the new one comes in, a discontinuity divides them, and the numbering carries on. A standby that takes over
- * splices in the same way onto the window that players have.
+ * splices in the same way onto the window that players have. The segments of the present run keep the tags that the encoder
+ * gives them now, since it may date only the first, or keep its cues at the head.
+ *
+ * <p>One thread at a time changes it, and any may read it.
  */
 final class LiveWindow {
     private static final String DISCONTINUITY = "EXT-X-DISCONTINUITY";
     private static final String GAP = "#EXT-X-GAP";
+    private static final String CUE = "EXT-X-DATERANGE";
     private static final String MAP = "EXT-X-MAP";
     private static final String KEY = "EXT-X-KEY";
     private static final Set<String> RENUMBERED = Set.of(
@@ -64,7 +69,12 @@ final class LiveWindow {
             List<Listed> state,
             List<PlaylistLine> lines,
             Listed uri,
-            Segment segment) {}
+            Segment segment) {
+        Entry withLines(List<PlaylistLine> others) {
+            return new Entry(
+                    sequence, sourceSequence, discontinuities, discontinuous, state, List.copyOf(others), uri, segment);
+        }
+    }
 
     private final LiveTitle title;
 
@@ -75,6 +85,7 @@ final class LiveWindow {
     private int length;
     private long targetDurationS;
     private boolean spliced;
+    private long addedDiscontinuities;
 
     private final LiveTags tags;
 
@@ -88,7 +99,7 @@ final class LiveWindow {
 
     /** The newest segment that is no gap. */
     @Nullable
-    Placed newest() {
+    synchronized Placed newest() {
         Entry entry = newestEntry();
         return entry == null ? null : entry.uri.placed;
     }
@@ -122,8 +133,15 @@ final class LiveWindow {
      *
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
+     * @param added what the title's other playlists add to the encoder's count of discontinuities, if a new run is to follow them
      */
-    void update(Playlist source, Map<Integer, Listed> placedTags, List<Taken> taken, boolean restarted, long until) {
+    synchronized void update(
+            Playlist source,
+            Map<Integer, Listed> placedTags,
+            List<Taken> taken,
+            boolean restarted,
+            long until,
+            @Nullable Long added) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
         if (restarted) {
@@ -134,12 +152,11 @@ final class LiveWindow {
         }
         if (run.isEmpty() && !taken.isEmpty()) {
             runStart = taken.getFirst().number;
-            spliced |= runStart > first;
         }
         Map<Long, Placed> fresh = new HashMap<>();
         taken.forEach(one -> fresh.put(one.number, one.placed));
         Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
-        Reading reading = new Reading(source, placedTags, fresh, last, restarted);
+        Reading reading = new Reading(source, placedTags, fresh, last, restarted, added);
         upTo(source, until - first).forEach(reading::add);
         if (reading.entries.isEmpty() && last != null) {
             return;
@@ -148,11 +165,31 @@ final class LiveWindow {
         PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
         boolean keepsAll = type != null && type.value().equals("EVENT");
         int room = keepsAll ? older.size() : Math.clamp((long) length - reading.entries.size(), 0, older.size());
-        carried = first > runStart ? List.of() : List.copyOf(older.subList(older.size() - room, older.size()));
+        carried = first > runStart || reading.jumps ? List.of() : without(older, older.size() - room);
+        length = reading.jumps ? 0 : length;
         run = reading.entries;
+        spliced |= !run.isEmpty() && (reading.hasSkipped || (last == null && addedDiscontinuities != 0));
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
+    }
+
+    /** How many more discontinuities players have had than the encoder counts, at the newest segment. */
+    long addedDiscontinuities() {
+        return addedDiscontinuities;
+    }
+
+    /** The first that is left is dated, if only those before it were. */
+    private static List<Entry> without(List<Entry> entries, int gone) {
+        Skipped skipped = new Skipped();
+        entries.subList(0, gone).forEach(one -> skipped.add(one.lines, false, one.segment.durationMs()));
+        List<Entry> left = new ArrayList<>(entries.subList(gone, entries.size()));
+        if (!left.isEmpty()) {
+            List<PlaylistLine> lines = new ArrayList<>(left.getFirst().lines);
+            skipped.date(lines);
+            left.set(0, left.getFirst().withLines(lines));
+        }
+        return left;
     }
 
     /** Starts from the text that another publisher gave players, whose files have been adopted. */
@@ -170,7 +207,7 @@ final class LiveWindow {
                 placedTags.put(item.line().number(), Listed.of(item, placed));
             }
         }
-        Reading reading = new Reading(published, placedTags, segments, null, false);
+        Reading reading = new Reading(published, placedTags, segments, null, false, null);
         published.items().forEach(reading::add);
         carried = reading.entries;
         asWritten = reading.all;
@@ -184,7 +221,7 @@ final class LiveWindow {
      *
      * @param segmentMs for the target duration of a playlist that the encoder has not written yet
      */
-    String render(boolean ended, int segmentMs) {
+    synchronized String render(boolean ended, int segmentMs) {
         List<Listed> listed = spliced ? splice() : asWritten;
         IntSummaryStatistics durations = Stream.concat(carried.stream(), run.stream())
                 .mapToInt(entry -> entry.segment.durationMs())
@@ -254,6 +291,7 @@ final class LiveWindow {
         out.add(made("#EXT-X-MEDIA-SEQUENCE:" + first.sequence));
         out.add(made("#EXT-X-DISCONTINUITY-SEQUENCE:" + (first.discontinuities - (first.discontinuous ? 1 : 0))));
         List<Listed> state = List.of();
+        Set<String> cues = new HashSet<>();
         for (Entry entry : entries) {
             if (entry.discontinuous) {
                 out.add(made("#" + DISCONTINUITY));
@@ -262,7 +300,9 @@ final class LiveWindow {
                     entry.state.stream().map(one -> withIv(one, entry)).toList();
             changeState(state, next, out);
             state = next;
-            entry.lines.forEach(line -> out.add(new Listed(line, null)));
+            entry.lines.stream()
+                    .filter(line -> !line.tag().equals(CUE) || cues.add(line.text()))
+                    .forEach(line -> out.add(new Listed(line, null)));
             out.add(entry.uri);
         }
         trailer.forEach(line -> out.add(new Listed(line, null)));
@@ -271,7 +311,7 @@ final class LiveWindow {
 
     /** A key without an IV uses the sequence number, which has to stay the one that the encoder used. */
     private static Listed withIv(Listed one, Entry entry) {
-        if (entry.sequence == entry.sourceSequence || !one.line.tag().equals(KEY) || one.line.attribute("IV") != null) {
+        if (entry.sequence == entry.sourceSequence || !one.line.impliesIv()) {
             return one;
         }
         return new Listed(one.line.withIv(entry.sourceSequence), one.placed);
@@ -304,13 +344,23 @@ final class LiveWindow {
         private final List<Entry> entries = new ArrayList<>();
         private final Map<String, Listed> state = new LinkedHashMap<>();
         private final List<PlaylistLine> lines = new ArrayList<>();
-        private final Playlist source;
         private final Map<Integer, Listed> placedTags;
 
         /** By the encoder's number; null for a gap. */
         private final Map<Long, Placed> fresh;
 
+        private final @Nullable Long added;
+
+        /** The cues among segments that players do not get. They may be about later ones. */
+        private final List<PlaylistLine> cues = new ArrayList<>();
+
         private @Nullable Entry before;
+        private long sourceDiscontinuities;
+        private boolean hasSkipped;
+
+        /** Whether the run starts afresh, as the other playlists number it, and not spliced onto the last. */
+        private boolean jumps;
+
         private long sourceSequence;
         private boolean restarted;
         private boolean discontinuous;
@@ -321,8 +371,10 @@ final class LiveWindow {
                 Map<Integer, Listed> placedTags,
                 Map<Long, Placed> fresh,
                 @Nullable Entry before,
-                boolean restarted) {
-            this.source = source;
+                boolean restarted,
+                @Nullable Long added) {
+            this.added = added;
+            this.sourceDiscontinuities = source.number("EXT-X-DISCONTINUITY-SEQUENCE");
             this.placedTags = placedTags;
             this.fresh = fresh;
             this.before = before;
@@ -352,6 +404,7 @@ final class LiveWindow {
         }
 
         private void addSegment(Item item) {
+            sourceDiscontinuities += discontinuous ? 1 : 0;
             Entry entry = inRun(sourceSequence);
             if (entry == null && fresh.containsKey(sourceSequence)) {
                 entry = newEntry(item);
@@ -361,12 +414,19 @@ final class LiveWindow {
                 spliced |= entry.state.stream().anyMatch(this::isOutdated);
                 if (entry.uri.placed == null && !item.gap()) {
                     all.add(made(GAP));
+                    lines.add(new PlaylistLine(0, GAP));
                 }
-                entries.add(entry);
+                skipped.date(lines);
+                lines.addAll(0, cues);
+                lines.replaceAll(line -> withOffset(line, item.reference()));
+                entries.add(entry.withLines(lines));
                 all.add(entry.uri);
                 skipped = new Skipped();
+                cues.clear();
             } else {
+                hasSkipped = true;
                 skipped.add(lines, discontinuous, item.segment().durationMs());
+                lines.stream().filter(line -> line.tag().equals(CUE)).forEach(cues::add);
             }
             lines.clear();
             discontinuous = false;
@@ -379,24 +439,29 @@ final class LiveWindow {
         }
 
         private Entry newEntry(Item item) {
-            Listed uri = Listed.of(item, fresh.get(sourceSequence));
-            if (uri.placed == null && !item.gap()) {
-                lines.add(new PlaylistLine(0, GAP));
+            Entry last = before;
+            long inStep = sourceDiscontinuities + (added == null ? 0 : added);
+            boolean isSeam = discontinuous || restarted;
+            long sequence = last == null ? sourceSequence : last.sequence + 1;
+            long count = last == null ? Math.max(inStep, isSeam ? 1 : 0) : last.discontinuities + (isSeam ? 1 : 0);
+            if (last != null && restarted && added != null) {
+                long ahead = sourceSequence - last.sourceSequence;
+                jumps = inStep > count || (inStep == last.discontinuities && ahead > 1);
+                if (jumps) {
+                    isSeam = discontinuous;
+                    sequence = last.sequence + Math.max(1, ahead);
+                    count = inStep;
+                }
             }
-            long earlier = before == null
-                    ? source.number("EXT-X-DISCONTINUITY-SEQUENCE") + skipped.discontinuities()
-                    : before.discontinuities;
-            skipped.date(lines);
+            addedDiscontinuities = count - sourceDiscontinuities;
             before = new Entry(
-                    before == null ? sourceSequence : before.sequence + 1,
+                    sequence,
                     sourceSequence,
-                    earlier + (discontinuous || restarted ? 1 : 0),
-                    discontinuous || restarted,
+                    count,
+                    isSeam,
                     List.copyOf(state.values()),
-                    lines.stream()
-                            .map(line -> withOffset(line, item.reference()))
-                            .toList(),
-                    uri,
+                    List.of(),
+                    Listed.of(item, fresh.get(sourceSequence)),
                     item.segment());
             restarted = false;
             return before;

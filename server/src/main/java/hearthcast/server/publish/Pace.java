@@ -10,6 +10,9 @@ final class Pace {
     private static final int LEAST_STEP_MS = 100;
     private static final int MOST_STEP_MS = 500;
 
+    /** Whatever duration a source states, it is asked this often. */
+    private static final int MOST_WAIT_MS = 10_000;
+
     private int segmentMs = USUAL_SEGMENT_MS;
     private long dueMs = Long.MIN_VALUE;
     private long askedMs;
@@ -31,7 +34,9 @@ final class Pace {
         waitedMs = nowMs - askedMs;
         askedMs = nowMs;
         asksSinceNews++;
-        dueMs = nowMs + Math.clamp((nowMs - newsMs - segmentMs) / 2, stepMs(), Math.max(stepMs(), segmentMs / 2));
+        dueMs = nowMs
+                + Math.clamp(
+                        (nowMs - newsMs - segmentMs) / 2, stepMs(), Math.clamp(segmentMs / 2, stepMs(), MOST_WAIT_MS));
         return true;
     }
 
@@ -40,7 +45,7 @@ final class Pace {
         segmentMs = Math.max(lengthMs, LEAST_STEP_MS);
         earlyMs = asksSinceNews == 1 ? Math.max(stepMs(), 2 * earlyMs) : waitedMs - stepMs();
         earlyMs = hadNews ? Math.clamp(earlyMs, 0, segmentMs) : segmentMs;
-        dueMs = askedMs + Math.max(stepMs(), segmentMs - earlyMs);
+        dueMs = askedMs + Math.clamp(segmentMs - earlyMs, stepMs(), MOST_WAIT_MS);
         newsMs = askedMs;
         hadNews = true;
         asksSinceNews = 0;
@@ -48,7 +53,7 @@ final class Pace {
 
     void rest(int forMs) {
         newsMs = askedMs;
-        dueMs = askedMs + forMs;
+        dueMs = askedMs + Math.min(forMs, MOST_WAIT_MS);
         segmentMs = forMs;
     }
 

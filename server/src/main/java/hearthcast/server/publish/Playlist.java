@@ -79,11 +79,11 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
      */
     @Nullable
     Grade gradeOf(String media) {
-        List<Item> listing = items.stream().filter(item -> item.lists(media)).toList();
-        if (listing.stream().anyMatch(item -> "AUDIO".equals(item.line().attribute("TYPE")))) {
+        if (isAudio(media)) {
             return null;
         }
-        return listing.stream()
+        return items.stream()
+                .filter(item -> item.lists(media))
                 .flatMap(item -> Stream.ofNullable(item.described()))
                 .map(tag -> Grade.of(
                         PlaylistReader.wholeNumber(tag.attribute("BANDWIDTH")),
@@ -94,6 +94,13 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
                                         tag.attribute("RESOLUTION") == null)))
                 .min(Comparator.comparingInt(Grade::kbps))
                 .orElse(null);
+    }
+
+    /** Whether a multivariant playlist has this media playlist in an audio group. */
+    boolean isAudio(String media) {
+        return items.stream()
+                .anyMatch(
+                        item -> item.lists(media) && "AUDIO".equals(item.line().attribute("TYPE")));
     }
 
     @Nullable

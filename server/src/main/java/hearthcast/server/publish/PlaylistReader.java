@@ -9,6 +9,7 @@ import hearthcast.server.publish.Locator.Found;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Reference.Kind;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class PlaylistReader {
     private static final Pattern VARIABLE = Pattern.compile("\\{\\$([A-Za-z0-9_-]+)}");
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})(?:\\s*@\\s*([0-9]{1,15}))?");
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\\+?([0-9]{1,18})");
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\\+?0*([0-9]{1,20})");
     private static final Pattern NUMBER = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][-+]?[0-9]+)?");
     private static final Pattern LINK =
             Pattern.compile("(?<=[:,])(\\s*(?:[A-Z0-9-]*-URI|URI|X-ASSET-LIST)=\")([^\"]+)");
@@ -84,10 +85,14 @@ final class PlaylistReader {
         return number.lookingAt() ? Math.clamp(Double.parseDouble(number.group()), 0, MAX_SECONDS) : Double.NaN;
     }
 
-    /** The whole number that a value starts with, or 0. */
+    /** The whole number that a value starts with, or 0. One that is too large for a long gives the largest. */
     static long wholeNumber(@Nullable String value) {
         Matcher number = WHOLE_NUMBER.matcher(value == null ? "" : value);
-        return number.lookingAt() ? Long.parseLong(number.group(1)) : 0;
+        return number.lookingAt()
+                ? new BigInteger(number.group(1))
+                        .min(BigInteger.valueOf(Long.MAX_VALUE))
+                        .longValue()
+                : 0;
     }
 
     private Playlist parse(String text) {

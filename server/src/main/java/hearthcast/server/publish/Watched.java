@@ -72,6 +72,11 @@ final class Watched {
         pace.onNews(segmentMs);
     }
 
+    /** The next poll asks for it. */
+    void hurry() {
+        pace.hurry();
+    }
+
     /** It is well, and has nothing to wait for. */
     void rest(int forMs) {
         pace.rest(forMs);

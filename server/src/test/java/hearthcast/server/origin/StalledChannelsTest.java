@@ -52,6 +52,15 @@ class StalledChannelsTest {
     }
 
     @Test
+    void aRungWithNoSegmentInThisEditionIsFrozenToo() {
+        store(0, 0, 2);
+        assertThat(channels.check(TV, 1000)).isEmpty();
+
+        store(4, 0, 2);
+        assertThat(channels.check(TV, 17_000)).containsExactly(new Frozen(7, "tv", 800, 17_000));
+    }
+
+    @Test
     void aChannelThatHasEndedOrBeenWithdrawnIsNotFrozen() {
         store(0, 0, 2, 3);
         assertThat(channels.check(TV, 60_000)).hasSize(1);

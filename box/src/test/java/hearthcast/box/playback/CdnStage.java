@@ -1,0 +1,95 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.ok;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveStream;
+import hearthcast.server.source.Cdn;
+import hearthcast.server.source.Cdn.Ask;
+import hearthcast.server.source.Cdn.Reply;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+
+/** A live stream from a scripted CDN, on a clock that the test moves. Segment n holds "video n". */
+abstract class CdnStage {
+    static final int WINDOW = 6;
+    static final long START_MS = 1_000_700;
+
+    @AutoClose
+    final MemoryCluster cluster = new MemoryCluster();
+
+    @AutoClose
+    final Cdn cdn = new Cdn();
+
+    final List<String> notices = new CopyOnWriteArrayList<>();
+    volatile long nowMs = START_MS;
+    long endAfterMs = 5000;
+    LiveStream stream;
+
+    CdnStage() throws IOException {}
+
+    void start(String path) throws IOException {
+        stream = new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), endAfterMs, notices::add);
+        stream.start(cluster, "tv", nowMs);
+    }
+
+    void run(int seconds) throws IOException {
+        long untilMs = nowMs + 1000L * seconds;
+        for (long atMs = nowMs; atMs <= untilMs; atMs += 50) {
+            nowMs = atMs;
+            stream.poll(cluster, atMs);
+        }
+    }
+
+    /** The clock stops 700 ms after a segment has appeared. */
+    void assertEachOnceToTheEdge(int rung, long first) {
+        assertThat(track(rung))
+                .isEqualTo(LongStream.rangeClosed(first, nowMs / 2000)
+                        .mapToObj(n -> "video " + n)
+                        .toList());
+    }
+
+    List<String> track(int rung) {
+        int track = TrackLayout.FIRST_MEDIA_TRACK + rung;
+        return cluster.stored.subMap(SegmentKey.of(0, track, 0), SegmentKey.of(0, track + 1, 0)).values().stream()
+                .map(bytes -> new String(bytes, UTF_8))
+                .toList();
+    }
+
+    String playlist(String path) throws IOException {
+        return index().playlists().get(path);
+    }
+
+    TitleIndex index() throws IOException {
+        return TitleIndex.fromBytes(cluster.stored
+                .lowerEntry(SegmentKey.of(0, TrackLayout.INDEX_TRACK + 1, 0))
+                .getValue());
+    }
+
+    Reply plain(Ask ask, long zero) {
+        return ask.name().endsWith(".ts") ? segment(ask) : ok(window(zero, WINDOW, "", n -> "s-" + n + ".ts"));
+    }
+
+    static Reply segment(Ask ask) {
+        return ok("video " + ask.name().replaceAll(".*-(\\d+)\\..*", "$1"));
+    }
+
+    /** @param zero the segment that it numbers 0 */
+    String window(long zero, int length, String tags, LongFunction<String> uri) {
+        long first = nowMs / 2000 - length + 1;
+        return "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + (first - zero) + "\n" + tags
+                + LongStream.range(first, first + length)
+                        .mapToObj(n -> "#EXTINF:2,\n" + uri.apply(n) + "\n")
+                        .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,228 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.server.source.Cdn.Ask;
+import hearthcast.server.source.Cdn.Reply;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Live HLS as packagers, mirrors and backup streams really write it. */
+class LiveFieldTest extends CdnStage {
+    private static final long FIRST = START_MS / 2000 - WINDOW + 1;
+
+    LiveFieldTest() throws Exception {}
+
+    @Test
+    void aBackupWhoseSegmentsHangHoldsUpNoRoundOfThePrimary() throws Exception {
+        Semaphore never = new Semaphore(0);
+        AtomicInteger hung = new AtomicInteger();
+        cdn.script = ask -> {
+            if (nowMs > START_MS && ask.path().startsWith("/b/s-")) {
+                hung.incrementAndGet();
+                never.acquireUninterruptibly();
+            }
+            return ladder(ask, "a", "b");
+        };
+        start("/top.m3u8");
+        try {
+            run(20);
+        } finally {
+            never.release(Integer.MAX_VALUE);
+        }
+
+        assertEachOnceToTheEdge(0, FIRST);
+        assertThat(hung.get()).as("timeouts that passed, each of 3 s").isLessThan(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theEndIsThatOfTheStreamWhichRanLast(boolean endsLast) throws Exception {
+        cdn.script = ask -> {
+            boolean ends = ask.path().equals("/a/v.m3u8");
+            long stopMs = START_MS + (ends == endsLast ? 14_000 : 4000);
+            if (!ask.name().equals("v.m3u8") || nowMs < stopMs) {
+                return ladder(ask, "a", "b");
+            }
+            return ends ? ok(list(stopMs / 2000, 0, "") + "#EXT-X-ENDLIST\n") : status(404);
+        };
+        start("/top.m3u8");
+        run(40);
+
+        assertThat(index().hasEnded()).isEqualTo(endsLast);
+    }
+
+    @Test
+    void aMediaSequenceOfNineteenDigitsIsFollowed() throws Exception {
+        cdn.script = ask -> plain(ask, -1_799_217_600_000_000_000L);
+        start("/v.m3u8");
+        run(30);
+
+        assertEachOnceToTheEdge(0, FIRST);
+        assertThat(notices).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-2000000000", "18446744073709551000"})
+    void aMediaSequenceThatCannotBeCountedOnIsRefused(String number) {
+        cdn.script = _ -> ok("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:" + number + "\n#EXTINF:2,\ns-0.ts\n");
+
+        assertThatThrownBy(() -> start("/v.m3u8"))
+                .isInstanceOf(BadInput.class)
+                .hasMessageStartingWith("v.m3u8 line 2: the media sequence");
+    }
+
+    @Test
+    void oneWildDurationDelaysNothing() throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? segment(ask)
+                : ok(list(nowMs / 2000, 0, "").replace("2,\ns-503.ts", "3000,\ns-503.ts"));
+        start("/v.m3u8");
+        run(12);
+
+        assertEachOnceToTheEdge(0, FIRST);
+    }
+
+    @Test
+    void aMirrorThatLagsWithItsOwnEntityTagsReplaysNothing() throws Exception {
+        cdn.script = ask -> {
+            boolean lags = nowMs >= START_MS + 7000 && nowMs < START_MS + 9000;
+            return ask.name().endsWith(".ts")
+                    ? ok(segment(ask).body(), "ETag: \"" + lags + "\"")
+                    : ok(list(nowMs / 2000 - (lags ? 2 : 0), 0, ""));
+        };
+        start("/v.m3u8");
+        run(16);
+
+        assertEachOnceToTheEdge(0, FIRST);
+    }
+
+    @Test
+    void aPlaylistWhoseHeadGoesBackKeepsEachSegmentsNumber() throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? segment(ask)
+                : ok(window(0, nowMs < START_MS + 5000 ? WINDOW : 12, "", n -> "s-" + n + ".ts"));
+        start("/v.m3u8");
+        run(6);
+
+        String text = playlist("v.m3u8");
+        assertThat(text).contains("MEDIA-SEQUENCE:" + text.replaceAll("(?s).*?s-(\\d+).*", "$1") + "\n");
+        assertThat(text).doesNotContain("#EXTINF:2,\n#EXTINF");
+    }
+
+    @Test
+    void aLongWindowKeepsItsDateAndTheCuesAtItsHead() throws Exception {
+        cdn.script = ask -> {
+            long last = nowMs / 2000;
+            String head = "#EXT-X-IMAGES-ONLY\n#EXT-X-DATERANGE:ID=\"" + last + "\"\n" + date(last - 49);
+            return ask.name().endsWith(".ts") ? segment(ask) : ok(window(0, 50, head, n -> "s-" + n + ".ts"));
+        };
+        start("/v.m3u8");
+        run(10);
+        assertThat(playlist("v.m3u8"))
+                .contains("#EXT-X-IMAGES-ONLY\n", date(481))
+                .containsOnlyOnce("DATERANGE")
+                .contains("ID=\"505\"");
+
+        run(70);
+        assertThat(playlist("v.m3u8")).contains(date(491), "ID=\"540\"");
+    }
+
+    @Test
+    void afterARestartDatesStayAndOnlyKeysThatImplyAnIvGainOne() throws Exception {
+        String keys = """
+                #EXT-X-KEY:METHOD=SAMPLE-AES,URI="skd://k",KEYFORMAT="com.apple.streamingkeydelivery"
+                #EXT-X-KEY:METHOD=SAMPLE-AES-CTR,URI="https://keys.example/k"
+                """;
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? segment(ask)
+                : ok(list(
+                        nowMs / 2000,
+                        nowMs < 1_004_000 ? 0 : 502,
+                        keys + date(Math.max(nowMs / 2000 - WINDOW + 1, nowMs < 1_004_000 ? 0 : 502))));
+        start("/v.m3u8");
+        run(6);
+        assertThat(playlist("v.m3u8")).containsSubsequence(date(498), "s-498.ts", "DISCONTINUITY\n", date(502));
+
+        run(20);
+        assertThat(playlist("v.m3u8")).contains(date(508)).doesNotContain("IV=");
+    }
+
+    @Test
+    void aRungThatARestartAddsHasTheOthersDiscontinuityNumber() throws Exception {
+        cdn.script = ask -> {
+            boolean restarted = nowMs >= 1_010_000;
+            return switch (ask.name()) {
+                case "top.m3u8" -> restarted ? ladder(ask, "a", "b", "c") : ladder(ask, "a", "b");
+                case "v.m3u8" -> ok(list(nowMs / 2000, restarted ? 505 : 0, ""));
+                default -> segment(ask);
+            };
+        };
+        start("/top.m3u8");
+        run(40);
+
+        assertThat(List.of("a", "b", "c"))
+                .allSatisfy(rung -> assertThat(playlist(rung + "/v.m3u8")).contains("DISCONTINUITY-SEQUENCE:1\n"));
+    }
+
+    @Test
+    void aRungThatWasOutOfReachRejoinsTheOthersWithoutADiscontinuity() throws Exception {
+        AtomicBoolean isAway = new AtomicBoolean();
+        cdn.script = ask -> isAway.get() && ask.path().equals("/b/v.m3u8") ? status(404) : ladder(ask, "a", "b");
+        start("/top.m3u8");
+        isAway.set(true);
+        run(20);
+        isAway.set(false);
+        run(4);
+
+        assertThat(playlist("b/v.m3u8"))
+                .contains("MEDIA-SEQUENCE:507\n", "DISCONTINUITY-SEQUENCE:0\n", "s-507.ts")
+                .doesNotContain("DISCONTINUITY\n", "s-500.ts");
+    }
+
+    @Test
+    void separateAudioIsWatchedLikeARung() throws Exception {
+        cdn.script = ask -> ask.name().equals("top.m3u8")
+                ? ok(ladder(ask, "a").body()
+                        + "#EXT-X-MEDIA:TYPE=AUDIO,URI=\"en/v.m3u8\"\n#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"cc/v.m3u8\"\n")
+                : plain(ask, 0);
+        start("/top.m3u8");
+
+        assertThat(index().rungs()).extracting(TitleIndex.Rung::track).containsExactly(3, 2);
+    }
+
+    private Reply ladder(Ask ask, String... rungs) {
+        return ask.name().equals("top.m3u8")
+                ? ok(Stream.of(rungs)
+                        .map(rung -> "#EXT-X-STREAM-INF:BANDWIDTH=9000\n" + rung + "/v.m3u8\n")
+                        .collect(Collectors.joining("", "#EXTM3U\n", "")))
+                : plain(ask, 0);
+    }
+
+    /** The window up to segment {@code last}, of a run that numbers segment {@code zero} 0. */
+    private static String list(long last, long zero, String tags) {
+        long first = Math.max(zero, last - WINDOW + 1);
+        return "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + (first - zero) + "\n" + tags
+                + LongStream.rangeClosed(first, last)
+                        .mapToObj(n -> "#EXTINF:2,\ns-" + n + ".ts\n")
+                        .collect(Collectors.joining());
+    }
+
+    private static String date(long segment) {
+        return "#EXT-X-PROGRAM-DATE-TIME:" + Instant.ofEpochSecond(2 * segment) + "\n";
+    }
+}
