@@ -3,6 +3,7 @@ package hearthcast.lab.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Server;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
@@ -117,6 +118,26 @@ class LedgerRestoreTest extends LedgerStories {
     }
 
     @Test
+    void twoHistoriesThatEachClosedAPeriodGoOnWithBothWords() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String first = backup("first");
+        ledger("close", "here");
+        String second = backup("second");
+        IoUtil.delete(cluster.payoutsDir().toFile(), false);
+        restoreOnEachHost(first);
+        ledger("reconcile", "--nothing-paid");
+        ledger("close", "there");
+        restoreOnEachHost(second);
+        assertThat(refusal("reconcile", "--paid", "there")).contains("--accept-loss");
+        ledger("reconcile", "--paid", "there", "--accept-loss");
+        assertThat(refusal("close", "next")).contains("--accept-replays");
+        ledger("reconcile", "--paid", "there", "--accept-replays");
+        ledger("close", "next");
+        assertThat(ledger("export", "--period", "next")).containsExactly(HEADER);
+    }
+
+    @Test
     void aGroupWithOldDisksOrAStrayFileWritesNothingOffWithoutAWord() throws Exception {
         start(1);
         credit(ANN, 0);
@@ -149,6 +170,26 @@ class LedgerRestoreTest extends LedgerStories {
     }
 
     @Test
+    void aReplicaOfANewerGroupIsNotFoundedEmptyAloneAndAnotherClustersBackupIsRefused() throws Exception {
+        start(1);
+        String backup = backup("nightly");
+        stopLedger();
+        ClusterDir other =
+                NewCluster.init(dir.resolve("other"), TestCluster.builder().build());
+        Files.writeString(
+                cluster.specFile(),
+                ClusterFile.write(TestCluster.builder().ledgerGroups(2).build()));
+        Path replica = Replicas.dir(
+                cluster.dataDir(ClusterDir.open(cluster.path()).spec().ledgers().get(3)));
+        assertThat(ledger("restore", backup, "--index", "3")).anyMatch(line -> line.startsWith("Left ledger-3"));
+        assertThat(replica).doesNotExist();
+        assertThat(ledger("restore", backup, "--index", "3", "--all-lost")).contains("Restored ledger-3");
+
+        cluster = other;
+        assertThat(refusal("restore", backup)).contains("is a ledger backup of cluster");
+    }
+
+    @Test
     void closesAtOnceEachSaveTheirPeriod() throws Exception {
         start(2);
         credit(ANN, 0);
@@ -162,6 +203,7 @@ class LedgerRestoreTest extends LedgerStories {
                         .flatMap(name ->
                                 ledger("export", "--period", name).stream().skip(1)))
                 .containsExactlyInAnyOrder(ANN + ",1,1000", BEN + ",1,1000");
+        assertThat(refusal("close", "A")).contains("only in case");
     }
 
     @Test

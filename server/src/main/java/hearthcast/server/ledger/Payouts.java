@@ -3,8 +3,8 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
-import hearthcast.core.ledger.Standing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +36,10 @@ public final class Payouts {
             // The ledger ignores a close if it has closed another since the list was read, which may be unsaved.
             for (PeriodSpans spans = finishKept(); !spans.knows(name); spans = finishKept()) {
                 List<Periods> groups = spans.groups();
+                if (groups.getFirst().names().stream().anyMatch(name::equalsIgnoreCase)) {
+                    throw new BadInput("a period's name differs from " + name
+                            + " only in case, and some disks would give the two one file");
+                }
                 ledger.closePeriod(0, name, groups.size(), groups.getFirst().open());
             }
         });
@@ -91,12 +95,12 @@ public final class Payouts {
     }
 
     private PeriodSpans closable() throws IOException {
-        List<Standing> groups = ledger.standings();
+        List<GroupStanding> groups = ledger.standings();
         Optional<String> obstacle = reconciliation.obstacle(groups);
         if (obstacle.isPresent()) {
             throw new BadInput(obstacle.get());
         }
-        return new PeriodSpans(groups.stream().map(Standing::periods).toList());
+        return new PeriodSpans(groups.stream().map(GroupStanding::periods).toList());
     }
 
     private boolean closesAnother(PeriodSpans spans) throws IOException {
