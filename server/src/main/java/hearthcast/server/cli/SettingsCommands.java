@@ -67,6 +67,11 @@ public final class SettingsCommands {
             name = "apply",
             description = "Puts an edited cluster.toml into force: servers, regions, link budgets, cap.")
     public static final class Apply extends OfCap {
+        @Option(
+                names = "--stopped",
+                description = "Your word that the origins which this moves are off, though their old hosts are silent.")
+        boolean stopped;
+
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             ClusterSpec was = control.listing().settings().spec();
@@ -74,7 +79,7 @@ public final class SettingsCommands {
             if (spec.equals(was)) {
                 return settle(control, "Nothing has changed.");
             }
-            control.apply(spec);
+            control.apply(spec, stopped);
             for (Server ledger :
                     spec.ledgers().subList(was.ledgers().size(), spec.ledgers().size())) {
                 if (!Files.exists(Replicas.dir(cluster.dataDir(ledger)))) {

@@ -145,7 +145,12 @@ public final class ControlClient implements AutoCloseable {
 
     /** Changes the servers and regions, and the cap if the spec's has changed since it was last applied. */
     public long apply(ClusterSpec spec) throws IOException {
-        return change(new Command.Apply(spec));
+        return apply(spec, false);
+    }
+
+    /** The same, perhaps on the operator's word that the origins which it moves have stopped at their old addresses. */
+    public long apply(ClusterSpec spec, boolean movedAreStopped) throws IOException {
+        return noted(send(new Command.Apply(spec), movedAreStopped ? "&" + ControlServer.STOPPED : ""));
     }
 
     public long setCap(long bytesPerS) throws IOException {
@@ -260,13 +265,21 @@ public final class ControlClient implements AutoCloseable {
     }
 
     private long change(Command command) throws IOException {
-        long version = send(command).version();
+        return noted(send(command));
+    }
+
+    private long noted(Outcome outcome) {
+        long version = outcome.version();
         newestChange.accumulateAndGet(version, Math::max);
         return version;
     }
 
     private Outcome send(Command command) throws IOException {
-        String path = ControlServer.COMMAND + "?request=" + random.nextLong(1, Long.MAX_VALUE);
+        return send(command, "");
+    }
+
+    private Outcome send(Command command, String parameters) throws IOException {
+        String path = ControlServer.COMMAND + "?request=" + random.nextLong(1, Long.MAX_VALUE) + parameters;
         return atLeader(control -> client.post(control, path, command, Outcome.class));
     }
 

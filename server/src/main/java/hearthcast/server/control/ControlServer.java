@@ -40,6 +40,9 @@ public final class ControlServer implements AutoCloseable {
     static final String RESUME = "/control/resume";
     static final String BACKUP = "/control/backup";
 
+    /** A parameter of a command: the operator's word that the origins which it moves have stopped. */
+    static final String STOPPED = "stopped";
+
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
     private static final String AWAITS_SERVERS =
             "restored or recovered, and waiting for the other servers to say what it has lost; start most of them,"
@@ -159,14 +162,19 @@ public final class ControlServer implements AutoCloseable {
 
     private AdminReply command(AdminRequest request) throws IOException, InterruptedException {
         Command command = request.json(Command.class);
-        vet(command, view());
+        if (!replica.isLeader()) {
+            view();
+            throw new IOException("not the leader");
+        }
+        vet(command, view(), request.optional(STOPPED) != null);
         return AdminReply.json(log.commit(
                 request.number("request"),
                 command instanceof Command.PrepareEpoch(Key master) ? new Command.PrepareFreshEpoch(master) : command));
     }
 
     /** These refusals come before the log, since entries that are in it already must replay as they first did. */
-    private void vet(Command command, ControlState.View view) throws IOException, InterruptedException {
+    private void vet(Command command, ControlState.View view, boolean movedAreStopped)
+            throws IOException, InterruptedException {
         if (command instanceof Command.OfRecall) {
             throw new BadInput("only control itself gives this command");
         }
@@ -179,6 +187,9 @@ public final class ControlServer implements AutoCloseable {
         }
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             SettingsRules.checkReplicasKeepPlaces(view.settings().spec(), spec);
+            if (!movedAreStopped) {
+                MovedOrigins.checkGiveUpShares(cluster, view.settings().spec(), spec);
+            }
             lookups.prepare(view.settings(), spec);
         }
         if (command instanceof Command.RetireKeepingReceipts) {

@@ -24,6 +24,7 @@ import hearthcast.protocol.auth.Mac;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster.Follower;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -187,6 +188,31 @@ class ControlServerTest {
         assertThat(control.listing().settings().keys().retired().getFirst().epoch())
                 .isZero();
         control.retireEpochs(true);
+    }
+
+    @Test
+    void anOriginThatMayStillBeServingIsMovedOnlyAtTheOperatorsWord() throws Exception {
+        ClusterSpec first = withOriginElsewhere();
+        try (ServerSocket _ = new ServerSocket(dir.spec().origins().getFirst().adminPort())) {
+            assertThatThrownBy(() -> control.apply(first)).hasMessageContaining("share of the cap");
+            assertThat(control.listing().settings().spec()).isEqualTo(dir.spec());
+
+            control.apply(first, true);
+        }
+
+        ClusterSpec afterAStop = withOriginElsewhere();
+        control.apply(afterAStop);
+        assertThat(control.listing().settings().spec()).isEqualTo(afterAStop);
+    }
+
+    private ClusterSpec withOriginElsewhere() {
+        ClusterSpec was = dir.spec();
+        return new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                TestCluster.builder().build().origins(),
+                was.ledgers(),
+                was.controls());
     }
 
     @Test
