@@ -10,6 +10,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.protocol.message.StockDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,6 +84,25 @@ class CachesTest {
                             .toList());
         }
         playsFromBoxes(Shelf.TITLES);
+    }
+
+    @Test
+    void aBeatThatIsTheFirstToNoticeAPurgeIsNotSpoiltByTheNewsOfIt() {
+        for (int serial = 1; serial <= 12; serial++) {
+            lend(serial, MemoryCache.full(stage.catalog), 4 * TITLE_BYTES);
+        }
+        stage.runMs(60_000);
+        stage.sent.clear();
+        stage.catalog = Catalog.of(List.of());
+        stage.runMs(10_000);
+
+        assertThat(caches).allMatch(cache -> cache.saved.isEmpty());
+        assertThat(stage.sent(StockDecoder.TEMPLATE_ID))
+                .as("a spoilt beat passes for the last stock")
+                .extracting(stock ->
+                        stock.from() + " " + stock.read(new StockDecoder()).sequence())
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     private void lend(int serial, MemoryCache cache, long cacheBytes) {

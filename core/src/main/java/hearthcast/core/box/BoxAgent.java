@@ -231,6 +231,11 @@ public final class BoxAgent implements Source {
         }
 
         @Override
+        public void settle() {
+            stock.shelves.followCatalog();
+        }
+
+        @Override
         public void write(BeatEncoder beat) {
             stock.copies.write(beat.loadPercent((short) (100 * slots.load(link.nowUs())))
                     .grants(guests.all().size()));

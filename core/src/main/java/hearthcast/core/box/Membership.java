@@ -45,6 +45,9 @@ public final class Membership {
     public interface Workload {
         boolean hasCopies();
 
+        /** Sends whatever is overdue. A home's messages share one buffer, so {@link #write} must send nothing. */
+        default void settle() {}
+
         /** Fills in the beat from its load on. */
         void write(BeatEncoder beat);
     }
@@ -325,6 +328,7 @@ public final class Membership {
     }
 
     private void send(boolean wantsAck, boolean leaving) {
+        workload.settle();
         BeatEncoder beat = link.begin(new BeatEncoder())
                 .term(term)
                 .clockUs(link.nowUs())

@@ -141,7 +141,7 @@ final class Shelves {
     }
 
     /** Drops titles that are no longer published, and shelves that a smaller cache has no room for. */
-    private Catalog followCatalog() {
+    Catalog followCatalog() {
         Catalog current = link.directory().catalog();
         if (!current.equals(catalog)) {
             catalog = current;
