@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param query the URI's own, without its {@code ?}, if it has one
  */
 public record GatewayLink(int end, @Nullable String query) {
+    /** An attribute that links to something else, such as an interstitial. Group 1 is all before its URI, which is group 2. */
+    public static final Pattern ATTRIBUTE =
+            Pattern.compile("(?<=[:,])(\\s*(?:[A-Z0-9-]*-URI|URI|X-ASSET-LIST)=\")([^\"]+)");
+
     private static final Pattern LINE = Pattern.compile("[^\r\n]+");
 
     /** A segment's URL in an attribute, or a BaseURL that names a file, as the publisher writes them. */
@@ -39,6 +43,10 @@ public record GatewayLink(int end, @Nullable String query) {
             String uri = line.uri();
             if (uri != null) {
                 add(links, uri, found.start() + line.uriStart());
+            } else if (line.tag().equals("EXT-X-DATERANGE")) {
+                for (Matcher link = ATTRIBUTE.matcher(line.text()); link.find(); ) {
+                    add(links, link.group(2), found.start() + link.start(2));
+                }
             }
         }
         return links;
