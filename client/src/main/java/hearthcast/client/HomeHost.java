@@ -219,6 +219,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public boolean isRevoked() {
+        return directory.isLatelyRevoked(id());
+    }
+
+    @Override
     public Catalog catalog() {
         return directory.catalog();
     }

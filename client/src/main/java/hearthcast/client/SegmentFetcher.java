@@ -43,6 +43,11 @@ public interface SegmentFetcher {
     /** Tells that a segment was played from a cache of the caller's, so that its edition counts as in use. Never blocks. */
     default void onPlayedFromCache(long segment) {}
 
+    /** Whether the operator has revoked this home, which must then play nothing, even from a cache of the caller's. Cheap. */
+    default boolean isRevoked() {
+        return false;
+    }
+
     /** The latest catalogue. Cheap. */
     Catalog catalog();
 }

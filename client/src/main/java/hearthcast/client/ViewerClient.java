@@ -20,14 +20,17 @@ import org.jspecify.annotations.Nullable;
  * fails its requests and leaves the application running.
  */
 public final class ViewerClient implements SegmentFetcher, AutoCloseable {
-    private final Resources resources;
+    /** How long {@link #close} waits for a callback on the network thread, which may want a lock that its caller holds. */
+    private static final long CALLBACK_WAIT_US = 2_000_000;
+
+    private final Resources folder = new Resources();
+    private final Loop loop;
     private final HomeHost host;
 
     private ViewerClient(Resources resources, JoinFile join, Path dataDir, @Nullable String region) throws IOException {
-        this.resources = resources;
-        resources.add(FolderLock.take(dataDir));
+        resources.add(folder).add(FolderLock.take(dataDir));
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
-        Loop loop = resources.add(new Loop("hearthcast-viewer", failure::complete));
+        loop = resources.add(new Loop("hearthcast-viewer", failure::complete));
         DatagramSocket socket = DatagramSocket.bind(loop, Addresses.ANY);
         host = resources.add(new HomeHost(loop, socket, join, region, dataDir));
         var _ = failure.thenAccept(problem -> {
@@ -92,13 +95,20 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public boolean isRevoked() {
+        return host.isRevoked();
+    }
+
+    @Override
     public Catalog catalog() {
         return host.catalog();
     }
 
-    /** Open requests fail with {@link IllegalStateException}. */
+    /** Open requests fail with {@link IllegalStateException}. Callbacks may call it too, so it holds no lock while they run. */
     @Override
     public void close() {
-        resources.close();
+        host.close();
+        loop.closeWithin(CALLBACK_WAIT_US);
+        folder.close();
     }
 }

@@ -146,9 +146,14 @@ public final class Loop implements Executor, AutoCloseable {
     /** Closes the loop's sockets and, unless called from the loop, waits for its thread. */
     @Override
     public void close() {
+        closeWithin(Long.MAX_VALUE);
+    }
+
+    /** Like {@link #close}, for a loop that runs others' code, which may be waiting for the caller. It then ends later. */
+    public void closeWithin(long mostUs) {
         var stopped = group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         if (!isCurrent()) {
-            stopped.awaitUninterruptibly();
+            stopped.awaitUninterruptibly(mostUs, TimeUnit.MICROSECONDS);
         }
     }
 
