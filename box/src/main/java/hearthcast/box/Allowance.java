@@ -60,8 +60,12 @@ final class Allowance implements Budget {
     private boolean isSaving;
     private @Nullable String trouble;
 
-    /** Reads the file, and blocks to write it once. Later writes run on {@code saver}, which must take them. */
-    Allowance(Household household, Clock clock, Path file, Executor saver) {
+    /**
+     * Reads the file, and blocks to write it once. Later writes run on {@code saver}, which must take them.
+     *
+     * @param hasLent whether other files show that this is not the box's first start
+     */
+    Allowance(Household household, Clock clock, Path file, boolean hasLent, Executor saver) {
         this.household = household;
         this.clock = clock;
         this.file = file;
@@ -72,7 +76,7 @@ final class Allowance implements Budget {
                 LEAST_STEP_BYTES,
                 Math.min(household.uploadBytesPerS() * STEP_S, household.monthlyBytes() / LEAST_STEPS_A_MONTH));
         try {
-            usage = Usage.read(file);
+            usage = Usage.read(file, hasLent);
         } catch (IOException e) {
             usage.moveTo(YearMonth.now(clock));
             usage.add(isLimited ? household.monthlyBytes() : 0);

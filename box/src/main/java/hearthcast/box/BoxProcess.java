@@ -23,9 +23,17 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A box: plays for its household through the gateway and, within the household's limits, uploads to others. */
 public final class BoxProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BoxProcess.class);
+
+    private interface Change {
+        void make() throws IOException;
+    }
+
     private final Resources resources;
     private final SegmentFetcher fetcher;
     private final BoxInfo info;
@@ -42,7 +50,8 @@ public final class BoxProcess implements AutoCloseable {
         }
         Path dataDir = settings.dataDir();
         resources.add(FolderLock.take(dataDir));
-        Files.deleteIfExists(dataDir.resolve(BoxInfo.FILE));
+        Path infoFile = dataDir.resolve(BoxInfo.FILE);
+        orWarn(infoFile, () -> Files.deleteIfExists(infoFile));
 
         HomeHost host = resources.add(new HomeHost(loop, socket, join, settings.region(), dataDir));
         Lender lender = Lender.isNeeded(settings)
@@ -79,7 +88,7 @@ public final class BoxProcess implements AutoCloseable {
                 admin == null || settings.metrics() == null
                         ? null
                         : url(settings.metrics(), admin.metricsPort()) + "/metrics");
-        DurableFiles.write(dataDir.resolve(BoxInfo.FILE), Json.MAPPER.writeValueAsBytes(info));
+        orWarn(infoFile, () -> DurableFiles.write(infoFile, Json.MAPPER.writeValueAsBytes(info)));
     }
 
     /** Blocks until the box is enrolled and has a directory. */
@@ -99,6 +108,15 @@ public final class BoxProcess implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    /** For a file that only informs others. The household must be able to play on a full disk. */
+    private static void orWarn(Path file, Change change) {
+        try {
+            change.make();
+        } catch (IOException e) {
+            LOG.warn("Cannot update {}: {}", file, e.toString());
+        }
     }
 
     private static HomeHost.Extras extras(@Nullable Lender lender, BoxMetrics metrics) {

@@ -1,5 +1,6 @@
 package hearthcast.box;
 
+import hearthcast.box.files.SmallFile;
 import hearthcast.box.receipts.FileReceiptStore;
 import hearthcast.client.HomeHost;
 import hearthcast.common.process.Resources;
@@ -54,10 +55,11 @@ final class Lender implements Source {
         Path dataDir = settings.dataDir();
         household = settings.household();
         historyFile = dataDir.resolve("uptime");
+        boolean hasLent = Files.exists(historyFile) || Files.exists(dataDir.resolve(RECEIPTS));
         history = readHistory(historyFile);
         saver = new DiskThreads("box-state", 1, 4);
-        allowance =
-                new Allowance(household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), saver::offer);
+        allowance = new Allowance(
+                household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), hasLent, saver::offer);
         cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         resources.add(() -> {
@@ -138,8 +140,8 @@ final class Lender implements Source {
     }
 
     /** Version 0.2.0 wrote the bare history, which checks its own length. */
-    private static UptimeHistory readHistory(Path file) throws IOException {
-        byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    private static UptimeHistory readHistory(Path file) {
+        byte[] stored = SmallFile.read(file).orElse(new byte[0]);
         return UptimeHistory.fromBytes(Objects.requireNonNullElse(MirroredFile.content(stored), stored));
     }
 

@@ -1,11 +1,10 @@
 package hearthcast.box;
 
+import hearthcast.box.files.SmallFile;
 import hearthcast.common.io.Crc;
 import hearthcast.common.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -32,11 +31,9 @@ final class ShelfFile {
     }
 
     /** A missing or damaged file has no entries: the cache then fills again. */
-    static long[] read(Path file) throws IOException {
-        ByteBuffer in;
-        try {
-            in = ByteBuffer.wrap(Files.readAllBytes(file));
-        } catch (NoSuchFileException firstStart) {
+    static long[] read(Path file) {
+        ByteBuffer in = SmallFile.read(file).map(ByteBuffer::wrap).orElse(null);
+        if (in == null) {
             return new long[0];
         }
         if (in.limit() < FRAME_BYTES

@@ -1,9 +1,9 @@
 package hearthcast.box;
 
+import hearthcast.box.files.SmallFile;
 import hearthcast.daemon.MirroredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
@@ -36,13 +36,15 @@ final class Usage {
     private long start;
     private long total;
 
-    /** A missing file counts as nothing used. Fails if the file is damaged beyond repair. */
-    static Usage read(Path file) throws IOException {
+    /** Fails if the file is damaged beyond repair, or is missing although the box has lent before. */
+    static Usage read(Path file, boolean hasLent) throws IOException {
         Usage usage = new Usage();
-        if (Files.notExists(file)) {
+        byte[] stored = SmallFile.read(file).orElse(null);
+        if (stored == null && hasLent) {
+            throw new IOException("it is lost");
+        } else if (stored == null) {
             return usage;
         }
-        byte[] stored = Files.readAllBytes(file);
         byte[] content = MirroredFile.content(stored);
         ByteBuffer in = ByteBuffer.wrap(content == null ? stored : content);
         if (content != null && in.getInt() == (MAGIC | VERSION)) {

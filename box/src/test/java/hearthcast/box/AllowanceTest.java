@@ -26,6 +26,8 @@ class AllowanceTest {
     @TempDir
     Path folder;
 
+    private boolean hasLent;
+
     @Test
     void slotsComeOffOfferBeforeTheHoursEndAndBytesStopWhenTheyDo() {
         assertThat(at(NIGHTS, "2027-01-04T21:59:59Z").pause()).isEqualTo(Allowance.Pause.OUTSIDE_HOURS);
@@ -94,7 +96,8 @@ class AllowanceTest {
         for (int bit = 0; bit < whole.length * Byte.SIZE; bit++) {
             byte[] damaged = whole.clone();
             damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
-            assertThat(Usage.read(Files.write(file(), damaged)).monthBytes()).isEqualTo(600);
+            assertThat(Usage.read(Files.write(file(), damaged), true).monthBytes())
+                    .isEqualTo(600);
         }
         run("2027-01", 0);
         assertThat(file()).hasBinaryContent(whole);
@@ -109,6 +112,15 @@ class AllowanceTest {
             assertThat(run("2027-01", 2_000)).isEqualTo(kept < whole.length / 2 ? 0 : 400);
             assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
         }
+    }
+
+    @Test
+    void aCountThatIsLostStopsUploadsUntilTheMonthTurns() throws IOException {
+        assertThat(run("2027-01", 600)).isEqualTo(600);
+        hasLent = true;
+        Files.delete(file());
+        assertThat(run("2027-01", 600)).isZero();
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
     }
 
     @Test
@@ -157,7 +169,8 @@ class AllowanceTest {
     }
 
     private Allowance at(Household household, String time) {
-        return new Allowance(household, Clock.fixed(Instant.parse(time), ZoneOffset.UTC), file(), Runnable::run);
+        return new Allowance(
+                household, Clock.fixed(Instant.parse(time), ZoneOffset.UTC), file(), hasLent, Runnable::run);
     }
 
     private Path file() {

@@ -121,8 +121,8 @@ public final class SegmentFiles {
     }
 
     /**
-     * Tells {@code sizes} the key and size of each segment, and deletes half-written files and empty folders. Only while
-     * nothing else is writing.
+     * Tells {@code sizes} the key and size of each segment, and deletes half-written files and empty folders. What cannot be
+     * listed is passed over, so this is for caches. Only while nothing else is writing.
      */
     public void takeStock(LongLongConsumer sizes) throws IOException {
         Files.walkFileTree(root.toRealPath(), new SimpleFileVisitor<>() {
@@ -150,12 +150,18 @@ public final class SegmentFiles {
             }
 
             @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) {
+                LOG.warn("cannot look at {}: {}", file, failure.toString());
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
             public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure) throws IOException {
                 folders.removeLast();
                 if (failure == null && !folders.isEmpty() && isEmpty(folder)) {
                     Files.delete(folder);
                 }
-                return super.postVisitDirectory(folder, failure);
+                return failure == null ? FileVisitResult.CONTINUE : visitFileFailed(folder, failure);
             }
         });
     }

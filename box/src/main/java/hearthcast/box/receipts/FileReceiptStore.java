@@ -1,12 +1,11 @@
 package hearthcast.box.receipts;
 
-import hearthcast.BadInput;
+import hearthcast.box.files.SmallFile;
 import hearthcast.box.receipts.ReceiptJournal.Change;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.protocol.auth.Receipt;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,16 +48,12 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     }
 
     public static FileReceiptStore open(Path file) {
-        try {
-            byte[] journal = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-            ReceiptJournal.Contents contents = ReceiptJournal.replay(journal, file);
-            if (contents.damaged() > 0) {
-                LOG.warn("{} has {} damaged records; each may have been an unsent receipt", file, contents.damaged());
-            }
-            return new FileReceiptStore(file, contents);
-        } catch (IOException e) {
-            throw new BadInput("cannot read the receipts in " + file + ": " + e, e);
+        ReceiptJournal.Contents contents =
+                ReceiptJournal.replay(SmallFile.read(file).orElse(new byte[0]), file);
+        if (contents.damaged() > 0) {
+            LOG.warn("{} has {} damaged records; each may have been an unsent receipt", file, contents.damaged());
         }
+        return new FileReceiptStore(file, contents);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class IdentityFile {
 
     /** The spare does not count: deleting the file is how an operator has a home enrol again. */
     boolean exists() {
-        return Files.exists(main);
+        return !Files.notExists(main);
     }
 
     /** Repairs either copy from the other. */
@@ -65,9 +65,17 @@ final class IdentityFile {
         ObjectNode json = Json.MAPPER.valueToTree(identity);
         byte[] bytes = Json.MAPPER.writeValueAsBytes(json.put(CHECKSUM, identity.checksum()));
         for (Path file : List.of(spare, main)) {
-            if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
+            if (!holds(file, bytes)) {
                 DurableFiles.write(file, bytes);
             }
+        }
+    }
+
+    private static boolean holds(Path file, byte[] bytes) {
+        try {
+            return Arrays.equals(Files.readAllBytes(file), bytes);
+        } catch (IOException missingOrUnreadable) {
+            return false;
         }
     }
 

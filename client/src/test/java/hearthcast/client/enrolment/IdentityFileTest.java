@@ -36,6 +36,14 @@ class IdentityFileTest {
     }
 
     @Test
+    void aCopyThatCannotBeReadDoesNotKeepANewKeyOut() throws IOException {
+        Path spare = Files.createSymbolicLink(folder.resolve("identity.spare"), folder);
+        new IdentityFile(folder, CLUSTER).write(ME);
+
+        assertThat(spare).hasSameBinaryContentAs(folder.resolve("identity.json"));
+    }
+
+    @Test
     void withBothCopiesDamagedItSaysSo() throws IOException {
         IdentityFile file = new IdentityFile(folder, CLUSTER);
         file.write(ME);

@@ -1,0 +1,5 @@
+/** Reading a box's small files. */
+@NullMarked
+package hearthcast.box.files;
+
+import org.jspecify.annotations.NullMarked;
