@@ -25,7 +25,7 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
 
     private CompletableFuture<Fetched> fromEither(
             long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
-        if (cache == null || !cache.has(segment) || catalog().title(SegmentKey.title(segment)) == null) {
+        if (cache == null || isRevoked() || !cache.has(segment) || catalog().title(SegmentKey.title(segment)) == null) {
             return fromNetwork(segment, deadline, startup, mayDowngrade);
         }
         onPlayedFromCache(segment);
@@ -84,6 +84,11 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     @Override
     public void onPlayedFromCache(long segment) {
         network.onPlayedFromCache(segment);
+    }
+
+    @Override
+    public boolean isRevoked() {
+        return network.isRevoked();
     }
 
     @Override

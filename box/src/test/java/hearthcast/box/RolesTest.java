@@ -37,12 +37,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scheduler, the origin and the viewer library together. No box lends, so everything comes from central. */
 class RolesTest {
@@ -101,6 +107,38 @@ class RolesTest {
         assertThatThrownBy(() -> fetch(closed, SegmentKey.of(film, 0, 0))).hasRootCauseMessage("the viewer is closed");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aViewerClosesWhileACallbackClosesItToo(boolean underOneLock) throws Exception {
+        Path data = folder.resolve("closing-" + underOneLock);
+        ViewerClient closing = ViewerClient.connect(cluster.dir().joinFile(), data, null);
+        Thread owner = Thread.currentThread();
+        Object lock = new Object();
+        CompletableFuture<Boolean> isOnNetworkThread;
+        CompletableFuture<?> callback;
+        synchronized (lock) {
+            do {
+                CompletableFuture<Boolean> entered = new CompletableFuture<>();
+                isOnNetworkThread = entered;
+                callback = closing.liveEdge(0).thenRun(() -> {
+                    entered.complete(!Thread.currentThread().equals(owner));
+                    if (entered.join()) {
+                        // This thread cannot answer, so the request ends only when the owner has begun to close.
+                        closing.liveEdge(0).exceptionally(_ -> -1).join();
+                        synchronized (underOneLock ? lock : entered) {
+                            closing.close();
+                        }
+                    }
+                });
+            } while (!isOnNetworkThread.join());
+            closing.close();
+        }
+
+        ViewerClient.connect(cluster.dir().joinFile(), data, null).close();
+        assertThat(callback).succeedsWithin(Duration.ofSeconds(30));
+    }
+
     @Test
     void theOriginTakesOnlyThePublishersSegmentsFromAnOperatorAndEachKeyOnce() throws IOException {
         long key = SegmentKey.of(film, 0, 1);
@@ -148,14 +186,8 @@ class RolesTest {
         int old = cluster.publish("serial", 1, false);
         int current = cluster.publish("serial", 1, false);
         try (Resources resources = new Resources()) {
-            Loop loop = resources.add(new Loop("home"));
-            HomeHost home = resources.add(new HomeHost(
-                    loop,
-                    DatagramSocket.bind(loop, Addresses.LOOPBACK),
-                    cluster.dir().join(),
-                    null,
-                    Files.createDirectory(folder.resolve("home"))));
-            home.start(HomeHost.Extras.NONE);
+            Loop loop = resources.add(new Loop("metrics"));
+            HomeHost home = home(resources, "home");
             eventually("the home has both editions", () -> home.catalog().title(current) != null);
             DiskCache cache = resources.add(new DiskCache(
                     folder.resolve("cache"), 10_000_000, home.directory().verifier(), home::catalog));
@@ -173,6 +205,26 @@ class RolesTest {
             });
             assertThat(busy).doesNotContain(current);
         }
+    }
+
+    @Test
+    void aReplacedEditionHasNoFallbackWhereALaterOneHasItsFolder() throws Exception {
+        ControlClient control = cluster.cluster().control();
+        int first = cluster.publish("remake", 1, false);
+        control.fallbacks(Map.of("remake", "https://cdn.example/a/master.m3u8"));
+        int second = cluster.publish("remake", 1, false);
+        assertThat(control.listing().fallback(first)).isNull();
+        assertThat(control.listing().fallback(second)).isNotNull();
+
+        int third = cluster.publish("remake", 1, false);
+        control.fallbacks(Map.of("remake", "https://cdn.example/a?token=1"));
+        assertThat(control.listing().fallback(second)).isNull();
+
+        control.fallbacks(Map.of("remake", "https://cdn.example/b/master.m3u8"));
+        assertThat(Stream.of(first, second, third)
+                        .map(control.listing()::fallback)
+                        .map(url -> url == null ? "none" : url.folder()))
+                .containsExactly("none", "https://cdn.example/a/", "https://cdn.example/b/");
     }
 
     @Test
@@ -209,6 +261,54 @@ class RolesTest {
         }
     }
 
+    /** A folder in a file's place fails every read, and one with something in it every write. */
+    @ParameterizedTest
+    @ValueSource(strings = {"uptime", "usage", "receipts", "cache/shelves", "cache/runs", "box.json"})
+    void aBoxStartsAndPlaysThoughOneOfItsFilesFails(String name) throws Exception {
+        Path data = folder.resolve("failing-" + name.replace('/', '-'));
+        Files.createDirectories(data.resolve(name).resolve("obstacle"));
+        BoxSettings settings = new BoxSettings(
+                cluster.dir().joinFile(),
+                data,
+                null,
+                Addresses.LOOPBACK,
+                null,
+                null,
+                new Household(1, 1, 0, Hours.ALWAYS, 0));
+        try (BoxProcess box = BoxProcess.start(settings)) {
+            awaitPlayable(box.fetcher(), SegmentKey.of(film, 0, 0));
+        }
+    }
+
+    @Test
+    void aRevokedBoxPlaysNothingFromItsDiskUntilThatIsUndone() throws Exception {
+        long key = SegmentKey.of(film, 0, 0);
+        try (Resources resources = new Resources()) {
+            HomeHost home = home(resources, "revoked");
+            DiskCache cache = resources.add(new DiskCache(
+                    folder.resolve("revoked/cache"),
+                    10_000_000,
+                    home.directory().verifier(),
+                    home::catalog));
+            LocalFirst player =
+                    new LocalFirst(home, cache, new BoxMetrics(null, home, null, resources.add(new Loop("metrics"))));
+            eventually("the home has the title", () -> home.catalog().title(film) != null);
+            cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
+
+            cluster.cluster().control().revoke(home.id());
+            eventually("the home hears", () -> home.directory().isLatelyRevoked(home.id()));
+            assertThatThrownBy(() -> fetch(player, key))
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            RefusedException.class,
+                            refused -> assertThat(refused.reason()).isEqualTo(Refusal.REVOKED));
+
+            cluster.cluster().control().reinstate(home.id());
+            eventually("the home hears again", () -> !home.directory().isLatelyRevoked(home.id()));
+            assertThat(fetch(player, key).from()).isEqualTo(Fetched.From.CACHE);
+        }
+    }
+
     @Test
     void aViewerRenewsItsKeyAndPlaysOnOnceTheOldOneIsRetired() throws Exception {
         ControlClient control = cluster.cluster().control();
@@ -226,6 +326,18 @@ class RolesTest {
             eventually(server.name() + " knows", () -> cluster.status(server).sum("directory_version") >= retired);
         }
         awaitPlayable(viewer, SegmentKey.of(film, 0, 0));
+    }
+
+    private static HomeHost home(Resources resources, String name) throws IOException {
+        Loop loop = resources.add(new Loop(name));
+        HomeHost home = resources.add(new HomeHost(
+                loop,
+                DatagramSocket.bind(loop, Addresses.LOOPBACK),
+                cluster.dir().join(),
+                null,
+                Files.createDirectory(folder.resolve(name))));
+        home.start(HomeHost.Extras.NONE);
+        return home;
     }
 
     private static Fetched fetch(SegmentFetcher from, long key) {

@@ -28,8 +28,8 @@ final class Backups {
         return ("/" + target.path()).endsWith("/" + STEERING);
     }
 
-    static String steering(boolean isShortage) {
-        String pathways = isShortage ? OWN : OWN + "\",\"" + FALLBACK;
+    static String steering(boolean mayFallBack) {
+        String pathways = mayFallBack ? OWN + "\",\"" + FALLBACK : OWN;
         return "{\"VERSION\":1,\"TTL\":%s,\"PATHWAY-PRIORITY\":[\"%s\"]}".formatted(STEERING_LASTS_S, pathways);
     }
 

@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
@@ -8,6 +9,7 @@ import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.viewer.Refusal;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
 final class OpenTitles {
     private static final int MAX_OPEN = 8;
+    private static final int REVOKED_RETRY_MS = 60_000;
     private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
 
     /** Holds nothing else of the index, which may be dropped while the answer is under way. */
@@ -51,6 +54,9 @@ final class OpenTitles {
     }
 
     Found find(Title title, Request request) throws Unavailable, InterruptedException {
+        if (isRevoked()) {
+            throw Unavailable.of(new RefusedException(Refusal.REVOKED, REVOKED_RETRY_MS));
+        }
         Target target = request.target();
         OpenTitle opened = open(title);
         opened.numbering().onAsked(System.nanoTime());
@@ -86,6 +92,10 @@ final class OpenTitles {
         return new Found.Nothing("the title has no such file");
     }
 
+    boolean isRevoked() {
+        return fetcher.isRevoked();
+    }
+
     boolean isShortage() {
         return segments.isShortage();
     }
@@ -96,11 +106,20 @@ final class OpenTitles {
     }
 
     /** A file's size, if the index that is at hand has it, or else -1. Fetches nothing. */
-    synchronized long knownSize(Title title, Target target) {
+    long knownSize(Title title, Target target) {
+        List<Piece> pieces = knownFile(title, target.file());
+        return pieces == null ? -1 : FileSender.size(pieces);
+    }
+
+    /** Whether a live name is known to have had more than one content. Elsewhere it leads to the latest. */
+    boolean isReused(Title title, Target target) {
+        return !target.version().isEmpty() || knownFile(title, TrackLayout.versioned(target.path(), "1")) != null;
+    }
+
+    private synchronized @Nullable List<Piece> knownFile(Title title, String file) {
         OpenTitle opened = open.get(title.id());
         Contents contents = opened == null ? null : opened.knownIndex();
-        List<Piece> pieces = contents == null ? null : contents.index().files().get(target.file());
-        return pieces == null ? -1 : FileSender.size(pieces);
+        return contents == null ? null : contents.index().files().get(file);
     }
 
     @Nullable

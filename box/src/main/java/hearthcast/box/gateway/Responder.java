@@ -82,13 +82,16 @@ final class Responder {
         if (title == null) {
             notFound(target.edition().isEmpty() ? "no such title; titles play at /NAME/PLAYLIST" : GONE, reply);
             return;
-        } else if (Backups.isSteering(target)) {
-            reply.headers().set("Cache-Control", "no-store");
-            reply.text(HttpResponseStatus.OK, Backups.steering(titles.isShortage()));
-            return;
         }
         FallbackUrl fallback = pilot.fallbacks().apply(title.id());
-        String elsewhere = fallback == null ? null : target.at(fallback);
+        if (Backups.isSteering(target)) {
+            reply.headers().set("Cache-Control", "no-store");
+            reply.text(
+                    HttpResponseStatus.OK,
+                    Backups.steering(fallback != null && !titles.isShortage() && !titles.isRevoked()));
+            return;
+        }
+        String elsewhere = fallback == null || titles.isReused(title, target) ? null : target.at(fallback);
         if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
             count(GatewayCounter.LEFT_OUT, 1);
             sendAway(elsewhere, title, request, reply);

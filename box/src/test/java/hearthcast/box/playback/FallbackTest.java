@@ -80,6 +80,30 @@ class FallbackTest {
     }
 
     @Test
+    void aNameThatHasHadOtherContentsIsNeverSentAway() throws Exception {
+        cluster.isLeftOut = true;
+        assertThat(cluster.get("film/0.ts?hearthcast-version=1").headers().firstValue("Location"))
+                .isEmpty();
+    }
+
+    @Test
+    void aPathwayIsWithdrawnOnceItsEditionHasNoFallback() throws Exception {
+        cluster.fallbacks.clear();
+        assertThat(cluster.text("film/hearthcast-steering.json?hearthcast-edition=" + film))
+                .contains("[\"hearthcast\"]");
+    }
+
+    @Test
+    void aRevokedHomePlaysNeitherFromMemoryNorFromTheFallback() throws Exception {
+        assertThat(cluster.get("film/0.ts").statusCode()).isEqualTo(200);
+        cluster.isRevoked = true;
+
+        assertThat(cluster.text("film/0.ts")).contains("REVOKED");
+        assertThat(cluster.get("film/master.m3u8").statusCode()).isEqualTo(503);
+        assertThat(cluster.text("film/hearthcast-steering.json")).contains("[\"hearthcast\"]");
+    }
+
+    @Test
     void noRefusalLeadsToTheFallback() throws Exception {
         assertThat(cluster.text("film/hearthcast-steering.json")).contains("[\"hearthcast\",\"fallback\"]");
         cluster.refuses = _ -> true;

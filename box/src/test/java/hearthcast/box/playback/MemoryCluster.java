@@ -81,6 +81,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public final Played played = new Played();
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
+    public volatile boolean isRevoked;
 
     private final AtomicInteger nextTitle = new AtomicInteger();
     private final Gateway gateway = Gateway.start(
@@ -240,6 +241,11 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public Title findTitle(String name) {
         return titles.get(name);
+    }
+
+    @Override
+    public boolean isRevoked() {
+        return isRevoked;
     }
 
     @Override

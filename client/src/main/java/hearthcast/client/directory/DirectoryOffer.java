@@ -24,6 +24,7 @@ public record DirectoryOffer(
     public static final String HEAD = "/directory/head";
     public static final String LATER = "/directory/later";
     public static final String PART = "/directory/part";
+    public static final String REVOKED = "/directory/revoked";
     public static final long MAX_WAIT_MS = 5_000;
     public static final long MIN_POLL_MS = 500;
     public static final long MAX_POLL_MS = 300_000;

@@ -43,6 +43,7 @@ public final class HomeDirectory extends CachedDirectory {
     private final int region;
     private final Played played = new Played();
     private final Doubts doubts = new Doubts();
+    private final Revocation revocation;
     private volatile @Nullable Credentials me;
     private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
     private volatile long polledNs = System.nanoTime();
@@ -60,6 +61,7 @@ public final class HomeDirectory extends CachedDirectory {
         super(AdminClient.home(trust), trust, false, dataDir);
         this.join = join;
         this.region = region;
+        revocation = new Revocation(dataDir);
     }
 
     /** Returns at once if there is a cached copy, and otherwise when a server has supplied one. */
@@ -78,6 +80,15 @@ public final class HomeDirectory extends CachedDirectory {
 
     public void reportAs(Credentials current) {
         me = current;
+        if (revocation.isOpen(current.id(), listing())) {
+            refreshSoon();
+        }
+    }
+
+    /** This home's own revocation counts however long ago it was. */
+    @Override
+    public boolean isLatelyRevoked(long home) {
+        return revocation.covers(home, listing());
     }
 
     /** The epoch that homes should have their keys in. */
@@ -178,6 +189,7 @@ public final class HomeDirectory extends CachedDirectory {
                     }
                     Credentials current = me;
                     if (current != null) {
+                        revocation.review(current.id(), listing(), client, address);
                         played.tell(client, address, current, listing());
                     }
                     lastGood = source;

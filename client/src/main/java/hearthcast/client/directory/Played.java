@@ -104,11 +104,12 @@ public final class Played {
         }
     }
 
-    /** Adds what a home reports, if it is enrolled. Returns the replaced editions that it has played. */
+    /** Adds what a home reports, if it is enrolled and not revoked. Returns the replaced editions that it has played. */
     public List<Integer> collect(Report report, byte[] body, long seal, Keyring keyring) {
         Mac mac = new Mac();
         if (!mac.useHomeKey(keyring, report.epoch, report.home)
                 || seal(mac, body) != seal
+                || keyring.isRevoked(report.home)
                 || report.counts.values().stream().anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
             throw new BadInput("this is no report from an enrolled home");
         }

@@ -84,6 +84,7 @@ public final class DirectorySupply {
                 _ -> AdminReply.json(trust.now().rotations()));
         listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, request -> offer(request, nextPollInMs()));
         listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, request -> part(request, stock().forHomes));
+        listener.route("GET", DirectoryOffer.REVOKED, Access.ANYONE, 0, this::isRevoked);
     }
 
     /** Waits for a version above this one, and says whether there is one. */
@@ -109,6 +110,14 @@ public final class DirectorySupply {
                 pollAfterMs,
                 lacksSome ? rotations : List.of(),
                 request.number("after") > Math.max(listing.version(), newestAtHomes.get())));
+    }
+
+    private AdminReply isRevoked(AdminRequest request) throws IOException {
+        Listing listing = stock().listing;
+        if (listing.version() < request.number("version")) {
+            throw new IOException("this server's directory is older than the caller's");
+        }
+        return AdminReply.json(listing.keyring().isRevoked(request.number("home")));
     }
 
     private static AdminReply part(AdminRequest request, Map<String, byte[]> parts) throws IOException {

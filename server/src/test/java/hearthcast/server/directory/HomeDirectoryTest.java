@@ -32,6 +32,7 @@ import hearthcast.core.catalog.Topology;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.Listener;
+import hearthcast.protocol.auth.Credentials;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.Signer;
@@ -41,12 +42,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,7 @@ class HomeDirectoryTest {
     @TempDir
     Path temp;
 
+    private Set<Long> revoked = Set.of();
     private ClusterDir cluster;
     private Listener source;
 
@@ -155,6 +160,28 @@ class HomeDirectoryTest {
         try (HomeDirectory restarted = home()) {
             eventually("the retired key is refused", () -> rejected() > 0);
             assertThat(restarted.catalog().titles()).containsExactly(title(0, "real"));
+        }
+    }
+
+    @Test
+    void aHomeKnowsOfItsRevocationHoweverManyFollowedIt() throws Exception {
+        Credentials me = new Credentials(1, 0, cluster.initialMasterKey());
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        revoked = LongStream.rangeClosed(1, 200).boxed().collect(Collectors.toCollection(LinkedHashSet::new));
+        supply.publish(signed(cluster, 1));
+        supply.serveHomes(source);
+        try (HomeDirectory home = home()) {
+            home.reportAs(me);
+            eventually("it has asked", () -> home.isLatelyRevoked(me.id()));
+            eventually("it has stored the answer", () -> Files.exists(temp.resolve("box/revoked")));
+        }
+        try (HomeDirectory restarted = home()) {
+            assertThat(restarted.isLatelyRevoked(me.id())).isTrue();
+
+            restarted.reportAs(me);
+            revoked.remove(me.id());
+            supply.publish(signed(cluster, 2));
+            eventually("that is undone", () -> !restarted.isLatelyRevoked(me.id()));
         }
     }
 
@@ -299,7 +326,7 @@ class HomeDirectoryTest {
         for (Title title : titles) {
             pages.put(title.id() / CatalogPage.IDS, new CatalogPage(Map.of(title.id(), title), Map.of(), Set.of()));
         }
-        AdmissionKeys keys = new AdmissionKeys(Map.of(0, signer.initialMasterKey()), 0, 0, Set.of(), "", List.of());
+        AdmissionKeys keys = new AdmissionKeys(Map.of(0, signer.initialMasterKey()), 0, 0, revoked, "", List.of());
         ServerSettings settings = new ServerSettings(spec, true, Set.of(), CapSplit.NONE.change(1, 1, 1), keys);
         return Listing.sign(version, settings, pages, signer.directorySigningKey(), null);
     }
