@@ -14,6 +14,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.process.Pause;
+import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.KeyWatch;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.origin.Resigning;
@@ -43,6 +44,7 @@ final class KeyReplacement {
     /** A publisher hears of a new key within this time. */
     private static final Duration BETWEEN_PASSES = Duration.ofSeconds(3);
 
+    private static final long LONGEST_SEGMENTS_MS = 60_000;
     private static final int MOST_PASSES = 3;
 
     private final OperatorCommand command;
@@ -134,12 +136,16 @@ final class KeyReplacement {
         return command.spread(control, control.newestChange(), change);
     }
 
-    /** Goes over the titles until a pass finds nothing, since publishers may still be changing over. */
+    /**
+     * Goes over the titles until a pass finds nothing, since publishers may still be changing over. A live one shows its key
+     * only with its next segment, so that is waited for.
+     */
     private void signAgain(List<Server> origins) throws IOException {
         Resigning resigning = new Resigning(cluster, client);
         ProgressLines progress = new ProgressLines(command.command.commandLine().getErr(), Duration.ofSeconds(2));
         for (int pass = 1; ; pass++) {
-            SortedMap<Integer, String> editions = editions(control.listing());
+            Listing listing = control.listing();
+            SortedMap<Integer, String> editions = editions(listing);
             Set<String> signed = new TreeSet<>();
             for (Map.Entry<Integer, String> edition : editions.entrySet()) {
                 progress.accept(
@@ -157,7 +163,16 @@ final class KeyReplacement {
                 throw new IOException("an earlier key is still signing " + String.join(", ", signed)
                         + "; give its publisher " + newFile() + " and run this again, or add --force");
             }
-            Pause.of(pass == 1 ? Duration.ZERO : BETWEEN_PASSES);
+            int segmentMs = listing.titles().stream()
+                    .filter(title -> title.live() && signed.contains(title.name()))
+                    .flatMap(title -> title.tracks().stream())
+                    .mapToInt(Track::segmentMs)
+                    .max()
+                    .orElse(0);
+            Pause.of(
+                    pass == 1 && segmentMs == 0
+                            ? Duration.ZERO
+                            : BETWEEN_PASSES.plusMillis(Math.min(2L * segmentMs, LONGEST_SEGMENTS_MS)));
         }
     }
 

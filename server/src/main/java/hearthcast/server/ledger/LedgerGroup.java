@@ -2,6 +2,7 @@ package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Health;
@@ -14,9 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
@@ -41,6 +44,7 @@ final class LedgerGroup {
     private final List<Server> replicas;
     private final AdminClient admin;
     private final Duration patience;
+    private final Map<Server, Unauthorized> refusals = new ConcurrentHashMap<>();
     private volatile @Nullable Server lastLeader;
 
     LedgerGroup(int number, ClusterSpec spec, AdminClient admin, Duration patience) {
@@ -56,19 +60,26 @@ final class LedgerGroup {
         return health(reports());
     }
 
+    /** One that refuses the admin token may only have yet to restart. That is thrown if no other answers. */
     List<Optional<ReplicaReport>> reports() {
         List<CompletableFuture<Optional<ReplicaReport>>> answers = new ArrayList<>();
         for (Server replica : replicas) {
             answers.add(CompletableFuture.supplyAsync(() -> probe(replica), Thread::startVirtualThread));
         }
-        return answers.stream().map(CompletableFuture::join).toList();
+        List<Optional<ReplicaReport>> reports =
+                answers.stream().map(CompletableFuture::join).toList();
+        Optional<Unauthorized> refusal = refusals.values().stream().findFirst();
+        if (refusal.isPresent() && reports.stream().allMatch(Optional::isEmpty)) {
+            throw refusal.get();
+        }
+        return reports;
     }
 
     void snapshot() {
         for (Server replica : replicas) {
             try {
                 admin.withTimeout(PROBE_TIMEOUT).send(replica, "POST", LedgerRoutes.SNAPSHOT, new byte[0]);
-            } catch (IOException e) {
+            } catch (IOException | Unauthorized e) {
                 LoggerFactory.getLogger(LedgerGroup.class)
                         .warn("{} takes no snapshot: {}", replica.name(), e.getMessage());
             }
@@ -182,9 +193,13 @@ final class LedgerGroup {
     }
 
     private Optional<ReplicaReport> probe(Server replica) {
+        refusals.remove(replica);
         try {
             JsonNode answer = admin.withTimeout(PROBE_TIMEOUT).get(replica, LedgerRoutes.HEALTH, JsonNode.class);
             return Optional.of(ReplicaReport.of(answer, number, groups));
+        } catch (Unauthorized e) {
+            refusals.put(replica, e);
+            return Optional.empty();
         } catch (IOException _) {
             return Optional.empty();
         }
@@ -209,7 +224,10 @@ final class LedgerGroup {
         for (int replica = 0; replica < health.size(); replica++) {
             String state = health.get(replica)
                     .map(own -> ("is " + own.state() + " " + own.detail()).strip())
-                    .orElse("does not answer");
+                    .orElse(
+                            refusals.containsKey(replicas.get(replica))
+                                    ? "refuses the admin token"
+                                    : "does not answer");
             states.add(replicas.get(replica).name() + " " + state);
         }
         return String.join("; ", states);
