@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -279,6 +280,43 @@ class LiveCdnTest extends CdnStage {
         assertEachOnceToTheEdge(0, 494);
         assertThat(cdn.count("ad.xml") + cdn.count("lost.xml")).isEqualTo(2);
         assertThat(notices).singleElement().asString().contains("lost.xml");
+    }
+
+    @Test
+    void representationsThatBeginWithTheSameBytesAtOnePathKeepTheirOwn() throws Exception {
+        cdn.script = ask -> {
+            String set = timeline(0, nowMs / 2000 - WINDOW + 1, WINDOW);
+            String both = Stream.of("en", "fr")
+                    .map(id -> set.replace("id=\"v\"", "id=\"" + id + "\"")
+                            .replace("s-$Number$.m4s", "s.m4s?" + id + "$Number$"))
+                    .collect(Collectors.joining());
+            return ask.name().equals("m.mpd")
+                    ? ok("<MPD type=\"dynamic\" availabilityStartTime=\"" + Instant.EPOCH + "\"><Period id=\"p\">"
+                            + both + "</Period></MPD>")
+                    : ok(nowMs == START_MS ? "silence" : ask.query());
+        };
+        start("/m.mpd");
+        run(4);
+
+        assertThat(track(0)).endsWith("en501", "en502");
+        assertThat(track(1)).endsWith("fr501", "fr502");
+    }
+
+    @Test
+    void anEncoderWhoseClockIsBehindTheLastOnesIsFollowed() throws Exception {
+        cdn.script = ask -> {
+            boolean second = nowMs >= 1_004_000;
+            long slowMs = second ? 600_000 : 0;
+            Reply mpd = mpd(-slowMs, "", "id=\"" + second + "\"", 0, WINDOW);
+            return ask.name().equals("m.mpd")
+                    ? ok(mpd.body()
+                            .replace("<MPD ", "<MPD publishTime=\"" + Instant.ofEpochMilli(nowMs - slowMs) + "\" "))
+                    : segment(ask);
+        };
+        start("/m.mpd");
+        run(20);
+
+        assertThat(track(0)).endsWith("video 509", "video 510");
     }
 
     private Reply mpd(long startMs, String head, String period, long offsetS, int length) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.Track;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Live HLS as packagers, mirrors and backup streams really write it. */
@@ -203,6 +205,49 @@ class LiveFieldTest extends CdnStage {
         start("/top.m3u8");
 
         assertThat(index().rungs()).extracting(TitleIndex.Rung::track).containsExactly(3, 2);
+    }
+
+    @Test
+    void segmentsThatDifferFromTheirPlaylistOnlyInTheQueryGetAnotherPath() throws Exception {
+        cdn.script = ask -> ask.query().equals("ch=1")
+                ? ok(window(0, WINDOW, "", n -> "live.php?seg=" + n))
+                : ok(ask.query().replace("seg=", "video "));
+        start("/live.php?ch=1");
+        run(2);
+
+        assertThat(cluster.text("tv/" + playlist("live.php").lines().toList().getLast()))
+                .isEqualTo("video 501");
+    }
+
+    @Test
+    void segmentsWaitForTheirNewMapWhenItFailsOnce() throws Exception {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" ->
+                ok(list(nowMs / 2000, 0, "#EXT-X-MAP:URI=\"init.mp4?v=1\"\n")
+                        .replace("#EXTINF:2,\ns-502", "#EXT-X-MAP:URI=\"init.mp4?v=2\"\n#EXTINF:2,\ns-502"));
+            case "init.mp4" -> ask.query().equals("v=2") && !hasFailed.getAndSet(true) ? status(503) : ok(ask.query());
+            default -> segment(ask);
+        };
+        start("/v.m3u8");
+        run(6);
+
+        assertThat(playlist("v.m3u8")).containsSubsequence("s-501.ts", "init.mp4?hearthcast-version=1", "s-502.ts");
+        assertThat(cluster.text("tv/init.mp4?hearthcast-version=1")).isEqualTo("v=2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true, true", "1, true, false", "3, false, false"})
+    void rungsStandInForEachOtherOnlyIfTheyNumberEachMomentAlike(int ahead, boolean dated, boolean linked)
+            throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok(ladder(ask, "a", "b").body().replaceFirst("9000", "90000"));
+            case "v.m3u8" -> ok(list(500, ask.path().startsWith("/b/") ? -ahead : 0, dated ? date(495) : ""));
+            default -> segment(ask);
+        };
+        start("/top.m3u8");
+
+        assertThat(cluster.titles.get("tv").tracks().get(2).lower()).isEqualTo(linked ? 3 : Track.NONE);
     }
 
     private Reply ladder(Ask ask, String... rungs) {

@@ -10,9 +10,9 @@ import java.util.List;
 /** Writes a live ladder in 2 s segments, as HLS and as DASH. Each segment's bytes say where they came from. */
 final class ScriptedEncoder {
     static final int SEGMENT_MS = 2000;
-    private static final int WINDOW = 4;
 
     final Path folder;
+    int window = 4;
     private String run;
     private Instant started = Instant.parse("2026-01-01T00:00:00Z");
     private long writes;
@@ -37,7 +37,7 @@ final class ScriptedEncoder {
     }
 
     void segment(int number, int... rungs) throws IOException {
-        int first = Math.max(0, number + 1 - WINDOW);
+        int first = Math.max(0, number + 1 - window);
         StringBuilder representations = new StringBuilder();
         for (int rung : rungs) {
             write(rung + "-init.mp4", "init " + run);

@@ -122,6 +122,33 @@ class StandbyTest extends ChannelStage {
     }
 
     @Test
+    void aStandbyWhoseLookAtTheCatalogueIsOutOfDateReplacesNothing() throws Exception {
+        LiveChannel late = start(encoder, "top.m3u8", true);
+        running.remove(late);
+        late.check(() -> null);
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 4; segment++) {
+            encode(segment, HIGH, LOW);
+            states.put(late, late.poll(nowMs));
+        }
+
+        assertThat(cluster.editions).hasSize(1);
+        assertThat(states).containsEntry(late, State.STANDING_BY);
+    }
+
+    @Test
+    void aTakeoverKeepsAllThatTheEncoderStillLists() throws Exception {
+        encoder.window = Integer.MAX_VALUE;
+        LiveChannel first = start(encoder, "top.m3u8", false);
+        start(encoder, "top.m3u8", true);
+        encodeFrom(0, 3);
+        running.remove(first);
+        encodeFrom(3, 9);
+
+        assertThat(text("900.m3u8")).contains("MEDIA-SEQUENCE:0\n", "900-0.m4s", "900-8.m4s");
+    }
+
+    @Test
     void aStandbyThatLosesTheRaceToStartStandsBy() throws Exception {
         LiveChannel loser = start(encoder, "top.m3u8", true);
         cluster.guard = edition -> {

@@ -1,6 +1,6 @@
 package hearthcast.client.hls;
 
-import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -40,13 +40,20 @@ public final class Skipped {
 
     /** Gives the next segment's tags a date, if only an earlier one had it. */
     public void date(List<PlaylistLine> tags) {
-        if (date != null && tags.stream().noneMatch(tag -> tag.tag().equals(DATE))) {
-            try {
-                OffsetDateTime next = OffsetDateTime.parse(date, WRITTEN).plus(Duration.ofMillis(sinceDateMs));
-                tags.addFirst(new PlaylistLine(0, "#" + DATE + ":" + next.toInstant()));
-            } catch (DateTimeParseException _) {
-                // Then players could not have read it either.
-            }
+        Instant next = tags.stream().noneMatch(tag -> tag.tag().equals(DATE)) ? nextDate() : null;
+        if (next != null) {
+            tags.addFirst(new PlaylistLine(0, "#" + DATE + ":" + next));
+        }
+    }
+
+    /** When the next segment starts, by the last date among these. */
+    public @Nullable Instant nextDate() {
+        try {
+            return date == null
+                    ? null
+                    : OffsetDateTime.parse(date, WRITTEN).toInstant().plusMillis(sinceDateMs);
+        } catch (DateTimeParseException _) {
+            return null; // Then players could not have read it either.
         }
     }
 }

@@ -14,6 +14,9 @@ public record Track(int kbps, int segmentBytes, int segmentMs, int segments, int
     /** The track of a title's decryption keys. It is in no title's list, and only the origin ever holds or sends it. */
     public static final int KEYS = SegmentKey.MAX_TRACKS - 1;
 
+    /** The size of what a live track has where its encoder lost a segment. */
+    public static final int GAP_BYTES = 1;
+
     static final Track OF_KEYS = new Track(1, 16, 1, 0, NONE);
 
     /** A track whose largest segment is unknown. */

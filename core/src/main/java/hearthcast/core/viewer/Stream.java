@@ -234,6 +234,7 @@ final class Stream {
         double swell = 1;
         for (Want want : List.copyOf(wants)) {
             swell = want.swellLike(swell);
+            want.passOverGaps();
             if (want.best == null && hasRoom && mayBegin(want, open, now)) {
                 int rung = choose(want, queuedBytes, open == 0 && want.equals(wants.getLast()));
                 hasRoom = aheadBytes() + want.bytesOn(rung) <= roomBytes;

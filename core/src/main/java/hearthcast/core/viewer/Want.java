@@ -1,6 +1,7 @@
 package hearthcast.core.viewer;
 
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,23 @@ final class Want {
     Fetch playable(boolean lastChance) {
         boolean lowWillDo = lastChance && mayDowngrade;
         return best != null && best.isDone() ? best : lowWillDo && low != null && low.isDone() ? low : null;
+    }
+
+    /** A lower rung's filler is no stand-in for the rung that was asked for, so a request goes on with a rung above it. */
+    void passOverGaps() {
+        if (best != null && isGap(best)) {
+            fix(best.rung + 1);
+        } else if (best != null && low != null && isGap(low)) {
+            fix(best.rung);
+        }
+    }
+
+    private boolean isGap(Fetch fetch) {
+        return requester != null
+                && pool.reel.isLive()
+                && fetch.rung < askedRung
+                && fetch.isDone()
+                && fetch.content().content().length == Track.GAP_BYTES;
     }
 
     /** Gives up a spare that is still under way. */

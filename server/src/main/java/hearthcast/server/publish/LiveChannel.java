@@ -247,12 +247,27 @@ public final class LiveChannel {
             title = current;
         } else if (news.isTakeover) {
             giveWay(current, nowMs);
-        } else if (standby && current != null && current.live() && current.id() != endedId) {
-            notices.accept("Standing by for " + name);
-            standBy(current, nowMs);
-        } else if (mine != null) {
+        } else if (!(standby && standsByFor(current, nowMs)) && mine != null) {
             state = State.WITHDRAWN;
         }
+    }
+
+    /** Reading the encoder may have taken long, so the catalogue is asked again at the last moment. */
+    private boolean findsRunning(long nowMs) throws IOException {
+        try {
+            return standsByFor(destination.currentNow(name), nowMs);
+        } catch (Unauthorized e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private boolean standsByFor(@Nullable Title current, long nowMs) {
+        boolean isRunning = current != null && current.live() && current.id() != endedId;
+        if (isRunning) {
+            notices.accept("Standing by for " + name);
+            standBy(current, nowMs);
+        }
+        return isRunning;
     }
 
     private void start(long nowMs) throws IOException {
@@ -265,7 +280,7 @@ public final class LiveChannel {
                 }
                 state = State.PUBLISHING;
             }
-        } else if ((begun && stream.hasEdition()) || (isTimeToStart(nowMs) && isReady(nowMs))) {
+        } else if ((begun && stream.hasEdition()) || (isTimeToStart(nowMs) && isReady(nowMs) && !findsRunning(nowMs))) {
             try {
                 title = stream.offer(destination, name, nowMs);
             } catch (BadInput e) {

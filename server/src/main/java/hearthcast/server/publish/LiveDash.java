@@ -29,6 +29,8 @@ final class LiveDash implements LiveManifest {
     /** As in HLS, players keep this many segments from the edge, which covers the way through peers. */
     private static final int DELAY_SEGMENTS = 3;
 
+    private record OldCopy(long writtenMs, long readMs) {}
+
     private final LiveTitle title;
     private final Watched file;
     private final MpdLinks links;
@@ -36,6 +38,9 @@ final class LiveDash implements LiveManifest {
     private final Map<String, LiveTrack> tracks = new HashMap<>();
     private final Map<String, LiveTitle.Trouble> troubles = new HashMap<>();
     private @Nullable Mpd source;
+
+    /** The first of those in a row that were dated before {@link #source}. */
+    private @Nullable OldCopy oldCopy;
 
     /** Whether there may be something to take though the manifest stays the same, and whether that is a listed segment. */
     private boolean pending;
@@ -61,7 +66,7 @@ final class LiveDash implements LiveManifest {
     public boolean refresh(boolean takes, long nowMs) {
         boolean wasEnded = isEnded();
         long edgeMs = source == null ? Mpd.UNKNOWN : timeline.lastListedMs();
-        boolean relisted = Boolean.TRUE.equals(file.poll(nowMs, this::onManifest));
+        boolean relisted = Boolean.TRUE.equals(file.poll(nowMs, content -> onManifest(content, nowMs)));
         sightedMs = edgeMs != Mpd.UNKNOWN && edgeMs != timeline.lastListedMs() ? nowMs : sightedMs;
         if (relisted && !takes) {
             timeline.noteDurations(Objects.requireNonNull(source));
@@ -235,8 +240,8 @@ final class LiveDash implements LiveManifest {
         return Xml.text(root);
     }
 
-    /** False for a cache's old copy. */
-    private boolean onManifest(Content content) {
+    /** False for a cache's old copy. Those that go on being written, with no newer one between them, come from a slower clock. */
+    private boolean onManifest(Content content, long nowMs) {
         Mpd mpd = new Mpd(file.file().path(), content.bytes(), title.source.locator(file.file(), content), links);
         long writtenMs = mpd.instantMs("publishTime");
         if (mpd.timed().isEmpty()) {
@@ -246,8 +251,13 @@ final class LiveDash implements LiveManifest {
                 && content.url() != null
                 && writtenMs != Mpd.UNKNOWN
                 && writtenMs < source.instantMs("publishTime")) {
-            return false;
+            OldCopy first = Objects.requireNonNullElse(oldCopy, new OldCopy(writtenMs, nowMs));
+            oldCopy = first;
+            if (writtenMs <= first.writtenMs || nowMs - first.readMs < (long) DELAY_SEGMENTS * segmentMs()) {
+                return false;
+            }
         }
+        oldCopy = null;
         List.of("suggestedPresentationDelay", "timeShiftBufferDepth").forEach(name -> mpd.millis(mpd.root(), name, 0));
         if (source == null) {
             mpd.notice().ifPresent(title.notices);
@@ -346,6 +356,13 @@ final class LiveDash implements LiveManifest {
 
     private LiveTrack track(Representation one) {
         return tracks.computeIfAbsent(
-                one.key(), key -> new LiveTrack(title, file.file().path() + " " + key));
+                one.key(), key -> new LiveTrack(title, file.file().path() + " " + key, this::isInUse));
+    }
+
+    private boolean isInUse(int track) {
+        return source != null
+                && source.timed().stream()
+                        .map(one -> tracks.get(one.key()))
+                        .anyMatch(one -> one != null && one.track() == track);
     }
 }

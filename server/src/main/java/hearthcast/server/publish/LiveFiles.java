@@ -4,6 +4,7 @@ import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Edition.Part;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.transport.media.Manifest;
@@ -47,7 +48,7 @@ final class LiveFiles {
     private static final int MAX_INLINE_BYTES = 16 << 10;
 
     /** Stands where the encoder lost a segment, so that whoever reads a track in order finds no hole. */
-    private static final byte[] FILLER = new byte[1];
+    private static final byte[] FILLER = new byte[Track.GAP_BYTES];
 
     private static final long LISTED = Long.MAX_VALUE;
 

@@ -37,7 +37,7 @@ final class LiveHls implements LiveManifest {
     private final Map<String, LivePlaylist> media = new LinkedHashMap<>();
 
     private @Nullable Playlist multivariant;
-    private List<LivePlaylist> listed = List.of();
+    private volatile List<LivePlaylist> listed = List.of();
     private List<Placed> sessionFiles = List.of();
     private Map<String, String> adopted = Map.of();
     private String offered = "";
@@ -225,7 +225,8 @@ final class LiveHls implements LiveManifest {
 
     private LivePlaylist follow(Reference file, @Nullable Playlist listing) {
         LivePlaylist playlist = media.computeIfAbsent(file.path(), path -> {
-            LivePlaylist fresh = new LivePlaylist(title, listing == null ? top : new Watched(title, file));
+            LivePlaylist fresh =
+                    new LivePlaylist(title, listing == null ? top : new Watched(title, file), this::isInUse);
             if (adopted.containsKey(path)) {
                 fresh.adopt(Objects.requireNonNull(adopted.get(path)));
             }
@@ -240,6 +241,10 @@ final class LiveHls implements LiveManifest {
                         listing == null ? null : listing.gradeOf(file.path()),
                         listing != null && listing.isAudio(file.path()));
         return playlist;
+    }
+
+    private boolean isInUse(int track) {
+        return listed.stream().anyMatch(one -> one.track().track() == track);
     }
 
     private boolean isVariant(LivePlaylist playlist) {

@@ -11,6 +11,7 @@ import hearthcast.server.source.HttpSource.Stat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,10 +100,10 @@ final class LivePlaylist {
     /** Where a new session with numbers of its own carries on, or -1. */
     private long resumeAt = -1;
 
-    LivePlaylist(LiveTitle title, Watched file) {
+    LivePlaylist(LiveTitle title, Watched file, IntPredicate isBeside) {
         this.title = title;
         this.file = file;
-        this.track = new LiveTrack(title, file.file().path());
+        this.track = new LiveTrack(title, file.file().path(), isBeside);
         this.window = new LiveWindow(title);
         this.trouble = title.new Trouble();
         this.entrance = file.file();
@@ -284,6 +285,7 @@ final class LivePlaylist {
         Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
         window.update(source, tags, taken, restarted, next, added);
         if (!taken.isEmpty()) {
+            taken.getLast().date = window.newestDate();
             title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
         }
         if (restarted) {

@@ -71,12 +71,14 @@ final class LiveTags {
                         .findFirst()
                         .orElse(null);
                 boolean isDoubtful = span.afterBreak && Math.min(tag.until, span.until) > span.from;
+                // New segments wait for a tag that cannot be read, since bytes under the same text may not fit them.
+                boolean isForNew = Math.max(tag.number, tag.until - 1) >= span.from;
                 Placed kept = old == null ? null : old.placed();
                 Placed now = kept != null && !isDoubtful
                         ? kept
                         : fetched.computeIfAbsent(
                                 tag.file.url() + " " + tag.file.offset(),
-                                _ -> kept == null ? place(tag.file, before) : placeAgain(tag.file, kept));
+                                _ -> place(tag.file, isForNew ? null : before));
                 own = old != null && kept != null && kept.hasSameBytes(now) ? old : Listed.of(tag.item, now);
             } else {
                 // Only the last key and map can apply to a new segment, under names that the encoder may have reused.
@@ -117,15 +119,6 @@ final class LiveTags {
     private static String name(PlaylistLine tag) {
         String path = Uris.path(String.valueOf(tag.uri()));
         return path.substring(path.lastIndexOf('/') + 1);
-    }
-
-    /** While the source is out of reach the new segments wait, since the old bytes may not fit them. */
-    private Placed placeAgain(Reference file, Placed kept) {
-        try {
-            return title.place(file);
-        } catch (BadInput _) {
-            return kept;
-        }
     }
 
     private Placed place(Reference file, @Nullable Placed before) {

@@ -9,12 +9,15 @@ import hearthcast.server.publish.Rendition.Grade;
 import hearthcast.server.publish.Rendition.Segment;
 import hearthcast.server.source.HttpSource.Stat;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,9 @@ final class LiveTrack {
         @Nullable
         Stat stat;
 
+        /** When it starts, if its playlist says. */
+        volatile @Nullable Instant date;
+
         private @Nullable Stat checked;
         private boolean rechecked;
         private final long listedMs;
@@ -71,6 +77,7 @@ final class LiveTrack {
 
     private final LiveTitle title;
     private final String name;
+    private final IntPredicate isBeside;
     private final LiveTitle.Trouble trouble;
 
     /** Replaced, and never changed. */
@@ -89,7 +96,9 @@ final class LiveTrack {
     private long newestListed = -1;
     private long newestListedMs;
 
-    LiveTrack(LiveTitle title, String name) {
+    /** @param isBeside whether a track is that of another rendition of the same manifest, which cannot share it */
+    LiveTrack(LiveTitle title, String name, IntPredicate isBeside) {
+        this.isBeside = isBeside;
         this.title = title;
         this.name = name;
         this.trouble = title.new Trouble();
@@ -268,10 +277,23 @@ final class LiveTrack {
         List<Taken> these = common.stream().map(own::get).toList();
         List<Taken> those = common.stream().map(theirs::get).toList();
         return !common.isEmpty()
+                && isSameTime(own.lastEntry().getValue(), theirs.lastEntry().getValue())
                 && these.getLast().sequence == those.getLast().sequence
                 && Ladder.isAligned(
                         these.stream().map(one -> one.segment).toList(),
                         those.stream().map(one -> one.segment).toList());
+    }
+
+    /** HLS lets rungs number one moment differently. That shows in the dates of their newest segments, or else in their numbers. */
+    private static boolean isSameTime(Taken one, Taken other) {
+        Instant date = one.date;
+        Instant otherDate = other.date;
+        long ahead = other.number - one.number;
+        if (date == null || otherDate == null) {
+            return Math.abs(ahead) <= 1;
+        }
+        long apartMs = Duration.between(date, otherDate).toMillis() - ahead * one.segment.durationMs();
+        return Math.abs(apartMs) < one.segment.durationMs() / 2;
     }
 
     /**
@@ -330,7 +352,9 @@ final class LiveTrack {
     private List<Ready> findTrack(List<Ready> ready) {
         for (int i = 0; i < ready.size(); i++) {
             Placed shared = known(ready.get(i));
-            if (shared != null && shared.first().track() >= TrackLayout.FIRST_MEDIA_TRACK) {
+            if (shared != null
+                    && shared.first().track() >= TrackLayout.FIRST_MEDIA_TRACK
+                    && !isBeside.test(shared.first().track())) {
                 track = shared.first().track();
                 return ready.subList(i, ready.size());
             }

@@ -8,6 +8,7 @@ import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.LiveTrack.Taken;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Rendition.Segment;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -163,8 +164,10 @@ final class LiveWindow {
         }
 
         PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
-        boolean keepsAll = type != null && type.value().equals("EVENT");
-        int room = keepsAll ? older.size() : Math.clamp((long) length - reading.entries.size(), 0, older.size());
+        boolean keepsAll = type != null && Set.of("EVENT", "VOD").contains(type.value());
+        // As many stay as the encoder still lists before this run, or as fill the window that players had.
+        long wanted = Math.max(runStart - first, (long) length - reading.entries.size());
+        int room = keepsAll ? older.size() : Math.clamp(wanted, 0, older.size());
         carried = first > runStart || reading.jumps ? List.of() : without(older, older.size() - room);
         length = reading.jumps ? 0 : length;
         run = reading.entries;
@@ -177,6 +180,19 @@ final class LiveWindow {
     /** How many more discontinuities players have had than the encoder counts, at the newest segment. */
     long addedDiscontinuities() {
         return addedDiscontinuities;
+    }
+
+    /** When the newest segment starts, if the encoder dates this run. */
+    @Nullable
+    Instant newestDate() {
+        Skipped all = new Skipped();
+        for (int i = 0; i < run.size(); i++) {
+            all.add(
+                    run.get(i).lines,
+                    false,
+                    i + 1 < run.size() ? run.get(i).segment.durationMs() : 0);
+        }
+        return all.nextDate();
     }
 
     /** The first that is left is dated, if only those before it were. */

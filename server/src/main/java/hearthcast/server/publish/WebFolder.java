@@ -122,6 +122,9 @@ final class WebFolder {
                 path = apart(path, ranged ? Urls.shown(url) : url.toString());
             }
         }
+        if (live && !from.isEmpty() && (path.equals(from) || named.containsKey(path))) {
+            path = apart(path, path); // A manifest's path has no versions, as where one script serves both.
+        }
         return new Found(path, url, Locator.uriOf(from, path));
     }
 
