@@ -18,6 +18,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.server.origin.Claim;
+import hearthcast.server.origin.Stocktake;
 import hearthcast.server.origin.Superseded;
 import hearthcast.server.publish.Destination;
 import hearthcast.server.publish.Edition;
@@ -43,7 +44,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */
 public final class MemoryCluster implements Destination, SegmentFetcher, AutoCloseable {
@@ -161,12 +164,17 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
-    public Map<Long, byte[]> hashes(int title) {
+    public Stocktake hashes(List<Long> keys, Consumer<String> trouble) {
         Map<Long, byte[]> hashes = new HashMap<>();
-        stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0))
-                .forEach((key, content) -> hashes.put(key, Sha256.of(content)));
-        hashes.keySet().removeIf(key -> read(key) == null);
-        return hashes;
+        keys.stream().filter(key -> read(key) != null).forEach(key -> hashes.put(key, Sha256.of(read(key))));
+        return new Stocktake(Map.of("origin-0", hashes), List.of());
+    }
+
+    @Override
+    public Set<Long> stock(int title) {
+        return stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0)).keySet().stream()
+                .filter(key -> read(key) != null)
+                .collect(Collectors.toSet());
     }
 
     @Override

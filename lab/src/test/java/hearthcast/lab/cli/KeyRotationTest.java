@@ -152,7 +152,8 @@ class KeyRotationTest {
             Callable<List<String>> problems =
                     () -> admin.get(origin, "/status", ServerStatus.class).problems();
             eventually("it is noticed", () -> problems.call().toString().matches(".*2 missing.*retired key.*"));
-            assertThat(origins.manifests(0)).isEmpty();
+            assertThat(origins.hashes(List.of(SEGMENT, SEGMENT + 1), _ -> {}).hashes())
+                    .containsExactly(Map.entry("origin-0", Map.of()));
 
             run("rotate-keys", "--manifest-key", "--retire", "--force").output();
             eventually("it is mended", () -> problems.call().isEmpty());

@@ -3,7 +3,9 @@ package hearthcast.server.cli;
 import hearthcast.server.publish.EditionUpload;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** An upload's progress: redrawn in place on a terminal, and now and then as a line in a log. Thread-safe. */
@@ -17,6 +19,10 @@ final class ProgressBar implements EditionUpload.Listener {
     private final boolean terminal;
     private final LongSupplier clockNs;
     private final long startNs;
+
+    /** Each is named once, and not for every title of a library. */
+    private final Set<String> leftOut = new HashSet<>();
+
     private long shownNs;
     private boolean drawn;
 
@@ -65,6 +71,15 @@ final class ProgressBar implements EditionUpload.Listener {
     public synchronized void onTrouble(String why) {
         clear();
         err.println("Trying again: " + why);
+    }
+
+    @Override
+    public synchronized void onLeftOut(String title, String origin, String why) {
+        if (leftOut.add(origin)) {
+            clear();
+            err.println("Warning: " + origin + " may lack part of '" + title + "' (" + why
+                    + "). Keep the package until `hearthcast status` passes.");
+        }
     }
 
     /** Makes room for other output. */

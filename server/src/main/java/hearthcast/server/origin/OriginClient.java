@@ -11,10 +11,10 @@ import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.source.SourceAccess;
-import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -51,6 +52,9 @@ public final class OriginClient implements AutoCloseable {
     private static final int TITLES_PER_CALL = 200;
     private static final int MAX_SEGMENTS_PER_UPLOAD = 256;
 
+    /** An answer of 20 KB, for which an origin reads the head of so many files. */
+    private static final int HASHES_PER_CALL = 512;
+
     /** Something to try with the origins. */
     public interface Attempt<T> {
         T run() throws IOException;
@@ -60,6 +64,12 @@ public final class OriginClient implements AutoCloseable {
         T on(Server origin) throws IOException;
     }
 
+    /** Picks the origin for an upload. */
+    private interface Choice {
+        int run(Call<Integer> upload) throws IOException;
+    }
+
+    private final OriginAddresses addresses;
     private final OriginWatch watch;
     private final SecondCopies secondCopies;
     private final long openedNs = System.nanoTime();
@@ -69,12 +79,18 @@ public final class OriginClient implements AutoCloseable {
     private volatile long progressNs = openedNs;
 
     private OriginClient(ClusterDir cluster) {
-        watch = new OriginWatch(AdminClient.operator(cluster), cluster.spec()::origins);
+        addresses = new OriginAddresses(cluster.spec().origins());
+        watch = new OriginWatch(AdminClient.operator(cluster), addresses);
         secondCopies = new SecondCopies(watch, Runtime.getRuntime().maxMemory() / 4);
     }
 
     public static OriginClient open(ClusterDir cluster) {
         return new OriginClient(cluster);
+    }
+
+    /** Uses these origins from now on, in place of those of the cluster's file. */
+    public void follow(List<Server> inDirectory) {
+        addresses.follow(inDirectory);
     }
 
     /** On return the segments are on the disk of every origin that is well, and of one at least. */
@@ -84,7 +100,12 @@ public final class OriginClient implements AutoCloseable {
 
     /** {@code progress} hears how many bytes have arrived, manifests included. Repeating the call resumes it. */
     public void put(List<Segment> signed, LongConsumer progress) throws IOException {
-        put(signed, "", progress);
+        put(signed, "", progress, this::onAny);
+    }
+
+    /** Stores them at the origin of this name, whatever the others hold. */
+    public void putAt(String origin, List<Segment> signed) throws IOException {
+        put(signed, "", _ -> {}, call -> call.on(named(origin)));
     }
 
     /** The same for a live edition that has yet to be listed. What only one origin takes is also kept here. */
@@ -99,7 +120,7 @@ public final class OriginClient implements AutoCloseable {
      */
     public void putInTerm(List<Segment> signed, int term) throws IOException {
         try {
-            put(signed, "&listed=1&term=" + term, _ -> {});
+            put(signed, "&listed=1&term=" + term, _ -> {}, this::onAny);
             secondCopies.keep(signed);
         } catch (IOException e) {
             String failures = String.valueOf(e.getMessage());
@@ -146,7 +167,7 @@ public final class OriginClient implements AutoCloseable {
         return String.valueOf(refusal.getMessage()).endsWith(Fence.OVERTAKEN);
     }
 
-    private void put(List<Segment> signed, String query, LongConsumer progress) throws IOException {
+    private void put(List<Segment> signed, String query, LongConsumer progress, Choice choice) throws IOException {
         long done = 0;
         int from = 0;
         while (from < signed.size()) {
@@ -159,16 +180,30 @@ public final class OriginClient implements AutoCloseable {
             }
             byte[] body = SegmentCodec.encode(signed.subList(from, until));
             long before = done;
-            done += onAny(origin -> upload(origin, body, query, held -> progress.accept(before + held)));
+            done += choice.run(origin -> upload(origin, body, query, held -> progress.accept(before + held)));
             from = until;
         }
     }
 
     /** Stores links of one title, in place of any that state the same. The access replaces the title's. */
     public void link(int title, SourceAccess access, List<SourceLink> links) throws IOException {
-        byte[] json = Json.MAPPER.writeValueAsBytes(new Links(title, new Links.Permit(access, 0), links));
-        onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS, json));
+        link(title, access, links, false);
+    }
+
+    /** With {@code areMoreToCome}, the title's other links keep the access that they came with. */
+    public void link(int title, SourceAccess access, List<SourceLink> links, boolean areMoreToCome) throws IOException {
+        byte[] json = linksToJson(title, access, links);
+        onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS + (areMoreToCome ? "?more=1" : ""), json));
         progressNs = System.nanoTime();
+    }
+
+    /** Stores them at the origin of this name, whatever the others hold. */
+    public void linkAt(String origin, int title, SourceAccess access, List<SourceLink> links) throws IOException {
+        call(named(origin), "PUT", OriginRoutes.LINKS, linksToJson(title, access, links));
+    }
+
+    private static byte[] linksToJson(int title, SourceAccess access, List<SourceLink> links) {
+        return Json.MAPPER.writeValueAsBytes(new Links(title, new Links.Permit(access, 0, List.of()), links));
     }
 
     /** Gives one origin new headers for in-place titles. Returns how many of them read from the headers' hosts. */
@@ -207,18 +242,38 @@ public final class OriginClient implements AutoCloseable {
         return watch.reachable().size() == watch.all().size();
     }
 
-    /** What the origins in reach hold of a title between them, by key. The signatures are not checked. */
-    public Map<Long, Manifest> manifests(int title) throws IOException {
-        Map<Long, Manifest> manifests = new HashMap<>();
-        for (byte[] series : onEach("GET", OriginRoutes.MANIFESTS + "?title=" + title, new byte[0])) {
-            for (byte[] signed : Manifest.split(series)) {
-                Manifest manifest = Manifest.parse(signed);
-                if (manifest != null) {
-                    manifests.put(manifest.segment(), manifest);
+    /** Asks each origin about keys of one title, a few at a time, and waits out a broken line. */
+    public Stocktake hashes(List<Long> keys, Consumer<String> trouble) throws IOException {
+        Map<String, Map<Long, byte[]>> held = new TreeMap<>();
+        for (List<Long> some :
+                keys.stream().gather(Gatherers.windowFixed(HASHES_PER_CALL)).toList()) {
+            byte[] json = Json.MAPPER.writeValueAsBytes(some);
+            Call<Map.Entry<String, ByteBuffer>> ask = origin ->
+                    Map.entry(origin.name(), ByteBuffer.wrap(call(origin, "POST", OriginRoutes.HASHES, json)));
+            for (Map.Entry<String, ByteBuffer> answer : persist(() -> onEach(ask), trouble)) {
+                Map<Long, byte[]> hashes = held.computeIfAbsent(answer.getKey(), _ -> new HashMap<>());
+                while (answer.getValue().hasRemaining()) {
+                    byte[] hash = new byte[OriginRoutes.HASH_BYTES];
+                    hashes.put(answer.getValue().getLong(), hash);
+                    answer.getValue().get(hash);
                 }
             }
         }
-        return manifests;
+        return new Stocktake(
+                held,
+                watch.all().stream()
+                        .map(Server::name)
+                        .filter(name -> !held.containsKey(name))
+                        .toList());
+    }
+
+    /** Whether every origin of the cluster answers, and holds some of this title. */
+    public boolean allHoldSome(int title) throws IOException {
+        return allAnswer()
+                && onEach("GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0]).stream()
+                                .filter(json -> Json.MAPPER.readValue(json, long[].class).length > 0)
+                                .count()
+                        == watch.all().size();
     }
 
     /** The keys that the origins in reach hold of a title between them. */
@@ -287,7 +342,7 @@ public final class OriginClient implements AutoCloseable {
         return watch.call(origin, method, path, body, () -> watch.isDown(origin));
     }
 
-    /** Tries origins in the order of the cluster's file, so that two publishers of one stream meet at the same one. */
+    /** Tries origins in the cluster's order, so that two publishers of one stream meet at the same one. */
     private <T> T onAny(Call<T> call) throws IOException {
         return onceStarted(() -> {
             failedNs.values().removeIf(atNs -> System.nanoTime() - atNs > TRIED_LAST.toNanos());
@@ -337,6 +392,13 @@ public final class OriginClient implements AutoCloseable {
             }
             return answers;
         });
+    }
+
+    private Server named(String name) throws IOException {
+        return watch.all().stream()
+                .filter(origin -> origin.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IOException(name + " has left the cluster"));
     }
 
     private List<Server> candidates() {

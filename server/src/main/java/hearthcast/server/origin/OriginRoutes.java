@@ -17,13 +17,17 @@ import hearthcast.server.scheduler.Arguments;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** What publishers and other origins may ask of an origin. */
@@ -32,6 +36,7 @@ final class OriginRoutes {
     static final String SLICE = "/origin/slice";
     static final String TITLE = "/origin/title";
     static final String MANIFESTS = "/origin/manifests";
+    static final String HASHES = "/origin/hashes";
     static final String STANDING = "/origin/standing";
     static final String NEWEST = "/origin/newest";
     static final String TERM = "/origin/term";
@@ -41,6 +46,11 @@ final class OriginRoutes {
     static final String HEADERS = "/origin/headers";
     static final String LINK_COPIES = "/origin/link-copies";
     static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
+
+    static final int HASH_BYTES = 32;
+
+    /** A page of manifests takes 5 MB. */
+    private static final int MANIFESTS_PER_PAGE = 8_192;
 
     /** An answer with copies ends with the segment that passes this size. */
     private static final int COPIES_BYTES = 8 << 20;
@@ -88,6 +98,7 @@ final class OriginRoutes {
         admin.route("DELETE", TITLE, Access.ADMIN, small, on(routes, OriginRoutes::purge));
         admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
         admin.route("PUT", MANIFESTS, Access.ADMIN, small, on(routes, OriginRoutes::resign));
+        admin.route("POST", HASHES, Access.SERVER, small, on(routes, OriginRoutes::hashes));
         admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
         admin.route("GET", TERM, Access.SERVER, small, on(routes, OriginRoutes::word));
         admin.route("PUT", TERM, Access.ADMIN, small, on(routes, OriginRoutes::claim));
@@ -140,7 +151,7 @@ final class OriginRoutes {
         if (sent.title() < 0 || sent.title() >= SegmentKey.MAX_TITLES) {
             throw new BadInput("there is no title id " + sent.title());
         }
-        Links stored = store.publish(sent);
+        Links stored = store.publish(sent, request.optional("more") != null);
         uploading.touch(stored.title());
         long unshared = peers.unshared();
         peers.share(LINK_COPIES, Json.MAPPER.writeValueAsBytes(stored), PATIENCE);
@@ -231,8 +242,35 @@ final class OriginRoutes {
         return AdminReply.empty();
     }
 
+    /** Each key that it can supply, followed by the SHA-256 of the content. */
+    private AdminReply hashes(AdminRequest request) throws IOException {
+        List<Long> keys = List.of(request.json(Long[].class));
+        if (keys.stream().map(SegmentKey::title).distinct().count() != 1) {
+            throw new BadInput("give keys of one title");
+        }
+        List<Manifest> held = store.manifests(SegmentKey.title(keys.getFirst()), keys, false).stream()
+                .map(Manifest::parse)
+                .filter(Objects::nonNull)
+                .toList();
+        ByteBuffer answer = ByteBuffer.allocate(held.size() * (Long.BYTES + HASH_BYTES));
+        held.forEach(manifest -> answer.putLong(manifest.segment()).put(manifest.sha256()));
+        return AdminReply.bytes(answer.array());
+    }
+
+    /** With {@code from}, a page that starts at that key. An empty one is the end. */
     private AdminReply manifests(AdminRequest request) throws IOException {
-        List<byte[]> manifests = store.manifests(Arguments.title(request), request.optional("unsound") != null);
+        int title = Arguments.title(request);
+        boolean isPaged = request.optional("from") != null;
+        NavigableSet<Long> keys = store.files(title);
+        keys.addAll(store.linked(title));
+        List<byte[]> manifests = new ArrayList<>();
+        for (List<Long> page : keys.tailSet(isPaged ? request.number("from") : 0).stream()
+                .gather(Gatherers.windowFixed(MANIFESTS_PER_PAGE))
+                .toList()) {
+            if (manifests.isEmpty() || !isPaged) {
+                manifests.addAll(store.manifests(title, page, request.optional("unsound") != null));
+            }
+        }
         return AdminReply.stream("application/octet-stream", out -> {
             for (byte[] signed : manifests) {
                 out.write(signed);

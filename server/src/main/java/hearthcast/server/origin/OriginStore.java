@@ -22,9 +22,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -131,9 +133,11 @@ final class OriginStore implements AutoCloseable {
     }
 
     /** Stores links from a publisher, in place of those that state the same. Returns them as other origins should get them. */
-    Links publish(Links sent) throws IOException {
+    Links publish(Links sent, boolean areMoreToCome) throws IOException {
         synchronized (titleLock(sent.title())) {
-            Links.Permit permit = permit(sent.title()).next(sent.permit().access());
+            Links.Permit old = permit(sent.title());
+            SourceAccess access = sent.permit().access();
+            Links.Permit permit = areMoreToCome ? old.nextBeside(access) : old.next(access);
             Links stamped = new Links(
                     sent.title(),
                     permit,
@@ -148,10 +152,9 @@ final class OriginStore implements AutoCloseable {
     /** Returns whether the title reads from any of the headers' hosts. */
     boolean replaceHeaders(int title, List<SourceAccess.Header> headers) throws IOException {
         synchronized (titleLock(title)) {
-            Links.Permit old = permit(title);
-            SourceAccess changed = old.access().withHeaders(headers);
+            Links.Permit changed = permit(title).withHeaders(headers);
             if (changed != null) {
-                links.write(title, old.next(changed));
+                links.write(title, changed);
             }
             return changed != null;
         }
@@ -312,20 +315,29 @@ final class OriginStore implements AutoCloseable {
         return damaged.subSet(SegmentKey.of(title, 0, 0), true, last, true);
     }
 
-    /** The signed manifests of the title's stock, or also of what is damaged or outdated. */
-    List<byte[]> manifests(int title, boolean withUnsound) throws IOException {
-        Predicate<Long> isWanted = withUnsound ? _ -> true : stock(title)::contains;
-        List<byte[]> manifests = new ArrayList<>();
-        for (long key : files(title)) {
-            byte[] signed = isWanted.test(key) ? files.manifest(key) : null;
-            if (signed != null) {
-                manifests.add(signed);
+    /** In order of key, the signed manifests of those of the keys that are in stock, or also of what is damaged or outdated. */
+    List<byte[]> manifests(int title, List<Long> keys, boolean withUnsound) throws IOException {
+        NavigableMap<Long, byte[]> found = new TreeMap<>();
+        synchronized (titleLock(title)) {
+            if (withUnsound || links.permit(title) != null) {
+                links.read(keys).forEach((key, link) -> found.put(key, link.manifest()));
             }
         }
-        allLinks(title).stream()
-                .filter(link -> isWanted.test(link.key()))
-                .forEach(link -> manifests.add(link.manifest()));
-        return manifests;
+        for (long key : keys) {
+            byte[] signed = files.manifest(key);
+            if (signed != null) {
+                found.put(key, signed);
+            }
+        }
+        if (!withUnsound) {
+            damaged(title).forEach(found::remove);
+            Predicate<Long> isRefused = key -> verifier.verify(Objects.requireNonNull(found.get(key)), key) == null;
+            if (outdated.contains(title)
+                    || ends(found.navigableKeySet()).stream().anyMatch(isRefused)) {
+                found.keySet().removeIf(isRefused);
+            }
+        }
+        return List.copyOf(found.values());
     }
 
     /** Puts a manifest in place of a stored one that states the same under another signature. */

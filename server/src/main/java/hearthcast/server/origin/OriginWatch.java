@@ -17,6 +17,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -44,7 +45,7 @@ final class OriginWatch implements AutoCloseable {
     }
 
     private final AdminClient http;
-    private final Supplier<List<Server>> origins;
+    private final Function<OriginWatch, List<Server>> origins;
     private final Map<Server, Standing> standings = new ConcurrentHashMap<>();
 
     /** The round of each silent origin's last probe, and the round since which each of the others has answered. */
@@ -52,18 +53,27 @@ final class OriginWatch implements AutoCloseable {
 
     private final Map<Server, Long> answeringSince = new ConcurrentHashMap<>();
 
+    private final Set<Server> heard = ConcurrentHashMap.newKeySet();
     private final Set<Server> probing = ConcurrentHashMap.newKeySet();
     private final Thread prober;
 
     /** Takes over the client. */
     OriginWatch(AdminClient http, Supplier<List<Server>> origins) {
+        this(http, _ -> origins.get());
+    }
+
+    OriginWatch(AdminClient http, OriginAddresses addresses) {
+        this(http, watch -> addresses.now(watch::wasNeverHeard));
+    }
+
+    private OriginWatch(AdminClient http, Function<OriginWatch, List<Server>> origins) {
         this.http = http;
         this.origins = origins;
         prober = Thread.ofVirtual().name("origin-watch").start(this::keepProbing);
     }
 
     List<Server> all() {
-        return origins.get();
+        return origins.apply(this);
     }
 
     /** Those that answered their last probe, or have had none yet. */
@@ -73,6 +83,10 @@ final class OriginWatch implements AutoCloseable {
 
     boolean isSilent(Server origin) {
         return silentIn.containsKey(origin);
+    }
+
+    private boolean wasNeverHeard(Server origin) {
+        return isSilent(origin) && !heard.contains(origin);
     }
 
     /** Whether it was silent while another answered, which a full or broken line of the caller's does not explain. */
@@ -146,6 +160,8 @@ final class OriginWatch implements AutoCloseable {
                 long round = next;
                 List<Server> listed = all();
                 standings.keySet().retainAll(listed);
+                answeringSince.keySet().retainAll(listed);
+                silentIn.keySet().retainAll(listed);
                 listed.stream()
                         .filter(probing::add)
                         .forEach(origin -> Thread.startVirtualThread(() -> probe(origin, round)));
@@ -159,6 +175,7 @@ final class OriginWatch implements AutoCloseable {
     private void probe(Server origin, long round) {
         try {
             standings.put(origin, http.withTimeout(PROBE_TIMEOUT).get(origin, OriginRoutes.STANDING, Standing.class));
+            heard.add(origin);
             silentIn.remove(origin);
             answeringSince.putIfAbsent(origin, round);
         } catch (IOException | BadInput e) {

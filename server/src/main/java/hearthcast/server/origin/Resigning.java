@@ -42,9 +42,21 @@ public final class Resigning {
 
     /** Signs only what an earlier key had signed, and returns how many manifests that was. */
     public int title(Server origin, int title) throws IOException {
-        List<byte[]> fresh = Manifest.split(
-                        client.send(origin, "GET", OriginRoutes.MANIFESTS + "?unsound=1&title=" + title, new byte[0]))
-                .parallelStream()
+        int count = 0;
+        for (long from = 0; ; ) {
+            String path = OriginRoutes.MANIFESTS + "?unsound=1&title=" + title + "&from=" + from;
+            List<byte[]> page = Manifest.split(client.send(origin, "GET", path, new byte[0]));
+            Manifest last = page.isEmpty() ? null : Manifest.parse(page.getLast());
+            if (last == null || last.segment() < from) {
+                return count;
+            }
+            count += resign(origin, page);
+            from = last.segment() + 1;
+        }
+    }
+
+    private int resign(Server origin, List<byte[]> manifests) throws IOException {
+        List<byte[]> fresh = manifests.parallelStream()
                 .flatMap(signed -> Stream.ofNullable(Manifest.parse(signed))
                         .filter(claim -> earlier.stream().anyMatch(key -> key.verify(signed, claim.segment()) != null)))
                 .map(signer::sign)

@@ -151,7 +151,7 @@ final class Sources {
         }
         SourceLink link = found.links().getFirst();
         try {
-            byte[] content = client(found.permit().access())
+            byte[] content = client(found.permit().accessFor(link))
                     .read(
                             link.location().url(),
                             link.location().offset(),

@@ -1,21 +1,22 @@
 package hearthcast.server.publish;
 
+import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.origin.Claim;
 import hearthcast.server.origin.OriginClient;
 import hearthcast.server.origin.SourceLink;
+import hearthcast.server.origin.Stocktake;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import hearthcast.transport.media.Signer;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** The titles of a library share one look at the catalogue for this long. */
     private static final Duration LISTING_HOLDS = Duration.ofSeconds(5);
 
+    private static final Duration FOLLOW_EVERY = Duration.ofSeconds(2);
+
     /** Starts a fingerprint. The rest is random, so that no two standbys are given one draft. */
     private static final String TAKEOVER = "takeover ";
 
@@ -39,6 +42,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private final OriginClient origins;
     private final ControlClient control;
     private final AtomicLong listedVersion = new AtomicLong();
+    private final SecureRandom random = new SecureRandom();
+    private final Thread follower;
     private @Nullable Listing listing;
     private long listingNs;
 
@@ -47,12 +52,31 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         var _ = signer();
         origins = OriginClient.open(cluster);
         this.control = control;
+        follower = Thread.ofVirtual().name("origin-addresses").start(this::keepFollowing);
     }
 
-    /** Nothing is resumed while an origin is down, since it could hold other bytes under the draft's keys. */
+    /**
+     * An origin that is away, or has started on another disk, could hold other bytes under a draft's keys. So a draft is
+     * resumed only if every origin shows some of it. Each gets a fingerprint of its own, lest control resume it regardless.
+     */
     @Override
     public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
-        return control.begin(name, !fingerprint.isEmpty() && origins.allAnswer() ? fingerprint : "", inPlace);
+        if (fingerprint.isEmpty()) {
+            return control.begin(name, "", inPlace);
+        }
+        Map.Entry<Integer, Publication> draft = listing().pages().stream()
+                .flatMap(page -> page.drafts().entrySet().stream())
+                .filter(one -> one.getValue().name().equals(name)
+                        && one.getValue().inPlace() == inPlace
+                        && one.getValue().fingerprint().startsWith(fingerprint))
+                .max(Map.Entry.comparingByKey())
+                .orElse(null);
+        return control.begin(
+                name,
+                draft != null && origins.allHoldSome(draft.getKey())
+                        ? draft.getValue().fingerprint()
+                        : fingerprint + " " + Long.toHexString(random.nextLong()),
+                inPlace);
     }
 
     @Override
@@ -62,7 +86,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     @Override
     public @Nullable Title currentNow(String name) throws IOException {
-        return control.listing().titleNamed(name);
+        return listingNow().titleNamed(name);
     }
 
     @Override
@@ -109,36 +133,41 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
-    public void link(
-            SequencedMap<Long, byte[]> segments,
-            Map<Long, Location> locations,
-            SourceAccess access,
-            Consumer<String> trouble)
-            throws IOException {
+    public List<SourceLink> signLinks(Map<Long, byte[]> segments, Map<Long, Location> locations) {
         Signer signer = signer();
-        List<SourceLink> links = segments.entrySet().stream()
-                .map(segment -> new SourceLink(
-                        signer.sign(segment.getKey(), segment.getValue()).manifest(),
-                        Objects.requireNonNull(locations.get(segment.getKey()))))
+        return locations.entrySet().stream()
+                .map(place -> new SourceLink(
+                        signer.sign(place.getKey(), Objects.requireNonNull(segments.get(place.getKey())))
+                                .manifest(),
+                        place.getValue()))
                 .toList();
+    }
+
+    @Override
+    public void link(
+            int title, List<SourceLink> links, SourceAccess access, boolean areMoreToCome, Consumer<String> trouble)
+            throws IOException {
         origins.persist(
                 () -> {
-                    origins.link(SegmentKey.title(segments.firstEntry().getKey()), access, links);
+                    origins.link(title, access, links, areMoreToCome);
                     return true;
                 },
                 trouble);
     }
 
     @Override
-    public Map<Long, byte[]> hashes(int title) throws IOException {
-        Map<Long, byte[]> hashes = new HashMap<>();
-        origins.manifests(title).forEach((key, manifest) -> hashes.put(key, manifest.sha256()));
-        return hashes;
+    public void supply(
+            String origin, int title, SequencedMap<Long, byte[]> segments, List<SourceLink> links, SourceAccess access)
+            throws IOException {
+        if (!links.isEmpty()) {
+            origins.linkAt(origin, title, access, links);
+        }
+        origins.putAt(origin, sign(segments));
     }
 
     @Override
-    public Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
-        return origins.persist(() -> hashes(title), trouble);
+    public Stocktake hashes(List<Long> keys, Consumer<String> trouble) throws IOException {
+        return origins.hashes(keys, trouble);
     }
 
     @Override
@@ -186,12 +215,33 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     @Override
     public void close() {
+        follower.interrupt();
         origins.close();
+    }
+
+    /** Origins are added and moved while a channel or a long upload runs. */
+    private void keepFollowing() {
+        while (true) {
+            try {
+                Thread.sleep(FOLLOW_EVERY);
+                listingNow();
+            } catch (IOException | BadInput _) {
+                // The origins stay as they are while control is out of reach.
+            } catch (InterruptedException closing) {
+                return;
+            }
+        }
+    }
+
+    private Listing listingNow() throws IOException {
+        Listing now = control.listing();
+        origins.follow(now.settings().spec().origins());
+        return now;
     }
 
     private synchronized Listing listing() throws IOException {
         if (listing == null || System.nanoTime() - listingNs > LISTING_HOLDS.toNanos()) {
-            listing = control.listing();
+            listing = listingNow();
             listingNs = System.nanoTime();
         }
         return listing;

@@ -4,9 +4,12 @@ import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.origin.Claim;
+import hearthcast.server.origin.SourceLink;
+import hearthcast.server.origin.Stocktake;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -68,32 +71,38 @@ public interface Destination {
         return false;
     }
 
-    /** Like {@link #upload}, but stores where each content lies, and not the content. */
+    /** Signs those of the contents that have a location, where they are to stay. */
+    default List<SourceLink> signLinks(Map<Long, byte[]> segments, Map<Long, Location> locations) {
+        throw new BadInput("this destination cannot serve titles in place");
+    }
+
+    /**
+     * Like {@link #upload}, for links of one title.
+     *
+     * @param areMoreToCome whether the title still has links that need the access which they came with
+     */
     default void link(
-            SequencedMap<Long, byte[]> segments,
-            Map<Long, Location> locations,
-            SourceAccess access,
-            Consumer<String> trouble)
+            int title, List<SourceLink> links, SourceAccess access, boolean areMoreToCome, Consumer<String> trouble)
             throws IOException {
         throw new BadInput("this destination cannot serve titles in place");
     }
 
-    /** The SHA-256 of each segment that is stored of a title, by key. */
-    Map<Long, byte[]> hashes(int title) throws IOException;
-
-    /** The same, but it waits out a broken line. */
-    default Map<Long, byte[]> hashes(int title, Consumer<String> trouble) throws IOException {
-        return hashes(title);
+    /** Gives one origin, which {@link #hashes} has named, what it was left without. It waits out no failure. */
+    default void supply(
+            String origin, int title, SequencedMap<Long, byte[]> segments, List<SourceLink> links, SourceAccess access)
+            throws IOException {
+        put(segments, 0);
     }
 
-    /** Just the keys of those segments. */
-    default Set<Long> stock(int title) throws IOException {
-        return hashes(title).keySet();
-    }
+    /** What each origin holds of these keys of one title. It waits out a broken line. */
+    Stocktake hashes(List<Long> keys, Consumer<String> trouble) throws IOException;
+
+    /** The keys that the origins hold of a title between them. */
+    Set<Long> stock(int title) throws IOException;
 
     /** The key of the newest stored segment on each of a title's tracks, by track. */
     default Map<Integer, Long> newest(int title) throws IOException {
-        return hashes(title).keySet().stream().collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
+        return stock(title).stream().collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
     }
 
     /** A stored segment's content. */

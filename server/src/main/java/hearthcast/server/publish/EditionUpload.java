@@ -5,6 +5,8 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.server.origin.SourceLink;
+import hearthcast.server.origin.Stocktake;
 import hearthcast.server.publish.Edition.Part;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
@@ -17,9 +19,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -27,13 +34,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes on-demand editions: every segment first, then one commit that makes the whole title appear.
  *
  * <p>The origins' hashes say what is left to do. A title whose every hash matches is unchanged, and an upload that broke
- * off goes on under its old id with the segments that are missing.
+ * off goes on under its old id with the segments that are missing. Each origin is judged apart, since none repairs a draft.
  */
 public final class EditionUpload {
     private static final int BATCH_BYTES = 8 << 20;
@@ -47,6 +55,9 @@ public final class EditionUpload {
     /** An origin may go down with segments that only it had taken. They are sent again, so many times at most. */
     private static final int MOST_PASSES = 4;
 
+    /** An origin that still lacks some after so many tries, as when it is full, is left to catch up after the commit. */
+    private static final int MOST_SUPPLIES = 3;
+
     private static final int FINGERPRINT_CHARS = 32;
 
     /** Hears from any thread. */
@@ -56,6 +67,9 @@ public final class EditionUpload {
 
         /** The upload is waiting, and will try again. */
         default void onTrouble(String why) {}
+
+        /** The title is about to be committed, though this origin may not have all of it. */
+        default void onLeftOut(String title, String origin, String why) {}
     }
 
     /** What became of one title of many: either {@code title} or {@code failure} is set. */
@@ -155,6 +169,9 @@ public final class EditionUpload {
         /** Null unless the media stay in place. */
         private final @Nullable SourceAccess access;
 
+        /** The one hash that each key may have, from whatever has been read or found on any origin. */
+        private final Map<Long, byte[]> hashes = new ConcurrentHashMap<>();
+
         private boolean unchanged;
 
         Job(Edition edition, String name) {
@@ -191,17 +208,23 @@ public final class EditionUpload {
                     || destination.isInPlace(current.id()) != inPlace) {
                 return false;
             }
-            Map<Long, byte[]> stored = stored(current.id());
-            return missing(current.id(), stored).isEmpty()
+            int id = current.id();
+            Stocktake stock = takeStock(id);
+            Queue<List<SourceLink>> links = new ConcurrentLinkedQueue<>();
+            boolean isSame = agree(stock)
+                    && lacking(id, stock::anyHolds).isEmpty()
                     && inParallel(edition.parts(), batch -> {
-                        SequencedMap<Long, byte[]> segments = read(current.id(), batch);
-                        boolean same = agree(segments, stored);
-                        if (same) {
-                            link(current.id(), batch, segments);
-                        }
+                        SequencedMap<Long, byte[]> segments = read(id, batch);
                         count(bytes(batch));
-                        return same;
+                        return agree(segments) && links.add(takeLinks(id, batch, segments));
                     });
+            // People are playing this edition, so nothing changes until the new place is known to have all of it.
+            links.removeIf(List::isEmpty);
+            while (isSame && access != null && !links.isEmpty()) {
+                List<SourceLink> some = links.remove();
+                destination.link(id, some, access, !links.isEmpty(), listener::onTrouble);
+            }
+            return isSame;
         }
 
         /** The index names every file with its size. Whether the bytes are the same too shows as they are read. */
@@ -216,21 +239,7 @@ public final class EditionUpload {
         /** False if the id holds other bytes. What a failed line leaves is kept, for the next publish to resume. */
         private boolean send(int id) throws IOException, InterruptedException {
             try {
-                Map<Long, byte[]> stored = stored(id);
-                List<Part> parts = edition.parts();
-                for (int pass = 0; !parts.isEmpty(); pass++) {
-                    if (pass == MOST_PASSES) {
-                        throw new IOException("the origins keep losing segments of '" + name + "'");
-                    }
-                    count(bytes(edition.parts()) - bytes(parts) - counted.get());
-                    Map<Long, byte[]> before = stored;
-                    if (!inParallel(parts, batch -> sendBatch(id, batch, before))) {
-                        return false;
-                    }
-                    stored = stored(id);
-                    parts = missing(id, stored);
-                }
-                return true;
+                return sendToEach(id);
             } catch (InterruptedIOException e) {
                 Thread.interrupted();
                 discard(destination, id, e);
@@ -241,25 +250,63 @@ public final class EditionUpload {
             }
         }
 
-        private boolean sendBatch(int id, List<Part> batch, Map<Long, byte[]> stored) throws IOException {
+        private boolean sendToEach(int id) throws IOException, InterruptedException {
+            Map<String, String> failures = new ConcurrentHashMap<>();
+            for (int passes = 0, supplies = 0; ; ) {
+                Stocktake stock = takeStock(id);
+                if (!agree(stock)) {
+                    return false;
+                }
+                List<Part> parts = passes == 0 ? edition.parts() : lacking(id, stock::anyHolds);
+                if (!parts.isEmpty()) {
+                    if (passes++ == MOST_PASSES) {
+                        throw new IOException("the origins keep losing segments of '" + name + "'");
+                    }
+                    count(bytes(edition.parts()) - bytes(parts) - counted.get());
+                    if (!inParallel(parts, batch -> sendBatch(id, batch, stock))) {
+                        return false;
+                    }
+                    continue;
+                }
+                Map<String, List<Part>> behind = new TreeMap<>();
+                stock.hashes().forEach((origin, held) -> behind.put(origin, lacking(id, held::containsKey)));
+                behind.values().removeIf(List::isEmpty);
+                if (behind.isEmpty() || supplies++ == MOST_SUPPLIES) {
+                    stock.silent().forEach(origin -> listener.onLeftOut(name, origin, "it does not answer"));
+                    behind.keySet()
+                            .forEach(origin -> listener.onLeftOut(
+                                    name, origin, failures.getOrDefault(origin, "it keeps losing segments")));
+                    return true;
+                }
+                for (Map.Entry<String, List<Part>> origin : behind.entrySet()) {
+                    var _ = inParallel(origin.getValue(), batch -> supply(id, batch, origin.getKey(), failures));
+                }
+            }
+        }
+
+        private boolean sendBatch(int id, List<Part> batch, Stocktake stock) throws IOException {
             SequencedMap<Long, byte[]> segments = read(id, batch);
-            if (!agree(segments, stored)) {
+            if (!agree(segments)) {
                 return false;
             }
             long size = bytes(batch);
             AtomicLong told = new AtomicLong();
             try {
-                SequencedMap<Long, byte[]> copies = link(id, batch, segments);
-                copies.keySet().removeIf(stored::containsKey);
+                // Even those that were linked before, since URLs and tokens change.
+                List<SourceLink> links = takeLinks(id, batch, segments);
+                if (access != null && !links.isEmpty()) {
+                    destination.link(id, links, access, false, listener::onTrouble);
+                }
+                segments.keySet().removeIf(stock::anyHolds);
                 destination.upload(
-                        copies,
+                        segments,
                         arrived -> {
                             long reached = Math.clamp(arrived, told.get(), size);
                             count(reached - told.getAndSet(reached));
                         },
                         listener::onTrouble);
             } catch (BadInput refused) {
-                if (agree(segments, stored(id))) {
+                if (agree(takeStock(id, batch))) {
                     throw refused;
                 }
                 return false;
@@ -268,32 +315,64 @@ public final class EditionUpload {
             return true;
         }
 
-        /** Links those that stay in place, even if they were linked before, since URLs and tokens change. Returns the rest. */
-        private SequencedMap<Long, byte[]> link(int id, List<Part> batch, SequencedMap<Long, byte[]> segments)
-                throws IOException {
+        /** False if the origin fails, and then {@code failures} says why. */
+        private boolean supply(int id, List<Part> batch, String origin, Map<String, String> failures)
+                throws InterruptedIOException {
+            SequencedMap<Long, byte[]> segments = read(id, batch);
+            if (!agree(segments)) {
+                throw new BadInput("the files of '" + name + "' changed while they were being published");
+            }
+            List<SourceLink> links = takeLinks(id, batch, segments);
+            try {
+                destination.supply(origin, id, segments, links, Objects.requireNonNullElse(access, SourceAccess.NONE));
+                return true;
+            } catch (InterruptedIOException e) {
+                throw e;
+            } catch (IOException | BadInput e) {
+                failures.put(origin, String.valueOf(e.getMessage()));
+                return false;
+            }
+        }
+
+        /** Takes those that stay in place out of {@code segments}. */
+        private List<SourceLink> takeLinks(int id, List<Part> batch, Map<Long, byte[]> segments) {
             Map<Long, Location> locations = new HashMap<>();
             for (Part part : batch) {
                 if (access != null && part.location() != null) {
                     locations.put(key(id, part), part.location());
                 }
             }
-            SequencedMap<Long, byte[]> linked = new LinkedHashMap<>();
-            SequencedMap<Long, byte[]> rest = new LinkedHashMap<>();
-            segments.forEach((key, content) -> (locations.containsKey(key) ? linked : rest).put(key, content));
-            if (access != null && !linked.isEmpty()) {
-                destination.link(linked, locations, access, listener::onTrouble);
-            }
-            return rest;
+            List<SourceLink> links = locations.isEmpty() ? List.of() : destination.signLinks(segments, locations);
+            segments.keySet().removeAll(locations.keySet());
+            return links;
         }
 
-        private Map<Long, byte[]> stored(int id) throws IOException {
-            return destination.hashes(id, listener::onTrouble);
+        private Stocktake takeStock(int id) throws IOException {
+            return takeStock(id, edition.parts());
         }
 
-        private List<Part> missing(int id, Map<Long, byte[]> stored) {
+        private Stocktake takeStock(int id, List<Part> parts) throws IOException {
+            return destination.hashes(parts.stream().map(part -> key(id, part)).toList(), listener::onTrouble);
+        }
+
+        private List<Part> lacking(int id, LongPredicate isHeld) {
             return edition.parts().stream()
-                    .filter(part -> !stored.containsKey(key(id, part)))
+                    .filter(part -> !isHeld.test(key(id, part)))
                     .toList();
+        }
+
+        private boolean agree(Stocktake stock) {
+            return stock.hashes().values().stream()
+                    .flatMap(held -> held.entrySet().stream())
+                    .allMatch(one -> agrees(one.getKey(), one.getValue()));
+        }
+
+        private boolean agree(Map<Long, byte[]> segments) {
+            return segments.entrySet().stream().allMatch(one -> agrees(one.getKey(), Sha256.of(one.getValue())));
+        }
+
+        private boolean agrees(long key, byte[] hash) {
+            return Arrays.equals(hashes.computeIfAbsent(key, _ -> hash), hash);
         }
 
         private void count(long bytes) {
@@ -345,14 +424,6 @@ public final class EditionUpload {
                 case null, default -> throw new IllegalStateException(e);
             }
         }
-    }
-
-    /** Whether none of the segments is stored with other bytes. */
-    private static boolean agree(Map<Long, byte[]> segments, Map<Long, byte[]> stored) {
-        return segments.entrySet().stream().allMatch(segment -> {
-            byte[] hash = stored.get(segment.getKey());
-            return hash == null || Arrays.equals(hash, Sha256.of(segment.getValue()));
-        });
     }
 
     private static long bytes(List<Part> parts) {

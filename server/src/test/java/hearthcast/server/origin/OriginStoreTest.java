@@ -64,7 +64,7 @@ class OriginStoreTest {
         long key = SegmentKey.of(1, 2, 65);
         SourceLink link =
                 new SourceLink(segment(key, 100).manifest(), new Location(URI.create("http://store.example/a.ts"), 7));
-        Links sent = new Links(1, new Links.Permit(SourceAccess.NONE, 1), List.of(link));
+        Links sent = new Links(1, new Links.Permit(SourceAccess.NONE, 1, List.of()), List.of(link));
         Path file = folder.resolve("1/links/2-1");
         try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
             store.put(sent);

@@ -1,0 +1,16 @@
+package hearthcast.server.origin;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What each origin holds of some keys. One that was heard for only part of them counts as lacking the rest.
+ *
+ * @param hashes by the name of each origin that answered, the SHA-256 of each segment by key
+ * @param silent the names of the others
+ */
+public record Stocktake(Map<String, Map<Long, byte[]>> hashes, List<String> silent) {
+    public boolean anyHolds(long key) {
+        return hashes.values().stream().anyMatch(held -> held.containsKey(key));
+    }
+}

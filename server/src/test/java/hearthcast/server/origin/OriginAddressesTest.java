@@ -1,0 +1,36 @@
+package hearthcast.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OriginAddressesTest {
+    private final Server listed = origin(0, 7000, 7001);
+    private final Server tunnelled = origin(0, 7000, 9001);
+    private final OriginAddresses addresses = new OriginAddresses(List.of(tunnelled));
+
+    @Test
+    void originsThatAreAddedOrMovedAreUsedAndATunnelUntilItsOriginMoves() {
+        Server added = origin(1, 7010, 7011);
+        addresses.follow(List.of(listed, added));
+        assertThat(addresses.now(_ -> false)).containsExactly(tunnelled, added);
+
+        Server moved = origin(0, 7000, 7021);
+        addresses.follow(List.of(moved, added));
+        assertThat(addresses.now(_ -> false)).containsExactly(moved, added);
+    }
+
+    @Test
+    void aPortOfTheFileThatLeadsNowhereGivesWayToTheDirectorysForGood() {
+        addresses.follow(List.of(listed));
+        assertThat(addresses.now(tunnelled::equals)).containsExactly(listed);
+        assertThat(addresses.now(_ -> false)).containsExactly(listed);
+    }
+
+    private static Server origin(int index, int port, int adminPort) {
+        return new Server(Role.ORIGIN, "", index, "127.0.0.1", port, adminPort, port + 2, 0);
+    }
+}

@@ -1,0 +1,279 @@
+package hearthcast.server.origin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Sha256;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.publish.ClusterDestination;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.Input;
+import hearthcast.server.source.SourceAccess;
+import hearthcast.transport.media.Location;
+import hearthcast.transport.media.Signer;
+import hearthcast.transport.media.TestSegments;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What each of two origins holds after a publish that did not go smoothly. */
+class OriginUploadsTest {
+    private static final int MEDIA = TrackLayout.FIRST_MEDIA_TRACK;
+
+    @TempDir
+    static Path folder;
+
+    private static TwoOrigins cluster;
+    private final List<String> leftOut = new CopyOnWriteArrayList<>();
+
+    private interface Fault {
+        void strike() throws Exception;
+    }
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new TwoOrigins(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void startOrigins() throws IOException {
+        cluster.startBoth();
+    }
+
+    @Test
+    void anOriginThatMissedPartOfAnUploadHasAllOfItBeforeTheCommit() throws Exception {
+        // Only the publisher can supply it then, since the first origin gives no sound copy.
+        Title title = publish(edition(3, 1), "missed", () -> {
+            DurableFiles.deleteTree(cluster.data(1, "segments/" + draft("missed")));
+            Path file = cluster.file(0, SegmentKey.of(draft("missed"), MEDIA, 1));
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length - 1] ^= 1;
+            Files.write(file, bytes);
+        });
+
+        assertThat(cluster.data(1, "segments/" + title.id() + "/" + MEDIA)
+                        .toFile()
+                        .list())
+                .hasSize(3);
+        assertThat(leftOut).isEmpty();
+    }
+
+    @Test
+    void anOriginThatIsFullOrDownIsNamedAndHoldsNoTitleBack() throws Exception {
+        publish(edition(3, 1), "full", () -> {
+            Path title = cluster.data(1, "segments/" + draft("full"));
+            DurableFiles.deleteTree(title);
+            Files.createFile(title);
+        });
+        assertThat(leftOut).containsExactly("origin-1");
+        cluster.control.purge("full");
+
+        publish(edition(3, 1), "down", () -> cluster.stop(0));
+        assertThat(leftOut).containsExactly("origin-1", "origin-0");
+    }
+
+    @Test
+    void aDraftIsNotResumedWhileAnOriginRunsOnADiskThatLacksIt() throws Exception {
+        assertThatThrownBy(() -> publish(edition(2, 1), "twice", () -> {
+                    throw new IOException("killed");
+                }))
+                .hasRootCauseMessage("killed");
+        int killed = draft("twice");
+        cluster.stopAndWipe(0);
+        cluster.stopAndWipe(1);
+        cluster.startBoth();
+
+        assertThat(publish(edition(2, 5), "twice", () -> {}).id()).isGreaterThan(killed);
+    }
+
+    @Test
+    void hashesComeInAnswersOfABoundedSizeAndFromEachOriginApart() throws Exception {
+        long first = SegmentKey.of(cluster.control.begin("long", "", false), 0, 0);
+        List<Long> keys = LongStream.range(first, first + 110_000).boxed().toList();
+        Segment last = cluster.sign(keys.getLast());
+        try (OriginClient origins = OriginClient.open(cluster.dir)) {
+            origins.put(List.of(cluster.sign(first), last));
+            Files.deleteIfExists(cluster.file(1, keys.getLast()));
+
+            Map<String, Map<Long, byte[]>> held = origins.hashes(keys, _ -> {}).hashes();
+
+            assertThat(held.get("origin-0")).containsOnlyKeys(first, keys.getLast());
+            assertThat(held.get("origin-0").get(keys.getLast())).isEqualTo(Sha256.of(last.content()));
+            assertThat(held.get("origin-1")).doesNotContainKey(keys.getLast());
+        }
+    }
+
+    @Test
+    void aPublisherWhoseFileIsOutOfDateUsesTheOriginsOfTheDirectory() throws Exception {
+        Path copy = folder.resolve("publisher");
+        try (Stream<Path> tree = Files.walk(cluster.dir.path())) {
+            for (Path path : tree.filter(
+                            one -> !one.startsWith(cluster.dir.path().resolve("data")))
+                    .toList()) {
+                Files.copy(path, copy.resolve(cluster.dir.path().relativize(path)));
+            }
+        }
+        String text = Files.readString(copy.resolve("cluster.toml"));
+        // The origins have swapped their admin and metrics ports since this file was copied.
+        for (int index = 0; index < 2; index++) {
+            String admin = "admin_port = " + cluster.origin(index).adminPort();
+            String metrics = "metrics_port = " + cluster.origin(index).metricsPort();
+            assertThat(text).contains(admin, metrics);
+            text = text.replace(admin, "admin_port = " + cluster.origin(index).metricsPort())
+                    .replace(metrics, "metrics_port = " + cluster.origin(index).adminPort());
+        }
+        Files.writeString(copy.resolve("cluster.toml"), text);
+
+        try (ClusterDestination destination = new ClusterDestination(ClusterDir.open(copy), cluster.control)) {
+            Title title = new EditionUpload(destination, (_, _) -> {}).publish(edition(1, 1), "moved");
+            assertThat(cluster.file(0, SegmentKey.of(title.id(), MEDIA, 0))).exists();
+        }
+    }
+
+    @Test
+    void aMoveThatFailsChangesNoLinkAndOneThatBreaksOffLeavesEachLinkItsOwnAccess() throws Exception {
+        int count = 300;
+        Map<String, byte[]> files = new ConcurrentHashMap<>();
+        StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:4\n");
+        for (int i = 0; i < count; i++) {
+            files.put(i + ".ts", TestSegments.bytes(1_000, i));
+            playlist.append("#EXTINF:4,\n").append(i).append(".ts\n");
+        }
+        files.put("index.m3u8", (playlist + "#EXT-X-ENDLIST\n").getBytes(UTF_8));
+        HttpServer store = store(files);
+        URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control);
+                OriginClient origins = OriginClient.open(cluster.dir)) {
+            int id = new EditionUpload(destination, (_, _) -> {}, true)
+                    .publish(editionAt(base, "old"), "far")
+                    .id();
+            Links.Summary before = summary(id);
+
+            EditionUpload dying = new EditionUpload(
+                    destination,
+                    (_, _) -> {
+                        throw new BadInput("the new place fails");
+                    },
+                    true);
+            assertThatThrownBy(() -> dying.publish(editionAt(base, "new"), "far"))
+                    .hasMessage("the new place fails");
+            assertThat(summary(id)).isEqualTo(before);
+
+            long first = SegmentKey.of(id, MEDIA, 0);
+            Segment moved = Signer.of(cluster.dir.manifestSigningKey()).sign(first, files.get("0.ts"));
+            SourceLink link = new SourceLink(moved.manifest(), new Location(base.resolve("new/0.ts"), 0));
+            origins.link(id, access(base, "new"), List.of(link), true);
+            assertThat(cluster.play(first)).isEqualTo(files.get("0.ts"));
+            assertThat(cluster.play(first + 150)).isEqualTo(files.get("150.ts"));
+
+            new EditionUpload(destination, (_, _) -> {}, true).publish(editionAt(base, "new"), "far");
+            assertThat(summary(id).permit().earlier()).isEmpty();
+            assertThat(cluster.play(first + 299)).isEqualTo(files.get("299.ts"));
+            cluster.control.purge("far");
+        } finally {
+            store.stop(0);
+        }
+    }
+
+    /** Has the same files in every folder, whose name is its token. */
+    private static HttpServer store(Map<String, byte[]> files) throws IOException {
+        HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        store.createContext("/", exchange -> {
+            String[] path = exchange.getRequestURI().getPath().split("/", -1);
+            if (path[1].equals(exchange.getRequestHeaders().getFirst("X-Token"))) {
+                exchange.getResponseHeaders().add("Connection", "close");
+                exchange.sendResponseHeaders(200, files.get(path[2]).length);
+                exchange.getResponseBody().write(files.get(path[2]));
+            } else {
+                exchange.sendResponseHeaders(403, -1);
+            }
+            exchange.close();
+        });
+        store.start();
+        return store;
+    }
+
+    private static SourceAccess access(URI base, String place) {
+        return SourceAccess.of(base, List.of(), List.of("X-Token: " + place), "");
+    }
+
+    private static Edition editionAt(URI base, String place) {
+        return new Edition(new Input(List.of(base + place + "/index.m3u8"), access(base, place)));
+    }
+
+    private static Links.Summary summary(int title) throws IOException {
+        return cluster.admin.get(cluster.origin(0), OriginRoutes.LINKS + "?title=" + title, Links.Summary.class);
+    }
+
+    /** The fault strikes once every byte has been sent. */
+    private Title publish(Edition edition, String name, Fault fault) throws Exception {
+        AtomicBoolean hasStruck = new AtomicBoolean();
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control)) {
+            EditionUpload.Listener listener = new EditionUpload.Listener() {
+                @Override
+                public void onProgress(long sent, long total) {
+                    try {
+                        if (sent == total && !hasStruck.getAndSet(true)) {
+                            fault.strike();
+                        }
+                    } catch (Exception e) {
+                        throw new IllegalStateException(e);
+                    }
+                }
+
+                @Override
+                public void onLeftOut(String title, String origin, String why) {
+                    leftOut.add(origin);
+                }
+            };
+            return new EditionUpload(destination, listener).publish(edition, name);
+        }
+    }
+
+    private static int draft(String name) throws IOException {
+        return cluster.control.listing().pageOf(0).drafts().entrySet().stream()
+                .filter(draft -> draft.getValue().name().equals(name))
+                .mapToInt(Map.Entry::getKey)
+                .max()
+                .orElseThrow();
+    }
+
+    private static Edition edition(int segments, int seed) throws IOException {
+        Path files = Files.createTempDirectory(folder, "package");
+        StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:4\n");
+        for (int i = 0; i < segments; i++) {
+            Files.write(files.resolve(i + ".ts"), TestSegments.bytes(1_000, seed + i));
+            playlist.append("#EXTINF:4,\n").append(i).append(".ts\n");
+        }
+        return new Edition(Files.writeString(files.resolve("index.m3u8"), playlist + "#EXT-X-ENDLIST\n"));
+    }
+}
