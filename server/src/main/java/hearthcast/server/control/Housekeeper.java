@@ -65,9 +65,16 @@ final class Housekeeper implements AutoCloseable {
 
     private void look(Listing now, Leftovers leftovers) throws IOException, InterruptedException {
         Map<Integer, Duration> candidates = Leftovers.of(now.pages());
-        if (candidates.isEmpty()) {
-            return;
+        Set<Integer> busy = candidates.isEmpty() ? Set.of() : busy(now, candidates.keySet());
+        List<Integer> unused = leftovers.unused(candidates, busy, System.nanoTime());
+        if (!unused.isEmpty()) {
+            List<Integer> ids = unused.subList(0, Math.min(unused.size(), MOST_PER_COMMAND));
+            log.commit(ControlEntry.REPEATABLE, new Command.Discard(ids));
+            LOG.info("Purged {} editions that nobody uses, such as id {}", ids.size(), ids.getFirst());
         }
+    }
+
+    private Set<Integer> busy(Listing now, Set<Integer> candidates) {
         List<Server> asked = now.settings().spec().servers().stream()
                 .filter(server -> server.role() == Role.SCHEDULER || server.role() == Role.ORIGIN)
                 .toList();
@@ -77,14 +84,9 @@ final class Housekeeper implements AutoCloseable {
         answers.values().forEach(ids -> Arrays.stream(ids).forEach(busy::add));
         if (!regions(answers.keySet()).equals(regions(Set.copyOf(asked)))) {
             // Nobody can speak for one region's viewers, or for the origins.
-            busy.addAll(candidates.keySet());
+            busy.addAll(candidates);
         }
-        List<Integer> unused = leftovers.unused(candidates, busy, System.nanoTime());
-        if (!unused.isEmpty()) {
-            List<Integer> ids = unused.subList(0, Math.min(unused.size(), MOST_PER_COMMAND));
-            log.commit(ControlEntry.REPEATABLE, new Command.Discard(ids));
-            LOG.info("Purged {} editions that nobody uses, such as id {}", ids.size(), ids.getFirst());
-        }
+        return busy;
     }
 
     private static Set<String> regions(Set<Server> servers) {

@@ -23,7 +23,10 @@ final class Leftovers {
     /** An upload that broke off in the evening can be resumed the next day. */
     private static final Duration DRAFTS_KEPT = Duration.ofDays(1);
 
-    private final Map<Integer, Long> idleSinceNs = new HashMap<>();
+    /** Idleness counts only towards the wait that it began under, so an upload's says nothing of the edition later on. */
+    private record Wait(int id, Duration needed) {}
+
+    private final Map<Wait, Long> idleSinceNs = new HashMap<>();
 
     /** The editions that could go, each with how long it must be idle. An unpublished name keeps its bytes until purged. */
     static Map<Integer, Duration> of(Collection<CatalogPage> pages) {
@@ -46,10 +49,13 @@ final class Leftovers {
         return candidates;
     }
 
+    /** To be told of every look, even one that finds no candidates. */
     List<Integer> unused(Map<Integer, Duration> candidates, Set<Integer> busy, long nowNs) {
-        idleSinceNs.keySet().removeIf(id -> !candidates.containsKey(id) || busy.contains(id));
+        idleSinceNs.keySet().removeIf(wait -> !wait.needed.equals(candidates.get(wait.id)) || busy.contains(wait.id));
         return candidates.entrySet().stream()
-                .filter(candidate -> nowNs - idleSinceNs.computeIfAbsent(candidate.getKey(), _ -> nowNs)
+                .filter(candidate -> nowNs
+                                - idleSinceNs.computeIfAbsent(
+                                        new Wait(candidate.getKey(), candidate.getValue()), _ -> nowNs)
                         >= candidate.getValue().toNanos())
                 .map(Map.Entry::getKey)
                 .toList();

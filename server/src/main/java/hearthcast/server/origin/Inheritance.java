@@ -48,7 +48,7 @@ final class Inheritance {
     }
 
     /** An old one errs on the safe side, since an edition inherits only at its start. */
-    private static @Nullable TitleIndex newestIndex(OriginStore store, int title) {
+    static @Nullable TitleIndex newestIndex(OriginStore store, int title) {
         try {
             NavigableSet<Long> keys = store.stock(title, TrackLayout.INDEX_TRACK);
             Segment newest = keys.isEmpty() ? null : store.read(keys.last());

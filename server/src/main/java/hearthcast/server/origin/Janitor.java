@@ -3,20 +3,22 @@ package hearthcast.server.origin;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Deletes the titles that control has purged, and in the end those that it knows nothing of. One thread calls it. */
+/**
+ * Deletes the titles that control has purged. Those that it knows nothing of are only reported: a restore may have made it
+ * forget them, and this may be their only copy. One thread calls it.
+ */
 final class Janitor {
-    /** Time to notice that control was restored from the wrong backup. */
-    static final Duration STRAYS_KEPT = Duration.ofDays(7);
+    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
 
     private final OriginStore store;
     private final SourceCache cache;
-    private Map<Integer, Long> straySinceNs = Map.of();
+    private volatile List<Integer> strays = List.of();
     private volatile long sweptVersion;
 
     Janitor(OriginStore store, SourceCache cache) {
@@ -29,25 +31,28 @@ final class Janitor {
         return sweptVersion;
     }
 
-    void sweep(Listing listing, long nowNs) throws IOException {
-        Map<Integer, Long> strays = new HashMap<>();
-        for (int title : store.titles()) {
-            if (ids(listing.pageOf(title)).noneMatch(ids -> ids.contains(title))) {
-                strays.put(title, straySinceNs.getOrDefault(title, nowNs));
-            }
+    int strays() {
+        return strays.size();
+    }
+
+    void sweep(Listing listing) throws IOException {
+        List<Integer> unknown = store.titles().stream()
+                .filter(title -> ids(listing.pageOf(title)).noneMatch(ids -> ids.contains(title)))
+                .toList();
+        // An id above all that are listed may only mean that this copy of the directory is old.
+        int newest = unknown.isEmpty()
+                ? -1
+                : listing.pages().stream()
+                        .flatMap(Janitor::ids)
+                        .flatMap(Set::stream)
+                        .max(Integer::compare)
+                        .orElse(-1);
+        List<Integer> found = unknown.stream().filter(title -> title < newest).toList();
+        if (!found.isEmpty() && !found.equals(strays)) {
+            LOG.warn("Control knows nothing of the title ids {}, which stay on the disk until deleted by hand", found);
         }
-        if (!strays.isEmpty()) {
-            // An id above all that are listed may only mean that this copy of the directory is old.
-            int newest = listing.pages().stream()
-                    .flatMap(Janitor::ids)
-                    .flatMap(Set::stream)
-                    .max(Integer::compare)
-                    .orElse(-1);
-            strays.keySet().removeIf(title -> title > newest);
-        }
-        straySinceNs = strays;
-        store.purge(
-                title -> listing.isPurged(title) || nowNs - strays.getOrDefault(title, nowNs) >= STRAYS_KEPT.toNanos());
+        strays = found;
+        store.purge(listing::isPurged);
         cache.purge(title -> listing.catalog().title(title) == null);
         sweptVersion = listing.version();
     }

@@ -19,9 +19,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -37,8 +39,8 @@ import tools.jackson.core.JacksonException;
  * segments, since a file each would cost six times the disk, and {@code permit} holds the title's hosts and headers.
  *
  * <p>A file is 64 bits that say which links it has, so that taking stock reads no more, and then gzipped JSON. A file
- * that fails its check is deleted, and so becomes something to repair. Every call blocks, and the caller lets only one
- * thread at a time at a title.
+ * that fails its check is deleted, and so becomes something to repair. One that cannot be read counts as missing, and stays
+ * until it is replaced, since the fault may pass. Every call blocks, and the caller lets only one thread at a time at a title.
  */
 final class LinkFiles {
     private static final Logger LOG = LoggerFactory.getLogger(LinkFiles.class);
@@ -48,6 +50,9 @@ final class LinkFiles {
     private record Stored<T>(long mask, T value) {}
 
     private final Path root;
+
+    /** Those whose last reading failed, which their first bytes need not show. */
+    private final Set<Path> unreadable = ConcurrentHashMap.newKeySet();
 
     LinkFiles(Path root) {
         this.root = root;
@@ -88,10 +93,12 @@ final class LinkFiles {
         NavigableSet<Long> keys = new TreeSet<>();
         for (long block : permit(title) == null ? List.<Long>of() : blocks(title)) {
             try (InputStream in = Files.newInputStream(path(block))) {
-                long mask = maskOf(in.readNBytes(Long.BYTES));
+                long mask = unreadable.contains(path(block)) ? 0 : maskOf(in.readNBytes(Long.BYTES));
                 for (; mask != 0; mask &= mask - 1) {
                     keys.add(block + Long.numberOfTrailingZeros(mask));
                 }
+            } catch (IOException e) {
+                onUnreadable(path(block), e);
             }
         }
         return keys;
@@ -104,6 +111,8 @@ final class LinkFiles {
             try (InputStream in = Files.newInputStream(path(block))) {
                 in.skipNBytes(Math.max(0, Files.size(path(block)) - Long.BYTES));
                 digest += Long.rotateLeft(maskOf(in.readNBytes(Long.BYTES)), (int) (block / Long.SIZE));
+            } catch (IOException e) {
+                onUnreadable(path(block), e);
             }
         }
         return digest;
@@ -139,11 +148,15 @@ final class LinkFiles {
         return links;
     }
 
-    private static <T> @Nullable Stored<T> read(Path file, Class<T> type) throws IOException {
+    private <T> @Nullable Stored<T> read(Path file, Class<T> type) throws IOException {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(file);
+            unreadable.remove(file);
         } catch (NoSuchFileException e) {
+            return null;
+        } catch (IOException e) {
+            onUnreadable(file, e);
             return null;
         }
         try (InputStream json = new GZIPInputStream(new ByteArrayInputStream(bytes, Long.BYTES, bytes.length))) {
@@ -154,12 +167,19 @@ final class LinkFiles {
         }
     }
 
-    private static void write(Path file, long mask, Object value) throws IOException {
+    private void write(Path file, long mask, Object value) throws IOException {
         ByteArrayOutputStream packed = new ByteArrayOutputStream();
         try (OutputStream out = new GZIPOutputStream(packed)) {
             out.write(Json.MAPPER.writeValueAsBytes(value));
         }
         DurableFiles.write(file, ByteBuffer.allocate(Long.BYTES).putLong(mask).array(), packed.toByteArray());
+        unreadable.remove(file);
+    }
+
+    private void onUnreadable(Path file, IOException cause) {
+        if (unreadable.add(file)) {
+            LOG.warn("cannot read {}: {}", file, cause.toString());
+        }
     }
 
     private static void discard(Path file) throws IOException {

@@ -82,6 +82,7 @@ public final class OriginProcess implements AutoCloseable {
     private final Sources sources;
     private final ReadThrough reads;
     private final Janitor janitor;
+    private final DiskWatch disk = new DiskWatch(System::nanoTime);
     private final StalledChannels channels = new StalledChannels(this::content);
     private final PartialUploads partials =
             new PartialUploads(Runtime.getRuntime().maxMemory() / 4);
@@ -109,8 +110,8 @@ public final class OriginProcess implements AutoCloseable {
         OtherOrigins peers = new OtherOrigins(watch);
         repair = new Repair(store, directory::listing, peers, this::onStored);
         cache = new SourceCache(dataDir.resolve("cache"), verifier, directory::manifestKeys, cacheBytes);
-        sources = new Sources(store, peers, directory::listing);
-        reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair));
+        sources = new Sources(store, peers, directory::listing, System::nanoTime);
+        reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair, disk));
         janitor = new Janitor(store, cache);
 
         Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
@@ -145,8 +146,9 @@ public final class OriginProcess implements AutoCloseable {
         decideLending();
         chores.repeat("decide whether to lend", this::decideLending);
         chores.repeat("look for frozen channels", this::checkChannels);
+        admin.health("chores", chores::problem);
         report(admin);
-        routes = new OriginRoutes(store, directory, peers, repair, partials, this::onStored);
+        routes = new OriginRoutes(store, directory, peers, repair, partials, disk, this::onStored);
         admin.ready();
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
@@ -214,7 +216,7 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("catch up with live titles", repair::catchUpLive);
         chores.repeat("try failing sources again", sources::retry);
         chores.repeat("sample a source", sources::sample);
-        chores.repeat("scrub the store", new Scrub(store, directory::catalog, repair));
+        chores.repeat("scrub the store", new Scrub(store, directory::catalog, repair, disk));
         checked.completeOnTimeout(false, FIRST_CHECK.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         if (repair.lacking() > 0) {
@@ -223,7 +225,7 @@ public final class OriginProcess implements AutoCloseable {
     }
 
     private Duration decideLending() {
-        boolean on = !repair.isFarBehind();
+        boolean on = !repair.isFarBehind() && !(disk.isStuck() && repair.isAnotherAble());
         lending = on;
         origin.with(core -> core.lend(on));
         return DECIDE_EVERY;
@@ -246,7 +248,7 @@ public final class OriginProcess implements AutoCloseable {
         }
         liveTitles = live;
         partials.forgetAbandoned();
-        janitor.sweep(directory.listing(), System.nanoTime());
+        janitor.sweep(directory.listing());
         return SWEEP_EVERY;
     }
 
@@ -293,10 +295,14 @@ public final class OriginProcess implements AutoCloseable {
                 repair::lacking);
         metrics.counter("origin_segments_repaired", "Segments fetched from other origins.", repair::repaired);
         metrics.gauge(
-                "origin_lending", "0 while it is too far behind the others to take requests.", () -> lending ? 1 : 0);
+                "origin_lending",
+                "0 while it leaves requests to the others, being far behind or stuck.",
+                () -> lending ? 1 : 0);
         metrics.gauge("origin_swept_version", "The directory whose purges are all done.", janitor::sweptVersion);
         metrics.gauge("origin_cache_bytes", "Disk that segments of in-place titles take.", cache::usedBytes);
         sources.report(admin);
+        metrics.gauge("origin_titles_unknown", "Titles on its disk that control knows nothing of.", janitor::strays);
         admin.health("segments", repair::problem);
+        admin.health("disk", disk::problem);
     }
 }

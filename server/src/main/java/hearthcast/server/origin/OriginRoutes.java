@@ -70,6 +70,7 @@ final class OriginRoutes {
     private final OtherOrigins peers;
     private final Repair repair;
     private final PartialUploads partials;
+    private final DiskWatch disk;
     private final LongConsumer onStored;
     private final BusyTitles uploading = new BusyTitles();
 
@@ -79,6 +80,7 @@ final class OriginRoutes {
             OtherOrigins peers,
             Repair repair,
             PartialUploads partials,
+            DiskWatch disk,
             LongConsumer onStored) {
         this.store = store;
         this.fence = new Fence(store);
@@ -86,6 +88,7 @@ final class OriginRoutes {
         this.peers = peers;
         this.repair = repair;
         this.partials = partials;
+        this.disk = disk;
         this.onStored = onStored;
     }
 
@@ -323,7 +326,8 @@ final class OriginRoutes {
     }
 
     private AdminReply standing() {
-        return AdminReply.json(new OriginWatch.Standing(repair.lacking(), peers.unshared(), peers.relinked()));
+        return AdminReply.json(
+                new OriginWatch.Standing(repair.lacking(), peers.unshared(), peers.relinked(), disk.isStuck()));
     }
 
     private static int term(AdminRequest request) {

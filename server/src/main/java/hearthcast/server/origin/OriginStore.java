@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -74,7 +73,7 @@ final class OriginStore implements AutoCloseable {
             Stream.generate(Object::new).limit(LOCKS).toList();
 
     /** Files that failed their check. They stay until they are replaced, since their other chunks may be the only ones. */
-    private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+    private final DamageMarks damaged;
 
     /** Titles with signatures that are not accepted, as after a key's retirement. They count as missing. */
     private final Set<Integer> outdated = ConcurrentHashMap.newKeySet();
@@ -88,6 +87,7 @@ final class OriginStore implements AutoCloseable {
         this.unverified = new SegmentFiles(folder, (signed, _) -> Manifest.parse(signed));
         this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
+        this.damaged = new DamageMarks(folder.resolve("damaged"));
         this.terms = folder.resolve("terms");
         this.verifier = verifier;
         this.purgedByControl = purgedByControl;
@@ -311,8 +311,7 @@ final class OriginStore implements AutoCloseable {
     }
 
     NavigableSet<Long> damaged(int title) {
-        long last = SegmentKey.of(title, SegmentKey.MAX_TRACKS - 1, Integer.MAX_VALUE);
-        return damaged.subSet(SegmentKey.of(title, 0, 0), true, last, true);
+        return damaged.of(title);
     }
 
     /** In order of key, the signed manifests of those of the keys that are in stock, or also of what is damaged or outdated. */
@@ -324,7 +323,7 @@ final class OriginStore implements AutoCloseable {
             }
         }
         for (long key : keys) {
-            byte[] signed = files.manifest(key);
+            byte[] signed = manifest(key);
             if (signed != null) {
                 found.put(key, signed);
             }
@@ -383,7 +382,7 @@ final class OriginStore implements AutoCloseable {
                 files.delete(SegmentKey.of(title, track, sequence));
             }
         }
-        damaged.subSet(SegmentKey.of(title, track, 0), floor).clear();
+        damaged(title).subSet(SegmentKey.of(title, track, 0), floor).forEach(damaged::remove);
     }
 
     /** Where the {@link Fence} keeps a title's term. */
@@ -416,7 +415,7 @@ final class OriginStore implements AutoCloseable {
             files.deleteTitle(title);
             Files.deleteIfExists(termFile(title));
         }
-        damaged(title).clear();
+        damaged(title).forEach(damaged::remove);
         floors.keySet().removeIf(rendition -> SegmentKey.title(SegmentKey.inRendition(rendition, 0)) == title);
     }
 
@@ -431,7 +430,7 @@ final class OriginStore implements AutoCloseable {
     private Set<Long> refused(int title, Collection<Long> inFiles, Collection<Long> inLinks) throws IOException {
         Set<Long> refused = new TreeSet<>();
         for (long key : inFiles) {
-            byte[] signed = files.manifest(key);
+            byte[] signed = manifest(key);
             if (signed != null && verifier.verify(signed, key) == null) {
                 refused.add(key);
             }
@@ -442,6 +441,16 @@ final class OriginStore implements AutoCloseable {
         }
         stored.stream().filter(link -> !isAccepted(link)).forEach(link -> refused.add(link.key()));
         return refused;
+    }
+
+    /** A file that cannot be read is damaged, and says nothing of the others. */
+    private byte @Nullable [] manifest(long key) {
+        try {
+            return files.manifest(key);
+        } catch (IOException _) {
+            Segment again = read(key);
+            return again == null ? null : again.manifest();
+        }
     }
 
     private boolean isAccepted(SourceLink link) {
@@ -480,8 +489,14 @@ final class OriginStore implements AutoCloseable {
         return tombstones.resolve(Integer.toString(title));
     }
 
-    /** Deletes what crashes left half written. A large store takes minutes to list, so serving does not wait for it. */
+    /**
+     * Looks again at what was damaged, which may have been restored meanwhile, and deletes what crashes left half written.
+     * A large store takes minutes to list, so serving does not wait for it.
+     */
     private void sweep(Instant before) {
+        damaged.all().stream()
+                .takeWhile(_ -> !Thread.currentThread().isInterrupted())
+                .forEach(this::read);
         try {
             for (int title : files.titles()) {
                 if (Thread.currentThread().isInterrupted()) {

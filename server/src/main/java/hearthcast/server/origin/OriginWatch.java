@@ -1,5 +1,7 @@
 package hearthcast.server.origin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Server;
@@ -38,8 +40,13 @@ final class OriginWatch implements AutoCloseable {
      * @param lacking segments of the catalogue that it cannot supply
      * @param unshared changes whenever it takes an upload that some other origin did not get
      * @param relinked changes whenever its links or headers change and some other origin's may not have
+     * @param stuck whether its disk has stopped answering
      */
-    record Standing(long lacking, long unshared, long relinked) {
+    record Standing(
+            long lacking,
+            long unshared,
+            long relinked,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean stuck) {
         /** What an origin of an earlier version has for {@code relinked}. */
         static final long NOT_KEPT = 0;
     }

@@ -57,6 +57,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private final Verifier verifier;
     private final OtherOrigins peers;
     private final Repair repair;
+    private final DiskWatch disk;
     private final DiskThreads readers = new DiskThreads("origin-disk", READERS, MAX_QUEUED_READS);
     private final Map<Long, CompletableFuture<Optional<Segment>>> searches = new ConcurrentHashMap<>();
     private final ReadBuffers buffers = new ReadBuffers(STRETCH_BYTES, 8 * READERS);
@@ -69,7 +70,9 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
             Sources sources,
             Verifier verifier,
             OtherOrigins peers,
-            Repair repair) {
+            Repair repair,
+            DiskWatch disk) {
+        this.disk = disk;
         this.store = store;
         this.cache = cache;
         this.sources = sources;
@@ -80,7 +83,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     @Override
     public void read(long key, Consumer<@Nullable Segment> done) {
-        readers.<Segment>read(() -> store.read(key), segment -> {
+        readers.<Segment>read(() -> disk.<@Nullable Segment>read(() -> store.read(key)), segment -> {
             if (segment == null) {
                 lookElsewhere(key, done);
             } else {
@@ -108,7 +111,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
             @Override
             public void next(Consumer<@Nullable Stretch> done) {
-                readers.<Stretch>read(cursor, stretch -> {
+                readers.<Stretch>read(() -> disk.<@Nullable Stretch>read(cursor), stretch -> {
                     if (stretch == null) {
                         searched = true;
                         lookElsewhere(key, whole -> done.accept(whole == null ? null : Stretch.of(whole, next, end)));

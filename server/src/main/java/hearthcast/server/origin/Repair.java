@@ -3,6 +3,8 @@ package hearthcast.server.origin;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -10,6 +12,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,13 +30,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps count of what this origin lacks, and fetches it from the others. Thread-safe.
  *
- * <p>The catalogue says which segments an on-demand title has. It does not list keys or live segments, so of those the
- * origin wants whatever another holds.
+ * <p>The catalogue says which segments an on-demand title has, and its index which keys. Of a live title the origin wants
+ * whatever another holds.
  */
 final class Repair {
     private static final int TITLES_AT_ONCE = 4;
@@ -52,6 +56,7 @@ final class Repair {
     private final OtherOrigins peers;
     private final LongConsumer onStored;
     private final Map<Integer, Long> lackingByTitle = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Long>> keysByTitle = new ConcurrentHashMap<>();
     private final Set<Integer> due = ConcurrentHashMap.newKeySet();
     private final LongAdder repaired = new LongAdder();
     private volatile long listedSegments;
@@ -85,7 +90,18 @@ final class Repair {
     boolean isFarBehind() {
         long lacking = lacking();
         return peers.standings().values().stream()
-                .anyMatch(peer -> (lacking - peer.lacking()) * FAR_BEHIND > listedSegments);
+                .anyMatch(peer -> !peer.stuck() && isFarMore(lacking, peer.lacking()));
+    }
+
+    /** Whether another origin can stand in for this one, by what it says of its disk. */
+    boolean isAnotherAble() {
+        long lacking = lacking();
+        return peers.standings().values().stream()
+                .anyMatch(peer -> !peer.stuck() && !isFarMore(peer.lacking(), lacking));
+    }
+
+    private boolean isFarMore(long lacking, long than) {
+        return (lacking - than) * FAR_BEHIND > listedSegments;
     }
 
     /** For the health check. */
@@ -112,8 +128,12 @@ final class Repair {
     }
 
     /** Counts what is lacking of a title now, and has the next round look at it. */
-    void check(Title title) throws IOException {
-        count(title, store.stock(title.id()));
+    void check(Title title) {
+        try {
+            count(title, store.stock(title.id()));
+        } catch (IOException | DirectoryIteratorException e) {
+            onUnreadable(title, e);
+        }
         suspect(title.id());
     }
 
@@ -149,6 +169,7 @@ final class Repair {
         Catalog now = listing.get().catalog();
         lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
         due.removeIf(id -> now.title(id) == null);
+        keysByTitle.keySet().removeIf(id -> now.title(id) == null);
         List<Callable<Boolean>> jobs = due.stream()
                 .map(now::title)
                 .filter(Objects::nonNull)
@@ -203,19 +224,44 @@ final class Repair {
                     failure = "cannot repair: " + e.getMessage();
                 }
             }
+            learnKeys(title);
             if (count(title, held) > 0) {
                 obstacle = Objects.requireNonNullElse(failure, "the other origins lack some of them too");
             } else {
                 settled = compared && failure == null;
             }
-        } catch (IOException e) {
-            obstacle = "cannot read the disk: " + e;
+        } catch (IOException | DirectoryIteratorException e) {
+            onUnreadable(title, e);
         } finally {
             if (!settled) {
                 due.add(title.id());
             }
         }
         return settled;
+    }
+
+    /** What cannot be looked at is not known to be there. */
+    private void onUnreadable(Title title, Exception cause) {
+        obstacle = "cannot read the disk: " + cause;
+        if (isCurrent(title.id())) {
+            lackingByTitle.put(title.id(), Math.max(1, segments(title)));
+        }
+    }
+
+    private void learnKeys(Title title) {
+        TitleIndex index =
+                title.live() || keysByTitle.containsKey(title.id()) ? null : Inheritance.newestIndex(store, title.id());
+        if (index != null) {
+            keysByTitle.put(
+                    title.id(),
+                    index.files().values().stream()
+                            .flatMap(List::stream)
+                            .filter(piece -> piece.track() == Track.KEYS
+                                    && piece.edition() == Piece.OWN
+                                    && piece.inline() == null)
+                            .map(piece -> piece.key(title.id()))
+                            .toList());
+        }
     }
 
     private void fetchFrom(Server peer, Title title, NavigableSet<Long> held) throws IOException {
@@ -248,8 +294,12 @@ final class Repair {
     }
 
     private long count(Title title, NavigableSet<Long> held) {
-        long lacking = store.damaged(title.id()).stream()
-                .filter(key -> title.live() || SegmentKey.track(key) == Track.KEYS || held.contains(key))
+        long lacking = Stream.concat(
+                        store.damaged(title.id()).stream()
+                                .filter(key ->
+                                        title.live() || SegmentKey.track(key) == Track.KEYS || held.contains(key)),
+                        keysByTitle.getOrDefault(title.id(), List.of()).stream().filter(key -> !held.contains(key)))
+                .distinct()
                 .count();
         for (int track = 0; !title.live() && track < title.tracks().size(); track++) {
             int segments = title.tracks().get(track).segments();

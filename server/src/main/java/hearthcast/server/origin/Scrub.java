@@ -6,6 +6,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.ReadBuffers;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,9 +35,11 @@ final class Scrub implements Chores.Round {
     private final OriginStore store;
     private final Supplier<Catalog> catalog;
     private final Repair repair;
+    private final DiskWatch disk;
     private long owedBytes;
 
-    Scrub(OriginStore store, Supplier<Catalog> catalog, Repair repair) {
+    Scrub(OriginStore store, Supplier<Catalog> catalog, Repair repair, DiskWatch disk) {
+        this.disk = disk;
         this.store = store;
         this.catalog = catalog;
         this.repair = repair;
@@ -48,10 +51,14 @@ final class Scrub implements Chores.Round {
         List<Title> titles = new ArrayList<>(catalog.get().titles());
         Collections.shuffle(titles);
         for (Title title : titles) {
-            for (long key : store.files(title.id())) {
-                pay(check(key));
+            try {
+                for (long key : store.files(title.id())) {
+                    pay(disk.read(() -> check(key)));
+                }
+                pay((long) store.allLinks(title.id()).size() * BYTES_PER_LINK);
+            } catch (IOException | DirectoryIteratorException _) {
+                // The repair meets the same fault and reports it, and the other titles still need their turn.
             }
-            pay((long) store.allLinks(title.id()).size() * BYTES_PER_LINK);
             repair.suspect(title.id());
         }
         return REST;

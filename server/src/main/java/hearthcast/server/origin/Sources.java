@@ -12,6 +12,7 @@ import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.server.source.Urls;
+import hearthcast.transport.media.Location;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +47,14 @@ final class Sources {
     private static final Duration SAMPLE_EVERY = Duration.ofMinutes(1);
     private static final int MOST_CLIENTS = 256;
 
+    /** A read may take this long, and a second more for each so many bytes. A store that only trickles has failed. */
+    private static final Duration SHORTEST_LIMIT = Duration.ofSeconds(10);
+
+    private static final int SLOWEST_BYTES_PER_S = 100_000;
+
+    /** Leaves a quarter of an origin's searches to the other stores, and to the other origins. */
+    static final int MOST_READS_PER_HOST = 96;
+
     /** The source answered, and with other bytes than were signed. */
     private static final class Changed extends IOException {
         private static final long serialVersionUID = 1;
@@ -56,13 +69,16 @@ final class Sources {
     private final OriginStore store;
     private final OtherOrigins peers;
     private final Supplier<Listing> listing;
+    private final LongSupplier clockNs;
     private final Map<SourceAccess, HttpSource> clients = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failing = new ConcurrentHashMap<>();
+    private final Map<String, Semaphore> room = new ConcurrentHashMap<>();
     private final LongAdder readBytes = new LongAdder();
     private final LongAdder changed = new LongAdder();
     private final LongAdder unavailable = new LongAdder();
 
-    Sources(OriginStore store, OtherOrigins peers, Supplier<Listing> listing) {
+    Sources(OriginStore store, OtherOrigins peers, Supplier<Listing> listing, LongSupplier clockNs) {
+        this.clockNs = clockNs;
         this.store = store;
         this.peers = peers;
         this.listing = listing;
@@ -130,7 +146,8 @@ final class Sources {
         admin.health("source", this::problem);
     }
 
-    private @Nullable String problem() {
+    @Nullable
+    String problem() {
         return failing.values().stream()
                 .min(Comparator.comparingLong(Failure::key))
                 .map(failure -> failure.why + (failing.size() > 1 ? " (" + failing.size() + " titles fail)" : ""))
@@ -150,13 +167,13 @@ final class Sources {
             return null;
         }
         SourceLink link = found.links().getFirst();
+        Semaphore reads =
+                room.computeIfAbsent(link.location().url().getAuthority(), _ -> new Semaphore(MOST_READS_PER_HOST));
+        if (!reads.tryAcquire()) {
+            return null;
+        }
         try {
-            byte[] content = client(found.permit().accessFor(link))
-                    .read(
-                            link.location().url(),
-                            link.location().offset(),
-                            link.claim().size(),
-                            HttpSource.ANY_SIZE);
+            byte[] content = readInTime(link, found.permit().accessFor(link));
             readBytes.add(content.length);
             if (!link.claim().matches(content)) {
                 throw new Changed(link);
@@ -173,6 +190,28 @@ final class Sources {
                 }
             }
             return null;
+        } finally {
+            reads.release();
+        }
+    }
+
+    private byte[] readInTime(SourceLink link, SourceAccess access) throws IOException {
+        Location place = link.location();
+        int size = link.claim().size();
+        Duration limit = SHORTEST_LIMIT.plusSeconds(size / SLOWEST_BYTES_PER_S);
+        long untilNs = clockNs.getAsLong() + limit.toNanos();
+        BooleanSupplier isLate = () -> clockNs.getAsLong() - untilNs > 0;
+        FutureTask<byte[]> read =
+                new FutureTask<>(() -> client(access).read(place.url(), place.offset(), size, HttpSource.ANY_SIZE));
+        Thread.startVirtualThread(read);
+        try {
+            return OriginWatch.await(read, isLate);
+        } catch (IOException e) {
+            throw read.isDone() || !isLate.getAsBoolean()
+                    ? e
+                    : new IOException(Urls.shown(place.url()) + " has not arrived in " + limit.toSeconds() + " s", e);
+        } finally {
+            read.cancel(true);
         }
     }
 

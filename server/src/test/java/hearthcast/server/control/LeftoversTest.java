@@ -44,6 +44,16 @@ class LeftoversTest {
         assertThat(unusedAt(1_000 * 60)).containsExactlyInAnyOrder(STORED_BY_AN_OLD_VERSION, REPLACED, DRAFT);
     }
 
+    @Test
+    void timeThatAnEditionWasIdleAsAnUploadDoesNotCountOnceItIsReplaced() {
+        assertThat(leftovers.unused(Map.of(REPLACED, candidates.get(DRAFT)), Set.of(), 0))
+                .isEmpty();
+
+        assertThat(unusedAt(100)).isEmpty();
+        assertThat(unusedAt(159)).isEmpty();
+        assertThat(unusedAt(160)).containsExactly(REPLACED);
+    }
+
     private List<Integer> unusedAt(int minute, Integer... busy) {
         return leftovers.unused(
                 candidates, Set.of(busy), Duration.ofMinutes(minute).toNanos());

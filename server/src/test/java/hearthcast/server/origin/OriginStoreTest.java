@@ -129,6 +129,49 @@ class OriginStoreTest {
     }
 
     @Test
+    void aFileThatCannotBeReadIsDamagedAndHidesNothingOfTheRest() throws Exception {
+        long first = SegmentKey.of(1, 0, 0);
+        long linked = SegmentKey.of(1, 2, 0);
+        SourceLink link = new SourceLink(
+                segment(linked, 100).manifest(), new Location(URI.create("http://store.example/a.ts"), 0));
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
+            store.put(List.of(segment(first, 100), segment(first + 1, 100)));
+            store.put(new Links(1, new Links.Permit(SourceAccess.NONE, 1, List.of()), List.of(link)));
+            for (String file : List.of(SegmentKey.format(first), "1/links/2-0")) {
+                // A folder opens like a file, and then fails every read.
+                Files.delete(folder.resolve(file));
+                Files.createDirectory(folder.resolve(file));
+            }
+
+            assertThat(store.stock(1)).containsExactly(first + 1);
+            assertThat(store.damaged(1)).containsExactly(first);
+            assertThat(store.manifests(1, List.of(first, first + 1, linked), false))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void damageIsKnownAfterARestartUnlessTheFileWasRestoredMeanwhile() throws Exception {
+        long key = SegmentKey.of(1, 0, 0);
+        Path file = folder.resolve(SegmentKey.format(key));
+        byte[] sound;
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
+            store.put(List.of(segment(key, 100)));
+            sound = Files.readAllBytes(file);
+            Files.write(file, Arrays.copyOf(sound, sound.length - 1));
+            assertThat(store.read(key)).isNull();
+        }
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
+            assertThat(store.stock(1)).isEmpty();
+            assertThat(store.manifests(1, List.of(key), false)).isEmpty();
+        }
+        Files.write(file, sound);
+        try (OriginStore store = new OriginStore(folder, VERIFIER, List::of, _ -> false)) {
+            TestCluster.eventually("it is sound again", () -> store.stock(1).contains(key));
+        }
+    }
+
+    @Test
     void aStartDeletesAbandonedDraftsAndNoneThatMayBeInUse() throws Exception {
         long first = SegmentKey.of(1, 0, 0);
         long last = SegmentKey.of(2, 0, 0);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.hls.TrackLayout;
@@ -32,6 +33,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +41,11 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -241,6 +247,68 @@ class OriginsTest {
     }
 
     @Test
+    void aKeyThatEveryOriginHasLostIsCounted() throws Exception {
+        Path files = Files.createTempDirectory(folder, "locked");
+        Files.write(files.resolve("k.key"), TestSegments.bytes(16, 1));
+        Files.write(files.resolve("0.ts"), TestSegments.bytes(1_024, 2));
+        Path playlist = Files.writeString(files.resolve("index.m3u8"), """
+                #EXTM3U
+                #EXT-X-TARGETDURATION:4
+                #EXT-X-KEY:METHOD=AES-128,URI="k.key"
+                #EXTINF:4,
+                0.ts
+                #EXT-X-ENDLIST
+                """);
+        Title title =
+                publishAll(Map.of("locked", new Edition(playlist))).getFirst().title();
+        cluster.stop(0);
+        cluster.stopAndWipe(1);
+        Files.delete(cluster.file(0, SegmentKey.of(title.id(), Track.KEYS, 0)));
+
+        cluster.startBoth();
+
+        cluster.awaitProblem(0, "1 missing or damaged");
+        cluster.awaitProblem(1, "1 missing or damaged");
+    }
+
+    @Test
+    void aStoreThatStopsInTheMiddleOfItsAnswersHoldsOnlySomeReadsAndThenFails(@TempDir Path disk) throws Exception {
+        int id = cluster.control.begin("slow", "", true);
+        commit(id, "slow", 1, false);
+        Listing listing = cluster.control.listing();
+        long key = SegmentKey.of(id, 0, 0);
+        CountDownLatch begun = new CountDownLatch(Sources.MOST_READS_PER_HOST);
+        HttpServer slow = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
+        slow.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().write(1);
+            exchange.getResponseBody().flush();
+            begun.countDown();
+        });
+        slow.start();
+        URI url = URI.create("http://127.0.0.1:" + slow.getAddress().getPort() + "/a.ts");
+        AtomicLong nowNs = new AtomicLong();
+        try (OriginStore store = new OriginStore(disk, TestSegments.VERIFIER, List::of, _ -> false);
+                OriginWatch none = new OriginWatch(AdminClient.operator(cluster.dir), List::of);
+                ExecutorService viewers = Executors.newVirtualThreadPerTaskExecutor()) {
+            SourceLink link = new SourceLink(TestSegments.segment(key, 100).manifest(), new Location(url, 0));
+            store.put(new Links(id, new Links.Permit(token(url, "any"), 1, List.of()), List.of(link)));
+            Sources sources = new Sources(store, new OtherOrigins(none), () -> listing, nowNs::get);
+            for (int read = 0; read < Sources.MOST_READS_PER_HOST; read++) {
+                var _ = viewers.submit(() -> sources.read(key));
+            }
+            begun.await();
+            assertThat(sources.read(key)).isNull();
+
+            nowNs.set(Duration.ofSeconds(11).toNanos());
+            viewers.close();
+            assertThat(sources.problem()).contains("'slow' cannot be read");
+        } finally {
+            slow.stop(0);
+        }
+    }
+
+    @Test
     void anOriginRefusesOtherBytesUnderAKeyThatOnlyTheOtherOriginHolds() throws Exception {
         long key = SegmentKey.of(cluster.control.begin("tv", "", false), 0, 0);
         cluster.stop(0);
@@ -344,7 +412,8 @@ class OriginsTest {
     }
 
     @Test
-    void bytesThatControlKnowsNothingOfGoAfterAWeekUnlessTheDirectoryMayJustBeOld(@TempDir Path disk) throws Exception {
+    void bytesThatControlKnowsNothingOfStayAndAreCountedUnlessTheDirectoryMayJustBeOld(@TempDir Path disk)
+            throws Exception {
         int stray = cluster.control.allocateTitles(1);
         int listed = publish("film", 1, false);
         Listing listing = cluster.control.listing();
@@ -355,12 +424,10 @@ class OriginsTest {
             }
             Janitor janitor =
                     new Janitor(store, new SourceCache(disk.resolve("cache"), TestSegments.VERIFIER, List::of, 0));
-            janitor.sweep(listing, 0);
-            janitor.sweep(listing, Janitor.STRAYS_KEPT.toNanos() - 1);
-            assertThat(store.titles()).contains(stray);
+            janitor.sweep(listing);
 
-            janitor.sweep(listing, Janitor.STRAYS_KEPT.toNanos());
-            assertThat(store.titles()).containsExactly(listed, listed + 1);
+            assertThat(store.titles()).containsExactly(stray, listed, listed + 1);
+            assertThat(janitor.strays()).isOne();
         }
     }
 

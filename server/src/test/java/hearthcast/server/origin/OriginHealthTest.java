@@ -1,0 +1,55 @@
+package hearthcast.server.origin;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.common.io.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class OriginHealthTest {
+    @Test
+    void aReadThatDoesNotReturnIsAProblemForAsLongAsItLasts() {
+        AtomicLong nowNs = new AtomicLong();
+        DiskWatch disk = new DiskWatch(nowNs::get);
+
+        String whileStuck = disk.read(() -> {
+            nowNs.set(DiskWatch.LONGEST_READ.toNanos());
+            assertThat(disk.problem()).isNull();
+            nowNs.incrementAndGet();
+            return disk.problem();
+        });
+
+        assertThat(whileStuck).contains("has not returned");
+        assertThat(disk.problem()).isNull();
+    }
+
+    @Test
+    void aChoreThatKeepsFailingIsAProblemUntilItSucceeds() throws Exception {
+        AtomicBoolean isBroken = new AtomicBoolean(true);
+        try (Chores chores = new Chores()) {
+            Runnable wake = chores.repeat("list the disk", () -> {
+                if (isBroken.get()) {
+                    throw new IOException("bad sector");
+                }
+                return Duration.ofHours(1);
+            });
+            wake.run();
+            eventually("it is reported", () -> chores.problem() != null);
+            assertThat(chores.problem()).contains("cannot list the disk", "bad sector");
+
+            isBroken.set(false);
+            wake.run();
+            eventually("it is cleared", () -> chores.problem() == null);
+        }
+    }
+
+    @Test
+    void anOriginOfAnEarlierVersionIsNotStuck() {
+        assertThat(Json.MAPPER.readValue("{\"lacking\":1,\"unshared\":2,\"relinked\":3}", OriginWatch.Standing.class))
+                .isEqualTo(new OriginWatch.Standing(1, 2, 3, false));
+    }
+}
