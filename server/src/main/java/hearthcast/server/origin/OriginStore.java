@@ -22,12 +22,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -72,7 +73,7 @@ final class OriginStore implements AutoCloseable {
             Stream.generate(Object::new).limit(LOCKS).toList();
 
     /** Files that failed their check. They stay until they are replaced, since their other chunks may be the only ones. */
-    private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+    private final DamageMarks damaged;
 
     /** Titles with signatures that are not accepted, as after a key's retirement. They count as missing. */
     private final Set<Integer> outdated = ConcurrentHashMap.newKeySet();
@@ -86,6 +87,7 @@ final class OriginStore implements AutoCloseable {
         this.unverified = new SegmentFiles(folder, (signed, _) -> Manifest.parse(signed));
         this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
+        this.damaged = new DamageMarks(folder.resolve("damaged"));
         this.terms = folder.resolve("terms");
         this.verifier = verifier;
         this.purgedByControl = purgedByControl;
@@ -131,9 +133,11 @@ final class OriginStore implements AutoCloseable {
     }
 
     /** Stores links from a publisher, in place of those that state the same. Returns them as other origins should get them. */
-    Links publish(Links sent) throws IOException {
+    Links publish(Links sent, boolean areMoreToCome) throws IOException {
         synchronized (titleLock(sent.title())) {
-            Links.Permit permit = permit(sent.title()).next(sent.permit().access());
+            Links.Permit old = permit(sent.title());
+            SourceAccess access = sent.permit().access();
+            Links.Permit permit = areMoreToCome ? old.nextBeside(access) : old.next(access);
             Links stamped = new Links(
                     sent.title(),
                     permit,
@@ -148,10 +152,9 @@ final class OriginStore implements AutoCloseable {
     /** Returns whether the title reads from any of the headers' hosts. */
     boolean replaceHeaders(int title, List<SourceAccess.Header> headers) throws IOException {
         synchronized (titleLock(title)) {
-            Links.Permit old = permit(title);
-            SourceAccess changed = old.access().withHeaders(headers);
+            Links.Permit changed = permit(title).withHeaders(headers);
             if (changed != null) {
-                links.write(title, old.next(changed));
+                links.write(title, changed);
             }
             return changed != null;
         }
@@ -308,24 +311,32 @@ final class OriginStore implements AutoCloseable {
     }
 
     NavigableSet<Long> damaged(int title) {
-        long last = SegmentKey.of(title, SegmentKey.MAX_TRACKS - 1, Integer.MAX_VALUE);
-        return damaged.subSet(SegmentKey.of(title, 0, 0), true, last, true);
+        return damaged.of(title);
     }
 
-    /** The signed manifests of the title's stock, or also of what is damaged or outdated. */
-    List<byte[]> manifests(int title, boolean withUnsound) throws IOException {
-        Predicate<Long> isWanted = withUnsound ? _ -> true : stock(title)::contains;
-        List<byte[]> manifests = new ArrayList<>();
-        for (long key : files(title)) {
-            byte[] signed = isWanted.test(key) ? files.manifest(key) : null;
-            if (signed != null) {
-                manifests.add(signed);
+    /** In order of key, the signed manifests of those of the keys that are in stock, or also of what is damaged or outdated. */
+    List<byte[]> manifests(int title, List<Long> keys, boolean withUnsound) throws IOException {
+        NavigableMap<Long, byte[]> found = new TreeMap<>();
+        synchronized (titleLock(title)) {
+            if (withUnsound || links.permit(title) != null) {
+                links.read(keys).forEach((key, link) -> found.put(key, link.manifest()));
             }
         }
-        allLinks(title).stream()
-                .filter(link -> isWanted.test(link.key()))
-                .forEach(link -> manifests.add(link.manifest()));
-        return manifests;
+        for (long key : keys) {
+            byte[] signed = manifest(key);
+            if (signed != null) {
+                found.put(key, signed);
+            }
+        }
+        if (!withUnsound) {
+            damaged(title).forEach(found::remove);
+            Predicate<Long> isRefused = key -> verifier.verify(Objects.requireNonNull(found.get(key)), key) == null;
+            if (outdated.contains(title)
+                    || ends(found.navigableKeySet()).stream().anyMatch(isRefused)) {
+                found.keySet().removeIf(isRefused);
+            }
+        }
+        return List.copyOf(found.values());
     }
 
     /** Puts a manifest in place of a stored one that states the same under another signature. */
@@ -371,7 +382,7 @@ final class OriginStore implements AutoCloseable {
                 files.delete(SegmentKey.of(title, track, sequence));
             }
         }
-        damaged.subSet(SegmentKey.of(title, track, 0), floor).clear();
+        damaged(title).subSet(SegmentKey.of(title, track, 0), floor).forEach(damaged::remove);
     }
 
     /** Where the {@link Fence} keeps a title's term. */
@@ -404,7 +415,7 @@ final class OriginStore implements AutoCloseable {
             files.deleteTitle(title);
             Files.deleteIfExists(termFile(title));
         }
-        damaged(title).clear();
+        damaged(title).forEach(damaged::remove);
         floors.keySet().removeIf(rendition -> SegmentKey.title(SegmentKey.inRendition(rendition, 0)) == title);
     }
 
@@ -419,7 +430,7 @@ final class OriginStore implements AutoCloseable {
     private Set<Long> refused(int title, Collection<Long> inFiles, Collection<Long> inLinks) throws IOException {
         Set<Long> refused = new TreeSet<>();
         for (long key : inFiles) {
-            byte[] signed = files.manifest(key);
+            byte[] signed = manifest(key);
             if (signed != null && verifier.verify(signed, key) == null) {
                 refused.add(key);
             }
@@ -430,6 +441,16 @@ final class OriginStore implements AutoCloseable {
         }
         stored.stream().filter(link -> !isAccepted(link)).forEach(link -> refused.add(link.key()));
         return refused;
+    }
+
+    /** A file that cannot be read is damaged, and says nothing of the others. */
+    private byte @Nullable [] manifest(long key) {
+        try {
+            return files.manifest(key);
+        } catch (IOException _) {
+            Segment again = read(key);
+            return again == null ? null : again.manifest();
+        }
     }
 
     private boolean isAccepted(SourceLink link) {
@@ -468,8 +489,14 @@ final class OriginStore implements AutoCloseable {
         return tombstones.resolve(Integer.toString(title));
     }
 
-    /** Deletes what crashes left half written. A large store takes minutes to list, so serving does not wait for it. */
+    /**
+     * Looks again at what was damaged, which may have been restored meanwhile, and deletes what crashes left half written.
+     * A large store takes minutes to list, so serving does not wait for it.
+     */
     private void sweep(Instant before) {
+        damaged.all().stream()
+                .takeWhile(_ -> !Thread.currentThread().isInterrupted())
+                .forEach(this::read);
         try {
             for (int title : files.titles()) {
                 if (Thread.currentThread().isInterrupted()) {
