@@ -10,8 +10,7 @@ and the group went on without 2,400,000 credited bytes.
 **Fix.** A crash leaves the start of an entry and then padding. Anything else is a loss: a bad entry that was written to its end, a sound entry
 after a bad one, or a bad header before entries. So is a missing term in a folder that has run, as when `log/` is gone and `snapshot` stays.
 
-**Cost.** A disk that stores the pages of one unflushed write out of order leaves a hole that looks the same. If a power cut does that to two or
-three replicas, the group waits for `recover`, which then loses nothing. Passing over holes of zeros would avoid that, but a zeroed sector is common damage.
+**Left.** A sector of zeros in the open segment passes for torn, since [a power cut can leave one](power_cut_counts_as_two_bad_disks.md).
 
 **Tests.** `LogRepairTest.anyFlippedBitBeforeTheOpenSegmentsLastEntryIsALoss` and `lastEntryThatWasWrittenWholeAndHasGoneBadIsALoss`;
 `LostDiskTest.logThatIsGoneBesideItsSnapshotIsALoss`.

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -34,6 +35,7 @@ final class LogRepair {
     private static final long OPEN = Long.MAX_VALUE;
     private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
     private static final byte INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
+    private static final int SECTOR_BYTES = 512;
     private static final int MAX_LENGTH_BYTES = 4;
 
     private final Path dir;
@@ -116,7 +118,7 @@ final class LogRepair {
             written--;
         }
         if (bytes.length < position || SegmentedRaftLogFormat.matchHeader(bytes, 0, position) != position) {
-            damaged |= written > position;
+            damaged |= written > position && !hasHole(bytes, 0, position, written);
             return null;
         }
         Run run = null;
@@ -126,7 +128,7 @@ final class LogRepair {
             int start = rest.position();
             TermIndex entry = readEntry(bytes, rest);
             if (entry == null || entry.getIndex() != index) {
-                damaged |= endsBy(bytes, start, written) || holdsEntryAfter(bytes, start, written, index);
+                damaged |= !isTorn(bytes, start, written, index);
                 break;
             }
             contradicts |= index == snapshot.getIndex() && !entry.equals(snapshot);
@@ -135,18 +137,35 @@ final class LogRepair {
         return run;
     }
 
-    /** A crash leaves the start of an entry and then padding. One that was written to its end has gone bad since. */
-    private static boolean endsBy(byte[] bytes, int start, int written) throws IOException {
-        if (start >= written) {
-            return false;
-        }
-        CodedInputStream in = CodedInputStream.newInstance(bytes, start, written - start);
+    /**
+     * A crash leaves an entry cut short, or with sectors that the disk had yet to take and that still hold padding.
+     * Anything else has gone bad since it was written.
+     */
+    private static boolean isTorn(byte[] bytes, int start, int written, long index) throws IOException {
+        long end = claimedEnd(bytes, start);
+        return hasHole(bytes, start, end, written) || (end > written && !holdsEntryAfter(bytes, start, written, index));
+    }
+
+    private static long claimedEnd(byte[] bytes, int start) throws IOException {
+        CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
         try {
-            long length = Integer.toUnsignedLong(in.readRawVarint32());
-            return in.getTotalBytesRead() + length + Integer.BYTES <= written - start;
+            return Integer.toUnsignedLong(in.readRawVarint32()) + start + in.getTotalBytesRead() + Integer.BYTES;
         } catch (InvalidProtocolBufferException e) {
-            return false;
+            return Long.MAX_VALUE;
         }
+    }
+
+    /** Whether part of this range is zeros to the end of its sector, with more written after it. */
+    private static boolean hasHole(byte[] bytes, int start, long end, int written) {
+        int from = start;
+        while (from < Math.min(end, written)) {
+            int to = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
+            if (to < written && Arrays.equals(bytes, from, to, new byte[to - from], 0, to - from)) {
+                return true;
+            }
+            from = to;
+        }
+        return false;
     }
 
     /** A damaged length makes an entry look torn, and hides where the next begins. Each body opens with its position. */

@@ -77,17 +77,20 @@ final class Rejoin {
 
     /**
      * For a restored replica: its draft of the lineage, with the peers' shares added. A peer that has a lineage already
-     * has that one only if it has added this replica's share, and so is of this restore.
+     * is of this restore if that is the same sum, or lacks only this replica's share, having gone on without it.
      */
     OptionalInt agreeOnLineage() {
+        // One more, so that the result differs from the draft even where the peers are empty and add nothing.
         int sum = own.lineage()
+                + 1
                 + latest.values().stream().mapToInt(Standing::share).sum();
         Set<Integer> settled = lineages(latest.values().stream());
-        if (settled.isEmpty() ? latest.size() < peers.size() && !waived : !settled.equals(Set.of(sum))) {
+        int agreed = settled.equals(Set.of(sum - own.share())) ? sum - own.share() : sum;
+        if (settled.isEmpty() ? latest.size() < peers.size() && !waived : !settled.equals(Set.of(agreed))) {
             return OptionalInt.empty();
         }
-        own = new Standing(own.term(), own.last(), own.snapshotIndex(), sum, own.lost(), own.share());
-        return OptionalInt.of(sum);
+        own = new Standing(own.term(), own.last(), own.snapshotIndex(), agreed, own.lost(), own.share());
+        return OptionalInt.of(agreed);
     }
 
     /** Empty until the replica may take part. */

@@ -87,6 +87,18 @@ class LogRepairTest {
     }
 
     @Example
+    void unflushedWriteOfWhichOnlyALaterSectorWasKeptIsTorn() throws IOException {
+        Path open = dir.resolve("log_inprogress_21");
+        int flushed = HEADER_BYTES + 8 * ENTRY_BYTES;
+        byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);
+        System.arraycopy(bytes, flushed, bytes, 512, 2 * ENTRY_BYTES);
+        Arrays.fill(bytes, flushed, 512, (byte) 0);
+        Files.write(open, bytes);
+
+        expect(GENESIS, 28, false);
+    }
+
+    @Example
     void missingSegmentIsALossUnlessTheSnapshotCoversIt() throws IOException {
         Files.delete(dir.resolve("log_11-20"));
 

@@ -102,7 +102,31 @@ class RejoinTest {
 
         whole.waive();
 
-        assertThat(whole.agreeOnLineage()).hasValue(17);
+        assertThat(whole.agreeOnLineage()).hasValue(18);
+    }
+
+    @Test
+    void loneRestoredReplicaDoesNotKeepItsDraft() {
+        whole.onAnswers(Map.of(1, lost(), 2, lost()));
+
+        assertThat(whole.agreeOnLineage().orElseThrow())
+                .isNotEqualTo(sound(1, 1, 0).lineage());
+    }
+
+    @Test
+    void lateRestoredReplicaTakesTheLineageThatTheOthersAgreedWithoutIt() {
+        int checksum = 1_000;
+        Rejoin early = new Rejoin(List.of(1, 2), new Standing(1, TermIndex.valueOf(1, 0), 0, checksum + 10, false, 10));
+        early.onAnswers(Map.of(1, Standing.ofNothing(20)));
+        early.waive();
+        int agreed = early.agreeOnLineage().orElseThrow();
+        Rejoin late = new Rejoin(List.of(0, 1), new Standing(1, TermIndex.valueOf(1, 0), 0, checksum + 40, false, 40));
+
+        late.onAnswers(Map.of(
+                0, new Standing(5, TermIndex.valueOf(5, 9), 0, agreed, false, 10),
+                1, new Standing(5, TermIndex.valueOf(5, 9), 0, agreed, false, 20)));
+
+        assertThat(late.agreeOnLineage()).hasValue(agreed);
     }
 
     @Test
