@@ -7,7 +7,7 @@ its disk as the only master key.
 
 **Cause.** `PrepareEpoch` kept a key that had been prepared before, and threw the new one away.
 
-**Fix.** The leader stores the command as `PrepareFreshEpoch`, which replaces the prepared key. No home has used that one. Stored entries replay
+**Fix.** If a key is prepared, the leader stores `PrepareFreshEpoch`, which replaces it. No home has used that one. Stored entries replay
 as before, and an older command line gets the fix too.
 
 **Elsewhere.** Replacing a certificate or a signing key takes two runs by design, with the operator copying a file between them, so the second

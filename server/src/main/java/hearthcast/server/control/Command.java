@@ -149,7 +149,7 @@ sealed interface Command {
     /** Makes servers accept the next epoch, before any home has a key in it. */
     record PrepareEpoch(Key master) implements OfSettings {}
 
-    /** What the leader makes of that. In stored logs, {@link PrepareEpoch} keeps a key that was prepared before. */
+    /** What the leader makes of that if a key was prepared before, which {@link PrepareEpoch} would keep. */
     record PrepareFreshEpoch(Key master) implements OfSettings {}
 
     record UseEpoch(int epoch, int changeOverS) implements OfSettings {}

@@ -6,6 +6,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
@@ -88,6 +89,11 @@ public final class ControlServer implements AutoCloseable {
         cluster.trust().keepIn(dataDir);
         var _ = cluster.directorySigningKey();
         admin = resources.add(AdminServer.start(cluster, me));
+        admin.metrics()
+                .gauge(
+                        EarlierReleases.COMMAND_SET,
+                        "Rises when its log can hold new commands.",
+                        () -> EarlierReleases.LATEST);
         admin.health(
                 "directory",
                 () -> state.restored() != null ? AWAITS_SERVERS : listing == null ? "none signed yet" : null);
@@ -95,7 +101,7 @@ public final class ControlServer implements AutoCloseable {
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
-        log = new ControlLog(started, state);
+        log = new ControlLog(started, state, resources.add(new EarlierReleases(cluster)));
         supply = new DirectorySupply(cluster.trust(), this::isInForce);
         lookups = new Lookups(log);
         resources.add(new Housekeeper(cluster, log, () -> listing));
@@ -132,6 +138,9 @@ public final class ControlServer implements AutoCloseable {
 
     private void serve() {
         admin.watch(replica::health);
+        admin.health(
+                "upgrade",
+                () -> replica.isLeader() && !isInForce() ? log.earlier().refusal() : null);
         admin.health("names", () -> {
             Listing now = listing;
             List<String> unknown = now == null
@@ -166,10 +175,15 @@ public final class ControlServer implements AutoCloseable {
             view();
             throw new IOException("not the leader");
         }
-        vet(command, view(), request.optional(STOPPED) != null);
+        ControlState.View view = view();
+        vet(command, view, request.optional(STOPPED) != null);
+        AdmissionKeys keys = view.settings().keys();
         return AdminReply.json(log.commit(
                 request.number("request"),
-                command instanceof Command.PrepareEpoch(Key master) ? new Command.PrepareFreshEpoch(master) : command));
+                command instanceof Command.PrepareEpoch(Key master)
+                                && keys.masters().containsKey(keys.nextEpoch())
+                        ? new Command.PrepareFreshEpoch(master)
+                        : command));
     }
 
     /** These refusals come before the log, since entries that are in it already must replay as they first did. */
