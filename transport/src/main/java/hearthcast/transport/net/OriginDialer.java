@@ -6,6 +6,7 @@ import hearthcast.transport.seal.HolderEnd;
 import hearthcast.transport.seal.Packet;
 import hearthcast.transport.seal.PacketKind;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.SocketChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,6 +37,14 @@ public final class OriginDialer implements Dialer {
     public OriginDialer(Loop loop, Semaphore room) {
         this.loop = loop;
         this.room = room;
+    }
+
+    /** Makes a connection as far as it can without an address, and a buffer, so that Netty has set itself up. */
+    public void prepare() {
+        SocketChannel channel = loop.newConnection();
+        channel.pipeline().addLast(PacketConnection.framing(Packet.MAX_BYTES));
+        channel.alloc().ioBuffer(Packet.MAX_BYTES).release();
+        loop.netty().register(channel).addListener(ChannelFutureListener.CLOSE);
     }
 
     /** Whether a transfer from there would need no handshake. */

@@ -37,6 +37,10 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return frame;
     }
 
+    static LengthFieldBasedFrameDecoder framing(int longestPacket) {
+        return new LengthFieldBasedFrameDecoder(Short.BYTES + longestPacket, 0, Short.BYTES, 0, Short.BYTES);
+    }
+
     /** The whole buffer should be a packet. It is valid only during the call. */
     abstract void onFrame(DirectBuffer frame);
 
@@ -47,10 +51,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     abstract void onGone();
 
     final void watch(int longestPacket) {
-        channel.pipeline()
-                .addLast(
-                        new LengthFieldBasedFrameDecoder(Short.BYTES + longestPacket, 0, Short.BYTES, 0, Short.BYTES),
-                        this);
+        channel.pipeline().addLast(framing(longestPacket), this);
         channel.closeFuture().addListener(_ -> {
             onClosing();
             loop.execute(this::onGone);

@@ -28,6 +28,7 @@ public final class HomeTransport implements Dialer {
         this.loop = loop;
         peers = new PeerPath(env);
         origins = new OriginDialer(loop);
+        FirstUse.getOverWith(origins);
         env.start(peers);
     }
 

@@ -1,0 +1,16 @@
+# The library's first fetches missed short deadlines
+
+**Found by** the model tester that checked a record of requests against the promises.
+
+**How it showed.** With deadlines of 100 ms or less, each new process answered two fetches late. Its network thread computed for 72 to 184 ms in each.
+
+**Cause.** The first connection, the first use of the ciphers and the first signature check all set themselves up on that thread, where no timer can interrupt them.
+
+**Fix.** A process's first `HomeTransport` does all three once, in memory and under a throwaway key, before `connect` returns. It sends nothing.
+
+**What remains.** The first fetch still loads the core's own classes. It computed for 26 to 73 ms in all, on a machine with a load of 277, and never for as long as its deadline.
+On that machine some answers were late all the same, from waiting for a processor. A far slower processor could still miss a first deadline of that size.
+
+**Cost.** That work has moved into `connect` and a box's start.
+
+**Test.** `FirstUseTest` looks at what a new process has loaded before its first request.
