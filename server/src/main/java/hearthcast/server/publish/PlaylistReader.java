@@ -3,6 +3,7 @@ package hearthcast.server.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.GatewayLink;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.publish.Locator.Found;
@@ -33,8 +34,6 @@ final class PlaylistReader {
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})(?:\\s*@\\s*([0-9]{1,15}))?");
     private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\\+?0*([0-9]{1,20})");
     private static final Pattern NUMBER = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][-+]?[0-9]+)?");
-    private static final Pattern LINK =
-            Pattern.compile("(?<=[:,])(\\s*(?:[A-Z0-9-]*-URI|URI|X-ASSET-LIST)=\")([^\"]+)");
 
     /** Before a variable's name, it marks the value that the playlist's own URL gave, which is not the player's. */
     private static final String FROM_URL = "?";
@@ -181,7 +180,7 @@ final class PlaylistReader {
 
     /** A fetched playlist's links lead back to its source, which may choose an ad for each viewer. A local ad is published. */
     private Item withLinks(PlaylistLine line) {
-        Matcher link = LINK.matcher(line.text());
+        Matcher link = GatewayLink.ATTRIBUTE.matcher(line.text());
         if (locator.url() != null) {
             return plain(new PlaylistLine(
                     line.number(),
