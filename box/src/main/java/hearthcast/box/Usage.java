@@ -14,7 +14,8 @@ import java.util.SequencedMap;
  *
  * <p>One total only ever grows, and each month that the calendar has shown remembers the total at which it began. So a
  * month that comes back counts all that was sent meanwhile. A new month begins where a month of the year before it
- * ended. With no such month the calendar has jumped, and the count carries on.
+ * ended. With no such month the calendar has jumped, and the count carries on. So it does at the first turn of a calendar
+ * that has jumped back, which may come a moment later.
  */
 final class Usage {
     private static final int MAGIC = 'H' << 24 | 'C' << 16 | 'U' << 8;
@@ -22,6 +23,7 @@ final class Usage {
     private static final int VERSION_1_BYTES = 2 * Integer.BYTES + Long.BYTES;
     private static final int MONTH_BYTES = Integer.BYTES + 2 * Long.BYTES;
     private static final int YEAR = 12;
+    private static final int FIRST_YEAR = 2025;
     private static final int MONTHS_KEPT = 2 * YEAR;
 
     /** Version 1 has no checksum, but no home sends a petabyte in a month. */
@@ -80,9 +82,10 @@ final class Usage {
         if (next == month) {
             return false;
         }
+        boolean carriesOn = isAfterJumpBack(next);
         earlier.putLast(month, new Span(start, total));
         Span known = earlier.remove(next);
-        start = known == null ? startOfNew(next) : known.start;
+        start = known != null ? known.start : carriesOn ? start : startOfNew(next);
         month = next;
         if (earlier.size() > MONTHS_KEPT) {
             earlier.pollFirstEntry();
@@ -100,6 +103,12 @@ final class Usage {
 
     long totalBytes() {
         return total;
+    }
+
+    /** A jump back by more than a year is taken to set the calendar right, unless it ends before this program existed. */
+    private boolean isAfterJumpBack(int next) {
+        int from = earlier.isEmpty() ? 0 : earlier.lastEntry().getKey();
+        return from > month && from > next && (from - month <= YEAR || month <= FIRST_YEAR * YEAR);
     }
 
     private long startOfNew(int next) {

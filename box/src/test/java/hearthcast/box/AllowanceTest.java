@@ -16,6 +16,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AllowanceTest {
@@ -58,6 +59,15 @@ class AllowanceTest {
         assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
         assertThat(run(wrong, 0)).isZero();
         assertThat(run("2027-03", 2_000)).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1969-12, 1970-01, 1970-02", "2026-10, 2026-11, 2026-12"})
+    void aCalendarThatJumpedBackGivesANewCountOnlyAfterAWholeMonth(String first, String second, String third) {
+        assertThat(run("2027-01", 600)).isEqualTo(600);
+        assertThat(run(first, 300)).isEqualTo(300);
+        assertThat(run(second, 2_000)).isEqualTo(100);
+        assertThat(run(third, 2_000)).isEqualTo(1_000);
     }
 
     @Test
