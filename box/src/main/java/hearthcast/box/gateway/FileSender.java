@@ -26,6 +26,9 @@ final class FileSender {
     /** The segments that end within this much of a range are verified before the answer starts. */
     private static final int LEAD_BYTES = 4 << 20;
 
+    /** No more of them are begun after this. On a slow line the first would be forgotten before the last had come. */
+    private static final Duration LEAD_TIME = Duration.ofSeconds(2);
+
     /** How long a player may keep a segment waiting while its room is wanted. */
     private static final Duration LINGER = Duration.ofMillis(500);
 
@@ -100,6 +103,9 @@ final class FileSender {
         for (Piece piece : lead > 1 ? needed.subList(0, lead) : List.<Piece>of()) {
             try (Memory.Share room = roomFor(piece, request.patience())) {
                 fetch(piece, request.patience(), room);
+            }
+            if (System.nanoTime() - request.patience().startNs() >= LEAD_TIME.toNanos()) {
+                break;
             }
         }
         for (Piece piece : needed) {

@@ -2,7 +2,10 @@ package hearthcast.box.gateway;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -14,6 +17,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,7 +33,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_HEADERS = 100;
     private static final int IDLE_S = 120;
 
-    /** For all the requests that wait for an answer. Any one head fits. */
+    /** For all the requests that wait for an answer. Any one head fits. The one that does not is refused, and is the last. */
     private static final int MAX_WAITING_BYTES = 3 * MAX_HEAD_BYTES;
 
     private static final int OBJECT_BYTES = 128;
@@ -60,6 +64,10 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
     private final AtomicInteger waitingBytes = new AtomicInteger();
 
+    // The event loop's own.
+    private boolean isFull;
+    private boolean mayHalfClose = true;
+
     private volatile @Nullable Reply reply;
     private volatile long answeredNs = System.nanoTime();
 
@@ -71,9 +79,11 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
                 .setMaxHeaderSize(MAX_HEAD_BYTES)
                 .setHeadersFactory(FEW_HEADERS)
                 .setTrailersFactory(FEW_HEADERS);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_S),
+                        new Overflow(),
                         new HttpServerCodec(limits),
                         new HttpServerKeepAliveHandler(),
                         this);
@@ -91,22 +101,28 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-        if (message instanceof HttpRequest head && channel.isOpen()) {
+        if (message instanceof HttpRequest head && channel.isOpen() && !isFull) {
             int bytes = heapBytes(head);
-            if (waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES) {
-                drop();
-            } else {
-                worker.execute(() -> {
-                    answer(head);
-                    waitingBytes.addAndGet(-bytes);
-                });
-            }
+            boolean isTooMany = waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES;
+            isFull = isTooMany;
+            mayHalfClose = Player.of(head.headers()) == Player.OTHER;
+            worker.execute(() -> {
+                answer(head, isTooMany);
+                waitingBytes.addAndGet(-bytes);
+            });
         }
     }
 
+    /**
+     * A client that has closed only its sending side still wants its answers, and looks just like one that has gone.
+     * Browsers and ffmpeg never do that, so what they abandon at a seek is not asked for again.
+     */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && waitingBytes.get() == 0) {
+        boolean hasEnded = event instanceof ChannelInputShutdownEvent;
+        if (hasEnded && mayHalfClose && channel.isOpen()) {
+            worker.execute(this::drop);
+        } else if (hasEnded || (event instanceof IdleStateEvent && waitingBytes.get() == 0)) {
             drop();
         }
     }
@@ -124,13 +140,16 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
         drop();
     }
 
-    private void answer(HttpRequest head) {
+    private void answer(HttpRequest head, boolean isTooMany) {
         Reply current = new Reply(channel);
         reply = current;
         try {
             if (head.decoderResult().isFailure()) {
                 current.text(HttpResponseStatus.BAD_REQUEST, "malformed request, or one with a head over 16 KiB");
                 drop();
+            } else if (isTooMany) {
+                current.headers().set("Connection", "close").set("Retry-After", 1);
+                current.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "too many requests wait on this connection");
             } else {
                 responder.respond(Request.of(head), current);
             }
@@ -150,5 +169,17 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
             bytes += OBJECT_BYTES + header.getKey().length() + header.getValue().length();
         }
         return bytes;
+    }
+
+    /** Discards what follows the last request. Were it left unread, closing would reset the answers on their way. */
+    private final class Overflow extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            if (isFull) {
+                ReferenceCountUtil.release(bytes);
+            } else {
+                context.fireChannelRead(bytes);
+            }
+        }
     }
 }

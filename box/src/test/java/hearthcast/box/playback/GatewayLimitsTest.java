@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,60 @@ class GatewayLimitsTest {
     @Test
     void aHeadWithThousandsOfHeadersIsRefused() throws Exception {
         assertThat(head(ask("/show/", "a:b\r\n".repeat(2_000).strip()))).contains("400 Bad");
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredUpToOneThatIsRefused() throws Exception {
+        publish(1, 5);
+        Socket player = connect();
+        CompletableFuture<Void> sent = holdFetches();
+        String request = "HEAD /show/all.ts HTTP/1.1\r\n" + "a:b\r\n".repeat(90) + "\r\n";
+        player.getOutputStream().write(request.repeat(5).getBytes(UTF_8));
+        // One thread reads all connections, so an answer on a later one shows that these have been taken.
+        assertThat(head(ask("/"))).contains("404 Not");
+        sent.complete(null);
+
+        String[] answers = new String(player.getInputStream().readAllBytes(), UTF_8).split("(?<=\r\n\r\n)");
+        assertThat(answers).hasSize(5);
+        assertThat(Arrays.copyOf(answers, 4)).allMatch(answer -> answer.startsWith("HTTP/1.1 200"));
+        assertThat(answers[4]).startsWith("HTTP/1.1 503").containsIgnoringCase("Connection: close");
+    }
+
+    @Test
+    void aClientThatClosesItsSendingSideIsAnswered() throws Exception {
+        publish(1, 5);
+        CompletableFuture<Void> closed = holdFetches();
+        InputStream answer = ask("/show/all.ts");
+        players.getFirst().shutdownOutput();
+        assertThat(head(ask("/"))).contains("404 Not");
+        closed.complete(null);
+
+        assertThat(head(answer)).contains("200 OK");
+        assertThat(answer.readAllBytes()).hasSize(5);
+    }
+
+    @Test
+    void aLongRangeStartsOnceItsFirstSegmentsHaveTakenLong() throws Exception {
+        byte[] file = publish(50, 5);
+        cluster.retryAfterMs = 60_000;
+        cluster.refuses = key -> {
+            if (SegmentKey.sequence(key) == 1) {
+                new CompletableFuture<>()
+                        .completeOnTimeout(0, 2, TimeUnit.SECONDS)
+                        .join();
+            }
+            return SegmentKey.sequence(key) > 1;
+        };
+        InputStream answer = ask("/show/all.ts", "Range: bytes=0-");
+
+        assertThat(head(answer)).contains("206 Partial");
+        assertThat(answer.readNBytes(10)).isEqualTo(Arrays.copyOf(file, 10));
+    }
+
+    private CompletableFuture<Void> holdFetches() {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        cluster.refuses = _ -> released.join() != null;
+        return released;
     }
 
     private byte[] publish(int segments, int bytes) throws Exception {
