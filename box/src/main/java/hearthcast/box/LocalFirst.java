@@ -77,6 +77,11 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     }
 
     @Override
+    public @Nullable Title lookUpTitle(String name) {
+        return network.lookUpTitle(name);
+    }
+
+    @Override
     public void refreshCatalog() {
         network.refreshCatalog();
     }

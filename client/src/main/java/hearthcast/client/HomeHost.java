@@ -29,6 +29,7 @@ import hearthcast.transport.peer.Supply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -51,6 +52,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     private static final int OVER_LIMIT_RETRY_MS = 1_000;
     private static final long QUIET_POLL_US = 50_000;
+
+    /** How long a new core waits for a moment without requests. Those that are open then lose what they had fetched. */
+    private static final long MOST_QUIET_WAIT_US = 4_000_000;
+
     private static final int GREETED_AT_ONCE = 2;
 
     /** What a box adds to a viewer. Called on the loop. */
@@ -85,7 +90,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     // The loop's own.
     private Extras extras = Extras.NONE;
     private @Nullable Core core;
-    private boolean retiring;
+    private final Set<Request> atCore = new LinkedHashSet<>();
+
+    /** The key that the next core will have, while this one is retiring. */
+    private @Nullable Credentials successor;
+
     private int readAheadUs;
     private int greetings;
 
@@ -141,7 +150,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** Only on the loop. */
     public void advertise(Offer offer) {
-        if (!retiring) {
+        if (successor == null) {
             home().advertise(offer);
         }
     }
@@ -170,8 +179,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
         Pending<Fetched> pending = track();
         long dueUs = askedUs + TimeUnit.MICROSECONDS.convert(deadline);
-        loop.execute(() -> home().request(
-                        segment, (int) Math.max(0, dueUs - Loop.nowUs()), startup, mayDowngrade, new Request(pending)));
+        loop.execute(new Request(pending, segment, dueUs, startup, mayDowngrade)::ask);
         return pending.result;
     }
 
@@ -206,6 +214,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     @Override
     public @Nullable Title findTitle(String name) {
         return directory.findTitle(name);
+    }
+
+    @Override
+    public @Nullable Title lookUpTitle(String name) {
+        return directory.lookUpTitle(name);
     }
 
     @Override
@@ -283,7 +296,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, witness, extras.box());
         core = new Core(home, env, new HomeLink(env, me, directory, Tuning.DEFAULT, Witness.NONE, home.counters()));
         directory.reportAs(me);
-        retiring = false;
         env.start(home);
         home.readAhead(readAheadUs);
         extras.onStarted(home);
@@ -291,23 +303,33 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** A core has one key for life. The old one stops lending and lets its leases end, so no viewer is cut off. */
     private void retireFor(Credentials renewed) {
+        if (successor != null) {
+            successor = renewed;
+            return;
+        }
         Home.Box box = extras.box();
         long noticeUs = 0;
         if (box != null) {
             advertise(new Offer(0, box.offer().uplinkBytesPerS(), box.offer().cacheBytes()));
             noticeUs = Tuning.DEFAULT.maxLeaseUs();
         }
-        retiring = true;
-        loop.after(noticeUs, () -> replaceWhenQuiet(renewed));
+        successor = renewed;
+        loop.after(noticeUs, () -> replaceWhenQuiet(Loop.nowUs() + MOST_QUIET_WAIT_US));
     }
 
-    private void replaceWhenQuiet(Credentials renewed) {
-        if (open.isEmpty() && core != null) {
-            core.env.stop();
-            startCore(renewed);
-        } else {
-            loop.after(QUIET_POLL_US, () -> replaceWhenQuiet(renewed));
+    /** A busy home is never quiet, so in the end its open requests move to the new core, with their own deadlines. */
+    private void replaceWhenQuiet(long latestUs) {
+        if (!atCore.isEmpty() && Loop.nowUs() < latestUs) {
+            loop.after(QUIET_POLL_US, () -> replaceWhenQuiet(latestUs));
+            return;
         }
+        List<Request> unanswered = List.copyOf(atCore);
+        atCore.clear();
+        Credentials renewed = Objects.requireNonNull(successor);
+        successor = null;
+        Objects.requireNonNull(core).env.stop();
+        startCore(renewed);
+        unanswered.forEach(request -> request.again().ask());
     }
 
     /** Each outcome is a task of its own, so that the caller's continuations never run inside the core. */
@@ -330,15 +352,36 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
     }
 
+    /** A fetch as one core was given it. What a core says after it has been replaced is ignored. */
     private final class Request implements Requester {
         private final Pending<Fetched> pending;
+        private final long asked;
+        private final long dueUs;
+        private final boolean startup;
+        private final boolean mayDowngrade;
 
-        Request(Pending<Fetched> pending) {
+        Request(Pending<Fetched> pending, long asked, long dueUs, boolean startup, boolean mayDowngrade) {
             this.pending = pending;
+            this.asked = asked;
+            this.dueUs = dueUs;
+            this.startup = startup;
+            this.mayDowngrade = mayDowngrade;
+        }
+
+        Request again() {
+            return new Request(pending, asked, dueUs, startup, mayDowngrade);
+        }
+
+        void ask() {
+            atCore.add(this);
+            home().request(asked, (int) Math.max(0, dueUs - Loop.nowUs()), startup, mayDowngrade, this);
         }
 
         @Override
         public void onPlayed(long segment, Segment content, int centralBytes) {
+            if (!atCore.remove(this)) {
+                return;
+            }
             Fetched.From from = centralBytes == 0
                     ? Fetched.From.PEER
                     : centralBytes < content.content().length ? Fetched.From.MIXED : Fetched.From.CENTRAL;
@@ -351,7 +394,9 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
         @Override
         public void onRefused(Refusal reason, int retryAfterMs) {
-            pending.fail(new RefusedException(reason, retryAfterMs));
+            if (atCore.remove(this)) {
+                pending.fail(new RefusedException(reason, retryAfterMs));
+            }
         }
     }
 }

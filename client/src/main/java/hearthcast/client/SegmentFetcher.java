@@ -37,6 +37,11 @@ public interface SegmentFetcher {
     @Nullable
     Title findTitle(String name);
 
+    /** Like {@link #findTitle}, but throws {@link RefusedException} where null would only mean that no server has answered. */
+    default @Nullable Title lookUpTitle(String name) {
+        return findTitle(name);
+    }
+
     /** Has the catalogue checked for changes soon, as when a live title stands still. Never blocks. */
     default void refreshCatalog() {}
 

@@ -85,6 +85,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public @Nullable Title lookUpTitle(String name) {
+        return host.lookUpTitle(name);
+    }
+
+    @Override
     public void refreshCatalog() {
         host.refreshCatalog();
     }

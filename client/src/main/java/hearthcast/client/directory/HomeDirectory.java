@@ -1,11 +1,13 @@
 package hearthcast.client.directory;
 
 import hearthcast.BadInput;
+import hearthcast.client.RefusedException;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.transport.net.Loop;
@@ -24,7 +26,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  * when asked for a title that it does not know.
  */
 public final class HomeDirectory extends CachedDirectory {
-    private static final Duration FIND_TIMEOUT = Duration.ofSeconds(3);
+    /** The longest that looking for a title blocks. */
+    public static final Duration FIND_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration DEMANDS_APART = Duration.ofMillis(500);
     private static final Duration DOUBTS_APART = Duration.ofSeconds(30);
     private static final Duration PLAYING_POLLS_APART = BusyTitles.REMEMBERED.dividedBy(2);
@@ -101,9 +104,33 @@ public final class HomeDirectory extends CachedDirectory {
         return Duration.ofSeconds(listing().head().keyChangeOverS());
     }
 
-    /** May block for a refresh. */
+    /** Like {@link #lookUpTitle}, but null also if it cannot tell. */
     public @Nullable Title findTitle(String name) {
-        return find(() -> titleNamed(name));
+        try {
+            return lookUpTitle(name);
+        } catch (RefusedException unanswered) {
+            return null;
+        }
+    }
+
+    /**
+     * May block for a refresh. Null only if a server has just been heard and the name is still unknown.
+     *
+     * @throws RefusedException if it cannot tell
+     */
+    public @Nullable Title lookUpTitle(String name) {
+        Title known = titleNamed(name);
+        if (known != null) {
+            return known;
+        }
+        CompletableFuture<Boolean> refreshed = nextRefresh.updateAndGet(next -> next);
+        refreshSoon();
+        boolean isAnswered = awaitAnswer(refreshed);
+        Title found = titleNamed(name);
+        if (found == null && !isAnswered) {
+            throw new RefusedException(Refusal.NO_SCHEDULER, (int) DEMANDS_APART.toMillis());
+        }
+        return found;
     }
 
     /** Never blocks. However often it is called, it causes two polls a second at most. */
@@ -148,21 +175,15 @@ public final class HomeDirectory extends CachedDirectory {
         }
     }
 
-    private @Nullable Title find(Supplier<@Nullable Title> lookUp) {
-        Title known = lookUp.get();
-        if (known != null) {
-            return known;
-        }
-        CompletableFuture<Boolean> refreshed = nextRefresh.updateAndGet(next -> next);
-        refreshSoon();
+    private static boolean awaitAnswer(CompletableFuture<Boolean> refreshed) {
         try {
-            refreshed.get(FIND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return refreshed.get(FIND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+            return false;
         } catch (ExecutionException | TimeoutException unanswered) {
-            return null;
+            return false;
         }
-        return lookUp.get();
     }
 
     private void poll() throws InterruptedException {
@@ -171,7 +192,7 @@ public final class HomeDirectory extends CachedDirectory {
         CompletableFuture<Boolean> refreshed = nextRefresh.getAndSet(new CompletableFuture<>());
         long waitMs = refresh();
         markReadyIfListed();
-        refreshed.complete(true);
+        refreshed.complete(lastGood != null);
         if (demands.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
             TimeUnit.NANOSECONDS.sleep(demandAllowedAtNs - System.nanoTime());
             demandAllowedAtNs = System.nanoTime() + DEMANDS_APART.toNanos();

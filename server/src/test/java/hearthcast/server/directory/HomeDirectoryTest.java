@@ -5,6 +5,7 @@ import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.RefusedException;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
@@ -93,6 +94,18 @@ class HomeDirectoryTest {
             assertThat(home.findTitle("new")).isEqualTo(title(CatalogPage.IDS, "new"));
             assertThat(partsFetched).hasSize(2).doesNotHaveDuplicates();
             assertThat(home.topology()).isSameAs(topology);
+        }
+    }
+
+    @Test
+    void aNameIsUnknownOnlyOnAServersWord() throws IOException {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        try (HomeDirectory home = home()) {
+            assertThat(home.lookUpTitle("new")).isNull();
+            source.close();
+
+            assertThatThrownBy(() -> home.lookUpTitle("new")).isInstanceOf(RefusedException.class);
+            assertThat(home.lookUpTitle("old")).isNotNull();
         }
     }
 
