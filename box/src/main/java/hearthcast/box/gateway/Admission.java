@@ -10,13 +10,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps web pages out, unless the operator has listed them. A page has three ways in: a script's request, which names
- * its origin; a media element's, which does not; and a name of its own that it points at the gateway's address.
+ * Keeps web pages out, unless the operator has listed them. A page has four ways in: a script's request, which names
+ * its origin; a media element's, which does not; a frame; and a name of its own that it points at the gateway's address.
  */
 record Admission(List<String> origins, List<String> hosts) {
     private static final String AUTHORITY = "([a-z0-9._-]+|\\[[0-9a-f:.]+])(?::([0-9]{1,5}))?";
     private static final Pattern HOST = Pattern.compile(AUTHORITY);
     private static final Pattern ORIGIN = Pattern.compile("([a-z][a-z0-9+.-]*)://" + AUTHORITY + "/?");
+    private static final String NOT_LISTED = "pages of that origin may not play; list it with --gateway-origin";
     private static final String EXPOSED =
             Gateway.SOURCE_HEADER + ", Content-Length, Content-Range, Accept-Ranges, Retry-After, ETag";
 
@@ -45,6 +46,7 @@ record Admission(List<String> origins, List<String> hosts) {
     @Nullable
     String check(Request request, HttpHeaders reply) {
         reply.set("Vary", "Origin, Referer").set("Cross-Origin-Resource-Policy", "same-origin");
+        reply.set("Content-Security-Policy", ("frame-ancestors 'self' " + String.join(" ", origins)).strip());
         String host = request.header("Host");
         if (host != null && !isOurs(nameIn(host))) {
             return "this gateway does not go by that host name; list it with --gateway-host";
@@ -54,6 +56,8 @@ record Admission(List<String> origins, List<String> hosts) {
             String page = request.header("Referer");
             if (page != null && origins.stream().anyMatch(listed -> page.startsWith(listed + "/"))) {
                 reply.set("Cross-Origin-Resource-Policy", "cross-origin");
+            } else if (isFromOtherPage(request, page, host)) {
+                return NOT_LISTED;
             }
         } else if (origins.contains(origin)) {
             reply.set("Access-Control-Allow-Origin", origin)
@@ -61,9 +65,26 @@ record Admission(List<String> origins, List<String> hosts) {
                     .set("Access-Control-Expose-Headers", EXPOSED)
                     .set("Timing-Allow-Origin", origin);
         } else if (!origin.equals("http://" + host)) {
-            return "pages of that origin may not play; list it with --gateway-origin";
+            return NOT_LISTED;
         }
         return null;
+    }
+
+    /**
+     * Browsers say where a request comes from only to loopback and HTTPS, and a page can withhold its address. The
+     * reply's headers stop what passes here. A person who follows a link is no page, and nor is another kind of player.
+     */
+    private static boolean isFromOtherPage(Request request, @Nullable String page, @Nullable String host) {
+        String site = request.header("Sec-Fetch-Site");
+        String destination = request.header("Sec-Fetch-Dest");
+        if (site == null) {
+            return request.player().isBrowser()
+                    && page != null
+                    && !page.startsWith("http://" + host + "/")
+                    && !page.startsWith("https://" + host + "/");
+        }
+        boolean mayBeListed = page == null && "iframe".equals(destination);
+        return site.endsWith("-site") && !"document".equals(destination) && !mayBeListed;
     }
 
     private boolean isOurs(@Nullable String name) {

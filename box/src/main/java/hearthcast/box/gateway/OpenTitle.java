@@ -9,6 +9,7 @@ import hearthcast.core.viewer.Refusal;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class OpenTitle {
     /** A player's audio, video and subtitle playlists reload together and share one probe. */
     private static final long FRESH_NS = Duration.ofMillis(200).toNanos();
 
-    /** After this long without news, an old live playlist would only hide the outage from the player. */
+    /** After this long without word from a scheduler, an old live playlist would only hide the outage from the player. */
     private static final long STALE_NS = Duration.ofSeconds(15).toNanos();
 
     private static final long MOST_BETWEEN_DOUBTS_NS = Duration.ofMinutes(1).toNanos();
@@ -40,6 +41,7 @@ final class OpenTitle {
     private final Playback playback;
     private final Numbering numbering;
     private final EdgeLag lag;
+    private final LongSupplier clockNs;
 
     private final ReentrantLock refreshing = new ReentrantLock();
 
@@ -48,7 +50,7 @@ final class OpenTitle {
     private volatile long confirmedNs;
     private @Nullable Unavailable failure;
     private long failedNs;
-    private long movedNs = System.nanoTime();
+    private long movedNs;
     private long doubtAfterNs;
 
     /** Fetches and reads one of a title's indexes. */
@@ -57,7 +59,15 @@ final class OpenTitle {
         Contents load(long segment, Patience patience, boolean startup) throws Unavailable, InterruptedException;
     }
 
-    OpenTitle(Title title, SegmentFetcher fetcher, IndexSource source, Playback playback, Numbering numbering) {
+    OpenTitle(
+            Title title,
+            SegmentFetcher fetcher,
+            IndexSource source,
+            Playback playback,
+            Numbering numbering,
+            LongSupplier clockNs) {
+        this.clockNs = clockNs;
+        movedNs = clockNs.getAsLong();
         this.id = title.id();
         this.name = title.name();
         this.numbering = numbering;
@@ -111,20 +121,20 @@ final class OpenTitle {
 
     private Contents refreshUnlessJustFailed(Patience patience, boolean mayLag)
             throws Unavailable, InterruptedException {
-        if (failure != null && System.nanoTime() - failedNs < FRESH_NS) {
+        if (failure != null && clockNs.getAsLong() - failedNs < FRESH_NS) {
             throw failure;
         }
         try {
             return refresh(patience, mayLag);
         } catch (Unavailable e) {
             failure = e;
-            failedNs = System.nanoTime();
+            failedNs = clockNs.getAsLong();
             throw e;
         }
     }
 
     private boolean isStale() {
-        return System.nanoTime() - confirmedNs > STALE_NS;
+        return clockNs.getAsLong() - confirmedNs > STALE_NS;
     }
 
     private Contents refresh(Patience patience, boolean mayLag) throws Unavailable, InterruptedException {
@@ -133,29 +143,31 @@ final class OpenTitle {
         if (known == null) {
             return load(isLive ? awaitLiveEdge(patience) : 0, patience);
         }
-        if (!isLive || System.nanoTime() - confirmedNs < FRESH_NS) {
+        if (!isLive || clockNs.getAsLong() - confirmedNs < FRESH_NS) {
             return known;
         }
         try {
             int newest = probe(patience);
-            int edge = mayLag ? lag.shown(newest, playback.surplusUs(), System.nanoTime() / 1_000) : newest;
-            if (edge > indexSequence) {
-                return load(edge, patience.within(INDEX_DEADLINE));
+            int edge = mayLag ? lag.shown(newest, playback.surplusUs(), clockNs.getAsLong() / 1_000) : newest;
+            try {
+                return edge > indexSequence ? load(edge, patience.within(INDEX_DEADLINE)) : known;
+            } finally {
+                // If the newer index cannot be had, this one is still the newest that can.
+                confirmedNs = clockNs.getAsLong();
             }
-            confirmedNs = System.nanoTime();
         } catch (Unavailable e) {
             if (isStale()) {
                 throw e;
             }
+            return known;
         }
-        return known;
     }
 
     private Contents load(int sequence, Patience patience) throws Unavailable, InterruptedException {
         Contents loaded = source.load(SegmentKey.of(id, TrackLayout.INDEX_TRACK, sequence), patience, index == null);
         index = loaded;
         indexSequence = sequence;
-        confirmedNs = System.nanoTime();
+        confirmedNs = clockNs.getAsLong();
         movedNs = confirmedNs;
         doubtAfterNs = 0;
         return loaded;
@@ -166,7 +178,7 @@ final class OpenTitle {
      * is minutes away. The whole audience asks, so each does it less and less often.
      */
     private void doubtIfStill(@Nullable Contents known) {
-        long stillNs = System.nanoTime() - movedNs;
+        long stillNs = clockNs.getAsLong() - movedNs;
         if (isLive
                 && stillNs > Math.max(2 * segmentNs, doubtAfterNs)
                 && (known == null || !known.index().hasEnded())) {

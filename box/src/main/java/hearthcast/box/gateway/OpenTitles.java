@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
+import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
 final class OpenTitles {
     private static final int MAX_OPEN = 8;
+    private static final int LOOK_UPS = 2;
     private static final int REVOKED_RETRY_MS = 60_000;
     private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
 
@@ -123,14 +125,27 @@ final class OpenTitles {
     }
 
     @Nullable
-    Title title(Target target) {
+    Title title(Target target, Patience patience) throws Unavailable {
         if (target.edition().isEmpty()) {
-            return target.title().isEmpty() ? null : fetcher.findTitle(target.title());
+            return target.title().isEmpty() ? null : named(target.title(), patience);
         }
         Title title = ID.matcher(target.edition()).matches()
                 ? fetcher.catalog().title(Integer.parseInt(target.edition()))
                 : null;
         return title != null && title.name().equals(target.title()) ? title : null;
+    }
+
+    /** A poll gives up on a silent scheduler later than one look-up does, and then tries the next. */
+    private @Nullable Title named(String name, Patience patience) throws Unavailable {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return fetcher.lookUpTitle(name);
+            } catch (RefusedException cannotTell) {
+                if (attempt == LOOK_UPS || patience.remaining().compareTo(HomeDirectory.FIND_TIMEOUT) < 0) {
+                    throw Unavailable.of(cannotTell);
+                }
+            }
+        }
     }
 
     /** Whether a known file, which may be growing, already has the first byte that is asked for. */
@@ -150,7 +165,13 @@ final class OpenTitles {
                     .map(OpenTitle::numbering)
                     .findAny()
                     .orElseGet(() -> new Numbering(id -> fetcher.catalog().title(id) != null));
-            found = new OpenTitle(title, fetcher, this::load, new Playback(title.id(), fetcher, segments), numbering);
+            found = new OpenTitle(
+                    title,
+                    fetcher,
+                    this::load,
+                    new Playback(title.id(), fetcher, segments),
+                    numbering,
+                    System::nanoTime);
         }
         open.putLast(title.id(), found);
         trim();

@@ -97,8 +97,9 @@ final class Playback {
         Title title = fetcher.catalog().title(id);
         return title == null || !segments.isShortage()
                 ? 0
-                : guides.values().stream()
-                        .mapToLong(guide -> guide.surplusUs(title))
+                : guides.entrySet().stream()
+                        .filter(one -> one.getKey() < title.tracks().size() && title.top(one.getKey()) == one.getKey())
+                        .mapToLong(one -> one.getValue().surplusUs(title))
                         .min()
                         .orElse(0);
     }

@@ -78,7 +78,7 @@ final class Responder {
     /** Only a home that is left out or cut off uses the fallback. A refusal never leads there, or a storm would melt it. */
     private void get(Request request, Reply reply) throws IOException, InterruptedException, Unavailable {
         Target target = request.target();
-        Title title = titles.title(target);
+        Title title = titles.title(target, request.patience());
         if (title == null) {
             notFound(target.edition().isEmpty() ? "no such title; titles play at /NAME/PLAYLIST" : GONE, reply);
             return;

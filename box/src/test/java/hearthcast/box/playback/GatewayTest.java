@@ -222,6 +222,46 @@ class GatewayTest {
                 .contains("URI=\"all.mp4?t=a|b%22%7B$x%7D&hearthcast-edition=0\",");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Mozilla/5.0, http://other.test/, , , 403",
+        "Mozilla/5.0, http://other.test/, cross-site, iframe, 403",
+        "Mozilla/5.0, , cross-site, video, 403",
+        "Mozilla/5.0, http://localhost:81/, same-site, image, 403",
+        "Mozilla/5.0, http://player.test/, cross-site, iframe, 200",
+        "Mozilla/5.0, http://other.test/, cross-site, document, 200",
+        "Mozilla/5.0, http://localhost/show/one.ts, , , 200",
+        "Mozilla/5.0, , cross-site, iframe, 200",
+        "Mozilla/5.0, , none, document, 200",
+        "Lavf/59, http://other.test/, , , 200"
+    })
+    void onlyListedPagesMayEmbed(String agent, String page, String site, String destination, int status)
+            throws Exception {
+        String head = """
+                GET /show/one.ts HTTP/1.1
+                Host: localhost
+                Connection: close
+                User-Agent: %s
+                Referer: %s
+                Sec-Fetch-Site: %s
+                Sec-Fetch-Dest: %s
+
+                """.formatted(agent, page, site, destination);
+
+        assertThat(raw(head.replaceAll(".*: null\n", "").replace("\n", "\r\n")))
+                .startsWith("HTTP/1.1 " + status)
+                .contains("frame-ancestors 'self' " + Browser.ORIGIN + "\r\n");
+    }
+
+    @Test
+    void aTitleIsNotFoundOnlyIfAServerHasSaidSo() throws Exception {
+        cluster.unansweredLookUps.set(Integer.MAX_VALUE);
+        assertThat(cluster.get("new/index.m3u8").statusCode()).isEqualTo(503);
+
+        cluster.unansweredLookUps.set(1);
+        assertThat(cluster.get("show/index.m3u8").statusCode()).isEqualTo(200);
+    }
+
     @Test
     void pipelinedRequestsAreAnsweredInOrder() throws Exception {
         assertThat(

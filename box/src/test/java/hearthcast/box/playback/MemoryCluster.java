@@ -82,6 +82,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
     public volatile boolean isRevoked;
+    public final AtomicInteger unansweredLookUps = new AtomicInteger();
 
     private final AtomicInteger nextTitle = new AtomicInteger();
     private final Gateway gateway = Gateway.start(
@@ -241,6 +242,14 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public Title findTitle(String name) {
         return titles.get(name);
+    }
+
+    @Override
+    public Title lookUpTitle(String name) {
+        if (unansweredLookUps.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+            throw new RefusedException(Refusal.NO_SCHEDULER, 0);
+        }
+        return findTitle(name);
     }
 
     @Override
