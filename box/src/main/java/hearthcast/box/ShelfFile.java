@@ -32,14 +32,15 @@ final class ShelfFile {
 
     /** A missing or damaged file has no entries: the cache then fills again. */
     static long[] read(Path file) {
-        ByteBuffer in = SmallFile.read(file).map(ByteBuffer::wrap).orElse(null);
-        if (in == null) {
+        byte[] stored = SmallFile.read(file).orElse(null);
+        if (stored == null) {
             return new long[0];
         }
+        ByteBuffer in = ByteBuffer.wrap(stored);
         if (in.limit() < FRAME_BYTES
                 || in.limit() % ENTRY_BYTES != 0
                 || in.getInt() != MAGIC_AND_VERSION
-                || in.getInt(in.limit() - Integer.BYTES) != checksum(in.array())) {
+                || in.getInt(in.limit() - Integer.BYTES) != checksum(stored)) {
             LOG.warn("{} is damaged or of another version; what it listed will be fetched again", file);
             return new long[0];
         }
