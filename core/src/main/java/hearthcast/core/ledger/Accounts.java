@@ -104,7 +104,7 @@ public final class Accounts {
             int slot = table.find(entry.recalled[recall]);
             long highest =
                     slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm();
-            highestTerms.putLong(highest + (doubt.takesNotes() && reconciler.isUnsure() ? TermIds.RESTORE_LEAP : 0));
+            highestTerms.putLong(highest + (doubt.takesNotes() ? TermIds.RESTORE_LEAP : 0));
         }
         if (!reconciler.recallsRestore()) {
             doubt = Doubt.none();

@@ -16,6 +16,8 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outbox, front and accounts together, on the receipts of runs. */
 class RunCreditTest {
@@ -145,8 +147,9 @@ class RunCreditTest {
         assertThat(box.verdicts.values()).hasSize(3).containsOnly(Verdict.CREDITED);
     }
 
-    @Test
-    void aBoxThatStartsAfreshUnderARestoredLedgerIsNotTakenForAReplay() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBoxThatStartsAfreshUnderARestoredLedgerIsNotTakenForAReplay(boolean isReconciled) {
         LedgerWorld forgotten = new LedgerWorld(2);
         Box before = forgotten.new Box(10);
         for (int starts = 0; starts < 3; starts++) {
@@ -156,6 +159,10 @@ class RunCreditTest {
             forgotten.run(40 * SECOND);
         }
         world.accounts.doubted(false, false);
+        if (isReconciled) {
+            Settlement word = new Settlement(List.of(), Ancestry.EMPTY, List.of("lost"), Doubt.Carried.UNKNOWN, true);
+            world.accounts.apply(ByteBuffer.wrap(LedgerEntry.settling(word)));
+        }
         world.run(12 * SECOND);
         box.lend(0);
         world.run(40 * SECOND);

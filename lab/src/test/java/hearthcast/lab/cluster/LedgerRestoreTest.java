@@ -73,6 +73,23 @@ class LedgerRestoreTest extends LedgerStories {
     }
 
     @Test
+    void aPeriodFromAnotherFolderCanStillBeNamedAfterABackupHasReconciled() throws Exception {
+        start(1);
+        String nightly = backup("nightly");
+        ledger("close", "2027-01");
+        credit(ANN, 0);
+        // As under load, when credit comes between a close and its backup.
+        Files.delete(cluster.payoutsDir().resolve("latest.backup"));
+        ledger("close", "2027-01");
+        restoreOnEachHost(nightly);
+        assertThat(ledger("backup", dir.resolve("next").toString())).anyMatch(line -> line.startsWith("Reconciled"));
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",1,1000");
+        ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02", "--accept-replays");
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
+    }
+
+    @Test
     void aGroupThatIsRestoredAfterTheFirstTakesTheSameWord() throws Exception {
         start(2);
         credit(ANN, 0);

@@ -217,6 +217,10 @@ final class LedgerTasks {
             try {
                 if (ledger.periods().stream().anyMatch(Periods::inDoubt)) {
                     new Reconciliation(cluster.open(), ledger).catchUp();
+                    if (ledger.periods().stream().noneMatch(Periods::inDoubt)) {
+                        out.println(
+                                "Reconciled the restore from payouts/. If another folder has closed a period since, run `hearthcast ledger reconcile --paid NAME`.");
+                    }
                 }
             } catch (BadInput refusal) {
                 out.println("The restore is still unreconciled, because " + refusal.getMessage() + ".");

@@ -55,8 +55,11 @@ public final class Reconciliation {
         for (String name : word.paid()) {
             if (!files.has(name)
                     && groups.stream()
-                            .noneMatch(ours -> takesWord(ours) || ours.periods().knows(name))) {
-                throw new BadInput("no period named " + name + " is known, and no restore is waiting to be reconciled");
+                            .noneMatch(ours ->
+                                    ours.recallsRestore() || ours.periods().knows(name))) {
+                throw new BadInput(
+                        "no period named " + name
+                                + " is known, and no restore is waiting to be reconciled. If another cluster folder closed it, copy that folder's payouts/ here");
             }
         }
         Set<String> learned = new LinkedHashSet<>();
@@ -111,13 +114,13 @@ public final class Reconciliation {
         List<String> proven = hasEvidence ? latest.periods(group).names() : List.of();
         Set<String> missed = new LinkedHashSet<>(proven);
         missed.addAll(files.unknownTo(group, ours.periods()));
-        if (takesWord(ours)) {
+        if (ours.recallsRestore()) {
             word.paid().stream()
                     .filter(name -> !files.has(name) && maySpan(name, group, groups, latest))
                     .forEach(missed::add);
         }
         missed.removeIf(ours.periods()::knows);
-        if (missed.isEmpty() && !hasEvidence && !takesWord(ours)) {
+        if (missed.isEmpty() && !hasEvidence && !ours.recallsRestore()) {
             return List.of();
         }
         List<String> news = List.copyOf(missed);
@@ -203,10 +206,6 @@ public final class Reconciliation {
                         ? ""
                         : ". If its restore was reconciled with --paid and only this name was left out, " + command
                                 + " --accept-replays` adds it");
-    }
-
-    private static boolean takesWord(GroupStanding ours) {
-        return ours.periods().inDoubt() || !ours.basis().unchecked().isEmpty();
     }
 
     /** False only if the group is known to have been added after the period was closed. */
