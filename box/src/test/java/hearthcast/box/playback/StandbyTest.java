@@ -149,6 +149,19 @@ class StandbyTest extends ChannelStage {
     }
 
     @Test
+    void aPublisherWhoseEncodersFolderHasGoneStandsByWhenItIsOvertaken() throws Exception {
+        cluster.isOutOfSight = _ -> false;
+        ScriptedEncoder spare = runBoth("top.m3u8");
+        Files.move(encoder.folder, folder.resolve("gone"));
+        for (int segment = 3; segment < 7; segment++) {
+            spare.segment(segment, HIGH, LOW);
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(states).containsEntry(running.getFirst(), State.STANDING_BY);
+    }
+
+    @Test
     void aStandbyThatLosesTheRaceToStartStandsBy() throws Exception {
         LiveChannel loser = start(encoder, "top.m3u8", true);
         cluster.guard = edition -> {

@@ -131,7 +131,7 @@ public final class LiveChannel {
         this.standby = standby;
         this.notices = notices;
         this.stream = newStream();
-        this.lookout = newLookout();
+        this.lookout = stream.newLookout();
     }
 
     /** After a silence this long, a standby may have taken over. */
@@ -345,7 +345,7 @@ public final class LiveChannel {
 
     private void standBy(@Nullable Title of, long nowMs) {
         if (state == State.PUBLISHING || begun) {
-            lookout = newLookout(); // What the last one missed meanwhile would pass for new.
+            lookout = stream.newLookout(); // What the last one missed meanwhile would pass for new.
         }
         title = of;
         state = State.STANDING_BY;
@@ -481,10 +481,6 @@ public final class LiveChannel {
 
     private LiveStream newStream() {
         return new LiveStream(input, endAfterMs, notices);
-    }
-
-    private LiveSource newLookout() {
-        return new LiveSource(new LiveTitle(input, _ -> {}));
     }
 
     private static int idOf(@Nullable Title title) {

@@ -93,6 +93,11 @@ public final class LiveStream {
         return source.entries();
     }
 
+    /** A fresh view of the same source, to look at and never to take from. Its folder need not be there just now. */
+    LiveSource newLookout() {
+        return new LiveSource(new LiveTitle(live.source, _ -> {}));
+    }
+
     LiveSource source() {
         return source;
     }

@@ -32,7 +32,11 @@ final class LiveTitle {
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
 
     LiveTitle(Input input, Consumer<String> notices) {
-        this.source = new PackageFiles(input, true);
+        this(new PackageFiles(input, true), notices);
+    }
+
+    LiveTitle(PackageFiles source, Consumer<String> notices) {
+        this.source = source;
         this.notices = notices;
     }
 
