@@ -68,9 +68,11 @@ class LiveOriginsTest {
         cluster.stopAndWipe(0);
         cluster.stop(1);
         cluster.start(0);
+        publisher = cluster.reopen(publisher, tv);
 
         assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(TermUnknown.class);
         cluster.start(1);
+        publisher = cluster.reopen(publisher, tv);
         assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(Superseded.class);
         assertThat(cluster.file(0, key)).doesNotExist();
         assertThat(cluster.file(1, key)).doesNotExist();

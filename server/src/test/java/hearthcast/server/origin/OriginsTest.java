@@ -6,6 +6,7 @@ import static hearthcast.server.origin.TwoOrigins.content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
@@ -115,12 +116,13 @@ class OriginsTest {
         cluster.stop(0);
         cluster.stop(1);
         cluster.start(1);
+        publisher = cluster.reopen(publisher, match);
         assertThatThrownBy(() -> publisher.putInTerm(next, 0)).isInstanceOf(Superseded.class);
         assertThatThrownBy(() -> publisher.putInTerm(next, 1))
                 .as("its disk may be from before a later claim")
                 .isInstanceOf(TermUnknown.class);
         cluster.start(0);
-        publisher.putInTerm(next, 1);
+        eventually("the origins confirm the term", () -> catchThrowable(() -> publisher.putInTerm(next, 1)) == null);
     }
 
     @Test

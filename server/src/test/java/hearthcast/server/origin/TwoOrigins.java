@@ -96,6 +96,14 @@ final class TwoOrigins implements AutoCloseable {
         start(1);
     }
 
+    /** A client passes over an origin that was down until its next probe. The new one knows nothing of the past. */
+    OriginClient reopen(OriginClient old, int title) throws IOException {
+        old.close();
+        OriginClient fresh = OriginClient.open(dir);
+        fresh.newest(title); // Once it has had an answer, it no longer waits for origins to start.
+        return fresh;
+    }
+
     void stop(int index) {
         if (running[index] != null) {
             running[index].close();
