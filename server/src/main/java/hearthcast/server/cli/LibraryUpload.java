@@ -67,7 +67,9 @@ public final class LibraryUpload {
     private void add(String name, Edition edition) throws IOException {
         String stamp = edition.stamp();
         Title current = destination.current(name);
-        if (current != null && stamps.vouchesFor(current, stamp) && upload.isStored(edition, current.id())) {
+        if (current != null
+                && stamps.vouchesFor(current, upload.withLinks(stamp, current.id()))
+                && upload.isStored(edition, current.id())) {
             finish(new Result(name, current, true, null), edition.entries());
         } else {
             group.put(name, edition);
@@ -80,7 +82,8 @@ public final class LibraryUpload {
         for (Result result : upload.publishAll(group)) {
             String stamp = groupStamps.remove(result.name());
             if (result.title() != null) {
-                stamps.record(result.title(), stamp);
+                stamps.record(
+                        result.title(), upload.withLinks(stamp, result.title().id()));
             }
             finish(result, Objects.requireNonNull(group.remove(result.name())).entries());
         }

@@ -73,10 +73,10 @@ public final class OriginClient implements AutoCloseable {
     private final OriginWatch watch;
     private final SecondCopies secondCopies;
     private final long openedNs = System.nanoTime();
+    private final Headway headway = new Headway(System::nanoTime);
     private final SliceSize sliceSize = new SliceSize();
     private final Map<Server, Long> failedNs = new ConcurrentHashMap<>();
     private volatile boolean answered;
-    private volatile long progressNs = openedNs;
 
     private OriginClient(ClusterDir cluster) {
         addresses = new OriginAddresses(cluster.spec().origins());
@@ -194,7 +194,7 @@ public final class OriginClient implements AutoCloseable {
     public void link(int title, SourceAccess access, List<SourceLink> links, boolean areMoreToCome) throws IOException {
         byte[] json = linksToJson(title, access, links);
         onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS + (areMoreToCome ? "?more=1" : ""), json));
-        progressNs = System.nanoTime();
+        headway.onStored();
     }
 
     /** Stores them at the origin of this name, whatever the others hold. */
@@ -227,8 +227,7 @@ public final class OriginClient implements AutoCloseable {
             } catch (InterruptedIOException e) {
                 throw e;
             } catch (IOException e) {
-                long nowNs = System.nanoTime();
-                if (!answered || Math.min(nowNs - startNs, nowNs - progressNs) > PATIENCE.toNanos()) {
+                if (!answered || Math.min(System.nanoTime() - startNs, headway.idleNs()) > PATIENCE.toNanos()) {
                     throw e;
                 }
                 trouble.accept(String.valueOf(e.getMessage()));
@@ -265,6 +264,17 @@ public final class OriginClient implements AutoCloseable {
                         .map(Server::name)
                         .filter(name -> !held.containsKey(name))
                         .toList());
+    }
+
+    /** Changes whenever an in-place title's URLs or headers do, by the word of the origins in reach. */
+    public long linksVersion(int title) throws IOException {
+        return onEach("GET", OriginRoutes.LINKS + "?title=" + title, new byte[0]).stream()
+                .mapToLong(json -> Json.MAPPER
+                        .readValue(json, Links.Summary.class)
+                        .permit()
+                        .stamp())
+                .max()
+                .orElseThrow();
     }
 
     /** Whether every origin of the cluster answers, and holds some of this title. */
@@ -317,7 +327,8 @@ public final class OriginClient implements AutoCloseable {
 
     /** The body's hash names the upload, so any later attempt finds what the origin already has of it. */
     private int upload(Server origin, byte[] body, String query, LongConsumer progress) throws IOException {
-        String path = OriginRoutes.SLICE + "?upload=" + Sha256.hex(body) + query + "&of=" + body.length + "&at=";
+        String name = Sha256.hex(body);
+        String path = OriginRoutes.SLICE + "?upload=" + name + query + "&of=" + body.length + "&at=";
         int held = 0;
         while (held < body.length) {
             int size = sliceSize.bytes();
@@ -329,9 +340,7 @@ public final class OriginClient implements AutoCloseable {
             } finally {
                 sliceSize.onAnswer(size, held - before, Duration.ofNanos(System.nanoTime() - startNs));
             }
-            if (held == body.length) {
-                progressNs = System.nanoTime();
-            }
+            headway.onSlice(name, held, body.length);
             progress.accept(held);
         }
         return held;

@@ -166,6 +166,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public long linksVersion(int title) throws IOException {
+        return origins.linksVersion(title);
+    }
+
+    @Override
     public Stocktake hashes(List<Long> keys, Consumer<String> trouble) throws IOException {
         return origins.hashes(keys, trouble);
     }

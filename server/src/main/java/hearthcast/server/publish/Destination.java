@@ -87,6 +87,11 @@ public interface Destination {
         throw new BadInput("this destination cannot serve titles in place");
     }
 
+    /** Changes whenever the URLs or headers of an in-place title do. */
+    default long linksVersion(int title) throws IOException {
+        return 0;
+    }
+
     /** Gives one origin, which {@link #hashes} has named, what it was left without. It waits out no failure. */
     default void supply(
             String origin, int title, SequencedMap<Long, byte[]> segments, List<SourceLink> links, SourceAccess access)

@@ -144,6 +144,24 @@ public final class EditionUpload {
         }
     }
 
+    /**
+     * Adds to the stamp of an in-place title's files how its links stand at the origins, since other commands change those.
+     * Null if either is unknown.
+     */
+    public @Nullable String withLinks(@Nullable String stamp, int id) throws InterruptedIOException {
+        if (stamp == null || !inPlace) {
+            return stamp;
+        }
+        try {
+            return outage == null ? stamp + " " + destination.linksVersion(id) : null;
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            outage = e;
+            return null;
+        }
+    }
+
     private Result attempt(Edition edition, String name) throws InterruptedException {
         if (outage != null) {
             return new Result(name, null, false, outage);

@@ -13,10 +13,12 @@ import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.cli.LibraryUpload;
 import hearthcast.server.publish.ClusterDestination;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.EditionUpload;
 import hearthcast.server.publish.Input;
+import hearthcast.server.publish.Stamps;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import hearthcast.transport.media.Signer;
@@ -29,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -204,6 +207,39 @@ class OriginUploadsTest {
         }
     }
 
+    @Test
+    void aLibraryInPlaceIsLinkedAgainOnlyIfItsHeadersWereChangedMeanwhile() throws Exception {
+        HttpServer store = store(Map.of(
+                "index.m3u8",
+                "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n".getBytes(UTF_8),
+                "0.ts",
+                TestSegments.bytes(1_000, 1)));
+        URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control);
+                OriginClient origins = OriginClient.open(cluster.dir)) {
+            Stamps stamps = new Stamps(folder.resolve("stamps.json"), true);
+            Callable<Integer> run = () -> new LibraryUpload(
+                            destination, new EditionUpload(destination, (_, _) -> {}, true), stamps, (_, _) -> {})
+                    .run(List.of("shelf"), _ -> editionAt(base, "right"))
+                    .getFirst()
+                    .title()
+                    .id();
+            int id = run.call();
+            Links.Summary first = summary(id);
+            run.call();
+            assertThat(summary(id)).isEqualTo(first);
+
+            origins.replaceHeaders(
+                    cluster.origin(0), List.of(id), access(base, "wrong").headers());
+            run.call();
+            assertThat(summary(id).permit().access().headers())
+                    .isEqualTo(access(base, "right").headers());
+            cluster.control.purge("shelf");
+        } finally {
+            store.stop(0);
+        }
+    }
+
     /** Has the same files in every folder, whose name is its token. */
     private static HttpServer store(Map<String, byte[]> files) throws IOException {
         HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -211,6 +247,7 @@ class OriginUploadsTest {
             String[] path = exchange.getRequestURI().getPath().split("/", -1);
             if (path[1].equals(exchange.getRequestHeaders().getFirst("X-Token"))) {
                 exchange.getResponseHeaders().add("Connection", "close");
+                exchange.getResponseHeaders().add("ETag", "\"1\"");
                 exchange.sendResponseHeaders(200, files.get(path[2]).length);
                 exchange.getResponseBody().write(files.get(path[2]));
             } else {
