@@ -9,4 +9,7 @@
 **Fix.** Every look is passed to `Leftovers`, and idle time counts only towards the wait under which it began. The second also covers a draft
 that is published and replaced between two looks.
 
-**Test.** `LeftoversTest.timeThatAnEditionWasIdleAsAnUploadDoesNotCountOnceItIsReplaced`, on a fake clock.
+**Elsewhere.** One scheduler's answer stood for its region, though only the one that a viewer asks hears of it. Now nothing goes while any
+is silent, so a scheduler that is gone for good must be removed with `apply` before old editions leave the disks.
+
+**Tests.** `LeftoversTest.nothingGoesWhileASchedulerIsSilentThoughItsNeighbourAnswers`, and `LeftoversTest.timeThatAnEditionWasIdleAsAnUploadDoesNotCountOnceItIsReplaced`, on a fake clock.

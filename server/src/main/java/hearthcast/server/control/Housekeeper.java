@@ -9,11 +9,8 @@ import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,31 +62,18 @@ final class Housekeeper implements AutoCloseable {
 
     private void look(Listing now, Leftovers leftovers) throws IOException, InterruptedException {
         Map<Integer, Duration> candidates = Leftovers.of(now.pages());
-        Set<Integer> busy = candidates.isEmpty() ? Set.of() : busy(now, candidates.keySet());
-        List<Integer> unused = leftovers.unused(candidates, busy, System.nanoTime());
+        List<Server> asked = now.settings().spec().servers().stream()
+                .filter(server -> server.role() == Role.SCHEDULER || server.role() == Role.ORIGIN)
+                .toList();
+        Map<Server, int[]> answers = candidates.isEmpty()
+                ? Map.of()
+                : ServerSurvey.of(client, asked, TIMEOUT, BusyTitles.PATH, int[].class)
+                        .answers();
+        List<Integer> unused = leftovers.unused(candidates, asked, answers, System.nanoTime());
         if (!unused.isEmpty()) {
             List<Integer> ids = unused.subList(0, Math.min(unused.size(), MOST_PER_COMMAND));
             log.commit(ControlEntry.REPEATABLE, new Command.Discard(ids));
             LOG.info("Purged {} editions that nobody uses, such as id {}", ids.size(), ids.getFirst());
         }
-    }
-
-    private Set<Integer> busy(Listing now, Set<Integer> candidates) {
-        List<Server> asked = now.settings().spec().servers().stream()
-                .filter(server -> server.role() == Role.SCHEDULER || server.role() == Role.ORIGIN)
-                .toList();
-        Map<Server, int[]> answers = ServerSurvey.of(client, asked, TIMEOUT, BusyTitles.PATH, int[].class)
-                .answers();
-        Set<Integer> busy = new HashSet<>();
-        answers.values().forEach(ids -> Arrays.stream(ids).forEach(busy::add));
-        if (!regions(answers.keySet()).equals(regions(Set.copyOf(asked)))) {
-            // Nobody can speak for one region's viewers, or for the origins.
-            busy.addAll(candidates);
-        }
-        return busy;
-    }
-
-    private static Set<String> regions(Set<Server> servers) {
-        return Set.copyOf(servers.stream().map(Server::region).toList());
     }
 }

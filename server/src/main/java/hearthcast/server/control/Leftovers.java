@@ -1,10 +1,14 @@
 package hearthcast.server.control;
 
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +53,27 @@ final class Leftovers {
         return candidates;
     }
 
-    /** To be told of every look, even one that finds no candidates. */
+    /**
+     * To be told of every look, even one that finds no candidates.
+     *
+     * @param answers the busy titles of those that answered, out of the schedulers and origins that were {@code asked}
+     */
+    List<Integer> unused(
+            Map<Integer, Duration> candidates, List<Server> asked, Map<Server, int[]> answers, long nowNs) {
+        Set<Integer> busy = new HashSet<>();
+        answers.values().forEach(ids -> Arrays.stream(ids).forEach(busy::add));
+        if (!regions(answers.keySet()).equals(regions(asked))) {
+            // Nobody can speak for one region's viewers, or for the origins.
+            busy.addAll(candidates.keySet());
+        }
+        List<Integer> idle = unused(candidates, busy, nowNs);
+        // Only the scheduler that a viewer asks hears of it. A silent one may be cut off, and will tell when it is
+        // back.
+        boolean areAllHeard =
+                asked.stream().allMatch(server -> server.role() != Role.SCHEDULER || answers.containsKey(server));
+        return areAllHeard ? idle : List.of();
+    }
+
     List<Integer> unused(Map<Integer, Duration> candidates, Set<Integer> busy, long nowNs) {
         idleSinceNs.keySet().removeIf(wait -> !wait.needed.equals(candidates.get(wait.id)) || busy.contains(wait.id));
         return candidates.entrySet().stream()
@@ -59,6 +83,10 @@ final class Leftovers {
                         >= candidate.getValue().toNanos())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private static Set<String> regions(Collection<Server> servers) {
+        return servers.stream().map(Server::region).collect(Collectors.toSet());
     }
 
     private static Duration pause(Title title) {

@@ -3,6 +3,8 @@ package hearthcast.server.control;
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Publication;
 import java.time.Duration;
@@ -52,6 +54,21 @@ class LeftoversTest {
         assertThat(unusedAt(100)).isEmpty();
         assertThat(unusedAt(159)).isEmpty();
         assertThat(unusedAt(160)).containsExactly(REPLACED);
+    }
+
+    @Test
+    void nothingGoesWhileASchedulerIsSilentThoughItsNeighbourAnswers() {
+        Server heard = new Server(Role.SCHEDULER, "north", 0, "127.0.0.1", 7000, 7001, 7002, 0);
+        Server cutOff = new Server(Role.SCHEDULER, "north", 1, "127.0.0.1", 7010, 7011, 7012, 0);
+        List<Server> asked = List.of(heard, cutOff);
+        long hourNs = Duration.ofHours(1).toNanos();
+        int[] none = {};
+
+        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none), 0)).isEmpty();
+        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none), hourNs))
+                .isEmpty();
+        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none, cutOff, none), hourNs))
+                .containsExactly(REPLACED);
     }
 
     private List<Integer> unusedAt(int minute, Integer... busy) {
