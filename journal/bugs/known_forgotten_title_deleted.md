@@ -2,7 +2,8 @@
 
 **Found by** a reading of the manual, which said so.
 
-**How it showed.** Control was restored from a backup without the title. Once the origin's clock had run for a week, its files were gone.
+**How it showed.** Control was restored from a backup without the title. No server remembered it. Once the origin's clock had been moved on
+by eight days, its files were gone. A first try held, since the ledger replicas still had the later directory and control took the title from them.
 
 **Cause.** `Janitor` took control's not knowing a title as leave to delete it.
 
