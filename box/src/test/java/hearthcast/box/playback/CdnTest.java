@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,7 +72,7 @@ class CdnTest {
     void aKeyFileInThePackageIsCopiedUnlessItRedirectsToAKeyServer() throws Exception {
         serve(Map.of("/show/v.m3u8", playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"k.key?t=2\"\n", "a.ts?t=1")));
         publish("/show/v.m3u8");
-        assertThat(cluster.text("show/k.key")).isEqualTo("/show/k.key");
+        assertThat(cluster.text("show/k.key")).isEqualTo(media("/show/k.key"));
 
         var plain = cdn.script;
         cdn.script = ask -> ask.path().equals("/show/k.key") ? status(302, "Location: /keys/k.key") : plain.apply(ask);
@@ -87,7 +88,9 @@ class CdnTest {
         cdn.script = ask -> {
             String valid = "s3cret" + token;
             if (!ask.name().equals("v.m3u8")) {
-                return (ask.path() + ask.query() + ask.header("Cookie")).contains(valid) ? ok("video") : status(403);
+                return (ask.path() + ask.query() + ask.header("Cookie")).contains(valid)
+                        ? ok(media("video"))
+                        : status(403);
             }
             return switch (place) {
                 case "cookie" -> ok(playlist("", "a.ts"), "Set-Cookie: pass=" + valid);
@@ -105,7 +108,7 @@ class CdnTest {
                 .filter(line -> !line.startsWith("#"))
                 .findFirst()
                 .orElseThrow();
-        assertThat(cluster.text("show/" + uri)).isEqualTo("video");
+        assertThat(cluster.text("show/" + uri)).isEqualTo(media("video"));
         assertThat(uri).isEqualTo(place.startsWith("/") ? "s3cret1/a.ts" : "a.ts");
     }
 
@@ -122,7 +125,7 @@ class CdnTest {
                     """);
             case "v.m3u8?s3ssion" ->
                 ok(playlist("#EXT-X-DEFINE:IMPORT=\"t\"\n#EXT-X-DEFINE:IMPORT=\"s\"\n" + key, "a.ts?{$t}-{$s}"));
-            case "a.ts?s3cret-s3ssion" -> ok("video");
+            case "a.ts?s3cret-s3ssion" -> ok(media("video"));
             default -> status(400);
         };
         publish("/top.m3u8?t=s3cret");
@@ -131,7 +134,7 @@ class CdnTest {
         assertThat(cluster.text("show/v.m3u8"))
                 .contains("#EXT-X-DEFINE:QUERYPARAM=\"t\"\n#EXT-X-KEY", cdn.url("/key") + "?u={$t}")
                 .doesNotContain("s3");
-        assertThat(cluster.text("show/a.ts")).isEqualTo("video");
+        assertThat(cluster.text("show/a.ts")).isEqualTo(media("video"));
     }
 
     @Test
@@ -142,10 +145,10 @@ class CdnTest {
                 </EssentialProperty>""";
         cdn.script = ask -> ask.name().equals("m.mpd")
                 ? ok(mpd(descriptor + "<Period>" + VIDEO + "</Period>"))
-                : ask.query().equals("t=s3cret") ? ok("video") : status(403);
+                : ask.query().equals("t=s3cret") ? ok(media("video")) : status(403);
         publish("/m.mpd");
 
-        assertThat(cluster.text("show/2.m4s")).isEqualTo("video");
+        assertThat(cluster.text("show/2.m4s")).isEqualTo(media("video"));
         assertThat(cluster.text("show/m.mpd")).doesNotContain("s3cret");
     }
 
@@ -156,7 +159,7 @@ class CdnTest {
                         .formatted(cdn.url("/down/"), cdn.url("/a/"), cdn.url("/b/"));
         cdn.script = ask -> switch (ask.path()) {
             case "/m.mpd" -> ok(mpd(bases + "<Period><BaseURL>v/</BaseURL>" + VIDEO + "</Period>"));
-            case "/a/v/1.m4s", "/b/v/2.m4s" -> ok(ask.path());
+            case "/a/v/1.m4s", "/b/v/2.m4s" -> ok(media(ask.path()));
             default -> status(ask.path().startsWith("/down/") ? 503 : 404);
         };
         publish("/m.mpd");
@@ -164,18 +167,18 @@ class CdnTest {
         assertThat(cluster.text("show/m.mpd"))
                 .contains("media=\"down/v/$Number$.m4s")
                 .doesNotContain("BaseURL");
-        assertThat(cluster.text("show/down/v/1.m4s")).isEqualTo("/a/v/1.m4s");
-        assertThat(cluster.text("show/down/v/2.m4s")).isEqualTo("/b/v/2.m4s");
+        assertThat(cluster.text("show/down/v/1.m4s")).isEqualTo(media("/a/v/1.m4s"));
+        assertThat(cluster.text("show/down/v/2.m4s")).isEqualTo(media("/b/v/2.m4s"));
     }
 
     @Test
     void anMpdsFilesMayLieAtItsLocation() throws Exception {
         cdn.script = ask -> ask.path().equals("/old/m.mpd")
                 ? ok(mpd("<Location>/new/m.mpd</Location><Period>" + VIDEO + "</Period>"))
-                : ask.path().startsWith("/new/") ? ok("video") : status(404);
+                : ask.path().startsWith("/new/") ? ok(media("video")) : status(404);
         publish("/old/m.mpd");
 
-        assertThat(cluster.text("show/2.m4s")).isEqualTo("video");
+        assertThat(cluster.text("show/2.m4s")).isEqualTo(media("video"));
     }
 
     @Test
@@ -192,8 +195,8 @@ class CdnTest {
         assertThat(cluster.text("show/m.mpd"))
                 .contains("value=\"" + cdn.url("/time"))
                 .doesNotContain("href");
-        assertThat(cluster.text("show/one/1.m4s")).isEqualTo("/one/1.m4s");
-        assertThat(cluster.text("show/two/1.m4s")).isEqualTo("/two/1.m4s");
+        assertThat(cluster.text("show/one/1.m4s")).isEqualTo(media("/one/1.m4s"));
+        assertThat(cluster.text("show/two/1.m4s")).isEqualTo(media("/two/1.m4s"));
     }
 
     @ParameterizedTest
@@ -232,9 +235,12 @@ class CdnTest {
         AtomicInteger pages = new AtomicInteger(1);
         cdn.script = ask -> ask.name().equals("v.m3u8")
                 ? ok(playlist("", "a.ts"))
-                : ok(pages.getAndDecrement() > 0 ? "<html>Later</html>" : "a segment that is longer than the page");
+                : ok(
+                        pages.getAndDecrement() > 0
+                                ? "<html>Later</html>"
+                                : media("a segment that is longer than the page"));
         publish("/v.m3u8");
-        assertThat(cluster.text("show/a.ts")).isEqualTo("a segment that is longer than the page");
+        assertThat(cluster.text("show/a.ts")).isEqualTo(media("a segment that is longer than the page"));
 
         pages.set(99);
         assertThatThrownBy(() -> publish("/v.m3u8"))
@@ -244,7 +250,7 @@ class CdnTest {
 
     /** Any other file holds its own path. */
     private void serve(Map<String, String> files) {
-        cdn.script = ask -> ok(files.getOrDefault(ask.path(), ask.path()));
+        cdn.script = ask -> ok(files.getOrDefault(ask.path(), media(ask.path())));
     }
 
     private Edition edition(String path) {

@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import static hearthcast.server.source.Cdn.media;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +35,7 @@ class UrlsTest {
             location /moved/ { rewrite ^/moved/(.*)$ OWN/show/$1 redirect; }
             location /away/ { rewrite ^/away/(.*)$ OTHER/show/$1 redirect; }
             location /loop/ { return 302 $uri; }
-            location = /show/numbered.ts { return 200 "number $arg_n"; }
+            location = /show/numbered.ts { return 200 "\1number $arg_n"; }
             location /show/busy { if (-f $document_root/busy) { return 503; } }
             """;
 
@@ -107,12 +108,12 @@ class UrlsTest {
         write("ads/a.ts", "ad");
         write("noranges/a.ts", "whole");
         try (OutputStream zipped = new GZIPOutputStream(Files.newOutputStream(write("zipped/a.ts", "")))) {
-            zipped.write("unzipped".getBytes(StandardCharsets.UTF_8));
+            zipped.write(media("unzipped").getBytes(StandardCharsets.UTF_8));
         }
         publish(input(nginx.url(nginx.own, "/moved/v.m3u8")));
 
         assertThat(segments("v.m3u8")).containsExactly("a", "b", "ad", "number 1", "number 2", "whole", "unzipped");
-        assertThat(cluster.text("show/b%20c.ts")).isEqualTo("b");
+        assertThat(cluster.text("show/b%20c.ts")).isEqualTo(media("b"));
         assertThat(cluster.text("show/v.m3u8")).doesNotContain("//");
     }
 
@@ -221,11 +222,12 @@ class UrlsTest {
         new EditionUpload(cluster, (_, _) -> {}).publish(new Edition(input), "show");
     }
 
+    /** Each without the byte that makes it no text. */
     private List<String> segments(String playlist) throws Exception {
         List<String> contents = new CopyOnWriteArrayList<>();
         for (PlaylistLine line : PlaylistLine.split(cluster.text("show/" + playlist))) {
             if (line.isUri()) {
-                contents.add(cluster.text("show/" + line.text()));
+                contents.add(cluster.text("show/" + line.text()).substring(1));
             }
         }
         return contents;
@@ -237,6 +239,6 @@ class UrlsTest {
 
     private Path write(String path, String text) throws IOException {
         Files.createDirectories(root.resolve(path).getParent());
-        return Files.writeString(root.resolve(path), text);
+        return Files.writeString(root.resolve(path), path.endsWith(".ts") ? media(text) : text);
     }
 }

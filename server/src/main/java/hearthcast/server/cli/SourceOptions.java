@@ -1,6 +1,8 @@
 package hearthcast.server.cli;
 
+import hearthcast.BadInput;
 import hearthcast.server.publish.Input;
+import hearthcast.server.publish.Input.Keys;
 import hearthcast.server.source.SourceAccess;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,10 +27,29 @@ final class SourceOptions {
     @Nullable
     Path authorities;
 
+    @Option(
+            names = "--copy-keys",
+            description = "Gives every enrolled home the keys, also those that the source guards.")
+    boolean copyKeys;
+
+    @Option(
+            names = "--leave-keys",
+            description = "Sends players to the source for keys, without the publisher's tokens.")
+    boolean leaveKeys;
+
+    @Option(
+            names = "--public-urls",
+            description = "The source's folders and links hold no tokens, so players may see them.")
+    boolean publicUrls;
+
     Input input(List<String> manifests) {
+        if (copyKeys && leaveKeys) {
+            throw new BadInput("--copy-keys goes without --leave-keys");
+        }
         return new Input(
                 manifests,
-                SourceAccess.of(
-                        Input.url(manifests.getFirst()), hosts, headers.all(), HeaderOptions.text(authorities)));
+                SourceAccess.of(Input.url(manifests.getFirst()), hosts, headers.all(), HeaderOptions.text(authorities)),
+                copyKeys ? Keys.ALL : leaveKeys ? Keys.LOCAL_FILES : Keys.OPEN_FILES,
+                publicUrls);
     }
 }

@@ -22,10 +22,17 @@ import org.w3c.dom.Element;
  * addressing of its own, with URLs that do.
  */
 final class DashPackage {
+    /** So little of a last segment may lie within its period, and still have no file. */
+    private static final int ROUNDING_MS = 500;
+
     private final PackageFiles files;
     private final Mpd mpd;
     private final List<String> notices = new ArrayList<>();
     private final List<Reference> others = new ArrayList<>();
+
+    /** The first representation that has each. */
+    private final Map<String, Representation> templates = new HashMap<>();
+
     private boolean renamed;
     private int segments;
     private long endMs;
@@ -45,13 +52,22 @@ final class DashPackage {
 
     private Presentation read() {
         Map<String, Rendition> renditions = new LinkedHashMap<>();
+        Map<String, List<Reference>> listings = new HashMap<>();
         for (Representation one : mpd.representations()) {
+            List<Segment> listed = one.isOneFile() ? ofFile(one) : ofSlots(one);
             renditions
-                    .computeIfAbsent(one.key(), _ -> new Rendition(new ArrayList<>(), one.grade()))
+                    .computeIfAbsent(
+                            one.key(),
+                            _ -> new Rendition(
+                                    new ArrayList<>(), one.grade(), !one.type().matches("video|audio|")))
                     .segments()
-                    .addAll(one.isOneFile() ? ofFile(one) : ofSlots(one));
-            Stream.concat(Stream.ofNullable(one.initialization()), one.sideFiles().stream())
-                    .forEach(address -> others.add(reference(one, address, Kind.ASSET)));
+                    .addAll(listed);
+            List<Reference> beside = Stream.concat(Stream.ofNullable(one.initialization()), one.sideFiles().stream())
+                    .map(address -> reference(one, address, Kind.ASSET))
+                    .toList();
+            others.addAll(beside);
+            Stream.concat(listed.stream().flatMap(segment -> Stream.ofNullable(segment.reference())), beside.stream())
+                    .forEach(listings.computeIfAbsent(one.key(), _ -> new ArrayList<>())::add);
             renamed |= one.levels().stream()
                     .anyMatch(level -> Xml.children(level, "BaseURL").size() > 1);
         }
@@ -59,25 +75,32 @@ final class DashPackage {
         if (renamed) {
             readdress();
         }
-        if (!mpd.isEnded() && segments > 0) {
+        boolean isEnded = mpd.isEnded();
+        if (!isEnded && segments > 0) {
             notices.add(mpd.path() + " is dynamic. It is published as it stands; --live would follow it.");
             Mpd.makeStatic(mpd.root(), endMs); // It would age until players found nothing in it.
         }
         return new Presentation(
-                Map.of(mpd.path(), Xml.text(mpd.root())), List.copyOf(renditions.values()), others, notices);
+                Map.of(mpd.path(), Xml.text(mpd.root())),
+                List.copyOf(renditions.values()),
+                others,
+                notices,
+                listings,
+                isEnded);
     }
 
     private List<Segment> ofFile(Representation one) {
         if (one.file().uri().isEmpty()) {
             throw one.bad("it has no SegmentTemplate, SegmentList or BaseURL");
         }
+        long startMs = one.period().startMs();
         Address index = one.index();
         List<Segment> indexed =
-                index == null ? List.of() : SegmentIndexBox.read(files, reference(one, index, Kind.SEGMENT));
+                index == null ? List.of() : SegmentIndexBox.read(files, reference(one, index, Kind.SEGMENT), startMs);
         int durationMs = Math.clamp(one.period().durationMs(), 0, Integer.MAX_VALUE);
         return !indexed.isEmpty()
                 ? indexed
-                : List.of(new Segment(reference(one, one.file(), Kind.SEGMENT), 0, durationMs, false));
+                : List.of(new Segment(reference(one, one.file(), Kind.SEGMENT), startMs, durationMs, false));
     }
 
     /** Where only arithmetic gives the count, packagers write a segment more or fewer, and players ask for either. */
@@ -115,7 +138,10 @@ final class DashPackage {
                     one.reference(found, address, Kind.SEGMENT),
                     one.period().startMs() + startMs,
                     Math.clamp(untilMs - startMs, 0, Integer.MAX_VALUE),
-                    one.isOpenEnded() && untilMs > durationMs && !listed.isEmpty()));
+                    one.isOpenEnded()
+                            && untilMs > durationMs
+                            && durationMs - startMs <= ROUNDING_MS
+                            && !listed.isEmpty()));
         }
         return listed;
     }
@@ -124,10 +150,15 @@ final class DashPackage {
     private String servedTemplate(Representation one) {
         String served = one.renamedTemplate(
                 uri -> locate(one, new Address(uri, ""), Kind.SEGMENT).uri());
-        return Representation.varies(served) || !Representation.varies(one.template())
-                ? served
-                : Locator.uriOf(mpd.path(), WebFolder.OTHERS + WebFolder.digest(one.renamedTemplate(uri -> uri)))
-                        + "/$Number$.m4s";
+        if (Representation.varies(served) || !Representation.varies(one.template())) {
+            return served;
+        }
+        // Numbers may start again in each period, where a time in the query goes on.
+        String template = one.renamedTemplate(uri -> uri);
+        String place = mpd.path() + " " + mpd.representations().indexOf(one);
+        boolean isTaken = !templates.computeIfAbsent(template, _ -> one).equals(one) && template.contains("$Time");
+        String distinction = isTaken ? place : files.names().distinction(template, place);
+        return Locator.uriOf(mpd.path(), WebFolder.OTHERS + WebFolder.digest(distinction)) + "/$Number$.m4s";
     }
 
     private Reference reference(Representation one, Address address, Kind kind) {

@@ -2,6 +2,7 @@ package hearthcast.server.publish;
 
 import hearthcast.BadInput;
 import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.PlayingOrder;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Json;
@@ -11,12 +12,16 @@ import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Grade;
 import hearthcast.server.publish.Rendition.Segment;
 import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
+import hearthcast.server.source.Urls;
 import hearthcast.transport.media.Location;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +31,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +55,7 @@ public final class Edition {
 
     private static final int REQUESTS_AT_ONCE = 16;
     private static final long COARSEST_CLOCK_MS = 2000;
+    private static final Pattern TEXT_NAME = Pattern.compile("(?is).*\\.(?:vtt|webvtt|srt|ttml|dfxp|xml)");
 
     /**
      * One segment to send. Its content is read only when asked for.
@@ -64,7 +73,8 @@ public final class Edition {
         }
     }
 
-    private record File(Reference reference, Stat stat) {}
+    /** @param mayGrow whether an encoder may still be adding to it, which leaves the listed ranges as they are */
+    private record File(Reference reference, Stat stat, Expected expected, boolean mayGrow) {}
 
     private final PackageFiles source;
     private final SourceAccess access;
@@ -75,6 +85,15 @@ public final class Edition {
     private final Map<String, NavigableMap<Long, Piece>> pieces = new HashMap<>();
     private final Set<String> keys = new HashSet<>();
     private final List<Part> parts = new ArrayList<>();
+
+    /** Each part's content, as it is read without a look at the other parts. */
+    private final List<Supplier<byte[]>> contents = new ArrayList<>();
+
+    /** The further URLs that a manifest gives for a piece, which must have the same bytes. */
+    private final Map<Piece, Map<URI, Reference>> twins = new HashMap<>();
+
+    private final Map<Piece, Reference> readFrom = new HashMap<>();
+    private final Readings readings;
     private final int[] segments = new int[TrackLayout.KEY_TRACK + 1];
     private final long[] bytes = new long[TrackLayout.KEY_TRACK + 1];
     private final int[] largestBytes = new int[TrackLayout.KEY_TRACK + 1];
@@ -105,9 +124,11 @@ public final class Edition {
                 .filter(other -> other.kind() != Kind.KEY)
                 .forEach(asset -> claim(asset, TrackLayout.ASSET_TRACK));
         files.values().forEach(this::fillGaps);
+        presentations.stream().flatMap(Presentation::references).forEach(this::noteTwin);
         files.values().stream()
-                .filter(file -> file.reference.url() != null && file.stat.size() == 0)
+                .filter(file -> file.stat.size() == 0)
                 .forEach(file -> notices.add("The source says that " + file.reference.path() + " is empty."));
+        noteOrders();
         Companions.of(source, texts.keySet(), this::holds).forEach((path, companion) -> {
             entries.add(path);
             companion.texts().forEach(texts::putIfAbsent);
@@ -120,6 +141,7 @@ public final class Edition {
             throw new BadInput(entry() + " has too many segments for one title: " + parts.size());
         }
         addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
+        readings = new Readings(entry(), parts.size(), () -> new Edition(input).contents);
     }
 
     /** The path of the first top manifest, under the title's URL. */
@@ -224,30 +246,36 @@ public final class Edition {
     /** Over HTTP each size costs a round trip, so several are asked for at once. */
     private void findFiles(Presentation presentation) {
         Map<String, Segment> wanted = new LinkedHashMap<>();
-        Stream.concat(
-                        presentation.renditions().stream().flatMap(one -> one.segments().stream()),
-                        presentation.others().stream()
-                                .filter(other -> other.kind() != Kind.KEY)
-                                .map(other -> new Segment(other, 0, 0, false)))
-                .forEach(one -> {
-                    if (one.reference() != null
-                            && !files.containsKey(one.reference().path())) {
-                        wanted.merge(one.reference().path(), one, (a, b) -> a.optional() ? b : a);
-                    }
-                });
+        Set<String> media = new HashSet<>();
+        BiConsumer<Segment, Boolean> want = (segment, isMedia) -> {
+            Reference file = segment.reference();
+            if (file != null && !files.containsKey(file.path())) {
+                wanted.merge(file.path(), segment, (a, b) -> a.optional() ? b : a);
+                if (isMedia && !TEXT_NAME.matcher(file.path()).matches()) {
+                    media.add(file.path());
+                }
+            }
+        };
+        presentation
+                .renditions()
+                .forEach(one -> one.segments().forEach(segment -> want.accept(segment, !one.isText())));
+        presentation.others().stream()
+                .filter(other -> other.kind() != Kind.KEY)
+                .forEach(other -> want.accept(
+                        new Segment(other, 0, 0, false), other.url() != null && Urls.namesMedia(other.url())));
+        Function<Segment, List<File>> find = segment -> find(segment, media, presentation.isEnded());
         Stream<Segment> all = wanted.values().stream();
-        (access.hosts().isEmpty()
-                        ? all.map(this::find)
-                        : all.gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, this::find)))
+        (access.hosts().isEmpty() ? all.map(find) : all.gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, find)))
                 .flatMap(List::stream)
                 .forEach(file -> files.put(file.reference.path(), file));
     }
 
     /** Empty if an optional file is not there, which object stores say with a 403. */
-    private List<File> find(Segment segment) {
+    private List<File> find(Segment segment, Set<String> media, boolean isEnded) {
         Reference file = Objects.requireNonNull(segment.reference());
+        Expected expected = media.contains(file.path()) ? Expected.MEDIA : Expected.ANYTHING;
         try {
-            return List.of(new File(file, source.stat(file)));
+            return List.of(new File(file, source.stat(file, expected), expected, !isEnded && !file.isWhole()));
         } catch (BadInput e) {
             if (segment.optional()) {
                 return List.of();
@@ -338,21 +366,75 @@ public final class Edition {
     private void cut(Reference file, long from, long to, int track, boolean split) {
         long step = split ? FILLER_BYTES : to - from;
         URI url = source.url(file);
-        long size = file.isWhole() ? end(file) : HttpSource.ANY_SIZE;
         for (long at = from; at < to; at += step) {
-            long offset = at;
-            int length = (int) Math.min(step, to - at);
-            int sequence = addPart(
-                    track,
-                    length,
-                    () -> source.read(file, offset, length, size),
-                    url == null ? null : new Location(url, offset));
-            piecesOf(file.path()).put(offset, new Piece(offset, length, track, sequence));
+            Piece piece = new Piece(at, (int) Math.min(step, to - at), track, segments[track]);
+            addPart(track, piece.length(), () -> readAlike(file, piece), url == null ? null : new Location(url, at));
+            piecesOf(file.path()).put(at, piece);
+            readFrom.put(piece, file);
         }
     }
 
+    /** Those that hold some of the bytes. */
+    private Collection<Piece> piecesIn(Reference reference) {
+        NavigableMap<Long, Piece> ofFile = piecesOf(reference.path());
+        Long first = ofFile.floorKey(reference.offset());
+        return first == null ? List.of() : ofFile.subMap(first, end(reference)).values();
+    }
+
+    /** A track without segments of its own, as of I-frames, is nothing to play. */
+    private void noteOrders() {
+        for (int i = 0; i < media.size(); i++) {
+            int track = TrackLayout.FIRST_MEDIA_TRACK + i;
+            List<Piece> played = media.get(i).stream()
+                    .filter(this::isThere)
+                    .flatMap(one -> piecesIn(Objects.requireNonNull(one.reference())).stream())
+                    .toList();
+            if (segments[track] > 0 && played.size() > segments[track]) {
+                texts.put(PlayingOrder.path(track), PlayingOrder.text(played));
+            }
+        }
+    }
+
+    private void noteTwin(Reference reference) {
+        URI url = reference.url();
+        if (url == null || reference.kind() == Kind.KEY || !holds(reference)) {
+            return;
+        }
+        for (Piece piece : piecesIn(reference)) {
+            if (!url.equals(Objects.requireNonNull(readFrom.get(piece)).url())) {
+                twins.computeIfAbsent(piece, _ -> new HashMap<>()).put(url, reference);
+            }
+        }
+    }
+
+    private byte[] readAlike(Reference file, Piece piece) {
+        byte[] content = read(file, piece);
+        for (Reference twin : twins.getOrDefault(piece, Map.of()).values()) {
+            if (!Arrays.equals(content, read(twin, piece))) {
+                throw PackageFiles.bad(
+                        twin.where(),
+                        twin.path() + " is not the file that " + file.where()
+                                + " names so; give each a path of its own",
+                        null);
+            }
+        }
+        return content;
+    }
+
+    private byte[] read(Reference from, Piece piece) {
+        File file = Objects.requireNonNull(files.get(from.path()));
+        long size = file.mayGrow ? HttpSource.ANY_SIZE : file.stat.size();
+        PackageFiles.Content content = source.read(from, piece.offset(), piece.length(), size, file.expected);
+        if (!file.mayGrow && !content.stat().version().equals(file.stat.version())) {
+            readings.onOtherVersion();
+        }
+        return content.bytes();
+    }
+
     private int addPart(int track, int length, Supplier<byte[]> content, @Nullable Location location) {
-        parts.add(new Part(track, segments[track], length, content, location));
+        int place = parts.size();
+        contents.add(content);
+        parts.add(new Part(track, segments[track], length, () -> readings.checked(place, content.get()), location));
         bytes[track] += length;
         largestBytes[track] = Math.max(largestBytes[track], length);
         return segments[track]++;

@@ -29,7 +29,7 @@ final class HlsPackage {
     /** {@code seen} are the top playlists that have been read: the first, and those that links led to. */
     private static Presentation read(PackageFiles files, Reference top, Content content, Set<String> seen) {
         List<String> notices = new ArrayList<>();
-        Playlist written = PlaylistReader.read(files, top, content, Map.of());
+        Playlist written = files.variants(top).named(PlaylistReader.read(files, top, content, Map.of()));
         List<Item> lacking = written.items().stream()
                 .filter(item -> isMissingExtra(files, item, notices::add))
                 .toList();
@@ -38,11 +38,17 @@ final class HlsPackage {
 
         Map<String, String> texts = new HashMap<>();
         List<Reference> others = new ArrayList<>();
+        Map<String, List<Reference>> listings = new HashMap<>();
         Stream.concat(Stream.of(entry), media.stream()).forEach(playlist -> {
             if (texts.put(playlist.path(), playlist.text()) == null) {
                 playlist.references()
                         .filter(reference -> reference.kind() == Kind.KEY || reference.kind() == Kind.ASSET)
                         .forEach(others::add);
+                listings.put(
+                        playlist.path(),
+                        playlist.references()
+                                .filter(one -> one.kind() != Kind.PLAYLIST)
+                                .toList());
             }
         });
         media.stream()
@@ -51,19 +57,28 @@ final class HlsPackage {
                 .forEach(playlist -> notices.add(playlist.path()
                         + " has no EXT-X-ENDLIST. It is published as it stands; --live would follow it."));
         List<Rendition> renditions = media.stream()
-                .map(playlist -> new Rendition(playlist.segments(), entry.gradeOf(playlist.path())))
+                .map(playlist -> new Rendition(
+                        playlist.segments(), entry.gradeOf(playlist.path()), isSubtitles(entry, playlist)))
                 .collect(Collectors.toCollection(ArrayList::new));
         for (Reference link : media.stream().flatMap(Playlist::references).toList()) {
             if (link.kind() == Kind.LINK && seen.add(link.path())) {
                 Edition.checkTracks(link.where(), seen.size());
                 Presentation linked = readLinked(files, link, seen);
                 linked.texts().forEach(texts::putIfAbsent);
-                linked.renditions().forEach(one -> renditions.add(new Rendition(one.segments(), null)));
+                linked.renditions().forEach(one -> renditions.add(new Rendition(one.segments(), null, one.isText())));
                 others.addAll(linked.others());
                 notices.addAll(linked.notices());
+                listings.putAll(linked.listings());
             }
         }
-        return new Presentation(texts, renditions, others, notices);
+        return new Presentation(
+                texts, renditions, others, notices, listings, media.stream().allMatch(Playlist::isEnded));
+    }
+
+    private static boolean isSubtitles(Playlist entry, Playlist media) {
+        return entry.items().stream()
+                .anyMatch(item -> item.lists(media.path())
+                        && "SUBTITLES".equals(item.line().attribute("TYPE")));
     }
 
     private static Presentation readLinked(PackageFiles files, Reference link, Set<String> seen) {

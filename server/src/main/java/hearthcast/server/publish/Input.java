@@ -12,8 +12,22 @@ import org.jspecify.annotations.Nullable;
  * What the operator asks to have published as one title.
  *
  * @param manifests paths or URLs of top playlists and MPDs; the first one's folder is the title's
+ * @param hasPublicUrls whether the operator says that the source's folders and links hold no tokens
  */
-public record Input(List<String> manifests, SourceAccess access) {
+public record Input(List<String> manifests, SourceAccess access, Keys keys, boolean hasPublicUrls) {
+    /** Which keys every enrolled home gets. */
+    public enum Keys {
+        /** Files of the package that need no credentials. */
+        OPEN_FILES,
+        ALL,
+        /** None that is fetched. Players ask the source, with credentials of their own. */
+        LOCAL_FILES
+    }
+
+    public Input(List<String> manifests, SourceAccess access) {
+        this(manifests, access, Keys.OPEN_FILES, false);
+    }
+
     public Input {
         manifests = List.copyOf(manifests);
     }

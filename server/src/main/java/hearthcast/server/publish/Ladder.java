@@ -60,6 +60,9 @@ record Ladder(Map<Integer, Grade> grades) {
                 ? 0
                 : these.getFirst().startMs() - those.getFirst().startMs();
         for (int i = 0; i < these.size() && Math.abs(driftMs) <= ALIGNMENT_MS; i++) {
+            if (Math.abs(these.get(i).startMs() - those.get(i).startMs()) > ALIGNMENT_MS) {
+                return false; // They go on in different periods.
+            }
             driftMs += these.get(i).durationMs() - those.get(i).durationMs();
         }
         return Math.abs(driftMs) <= ALIGNMENT_MS;

@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says what the URIs in one manifest mean. Whether a file is there is found out when it is read. */
@@ -43,6 +45,16 @@ interface Locator {
         }
         String joined = Urls.join(Urls.shown(base), uri);
         return uri.contains("$") ? joined : Objects.toString(Urls.resolve(null, joined), joined);
+    }
+
+    /** Whether some of the package may be fetched, so that its manifests may hold a source's tokens. */
+    default boolean mayFetch() {
+        return false;
+    }
+
+    /** Says what players get of the manifest's links and keys. {@code uris} are those of the files that it lists. */
+    default WaysOut waysOut(Stream<String> uris) {
+        return new WaysOut(this, Input.Keys.ALL, null, Set.of());
     }
 
     /** Which of these places with the same files gives them their names. They are read from any that answers. */

@@ -12,8 +12,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
@@ -42,6 +44,7 @@ final class MpdLinks {
     private final Set<String> listed = new HashSet<>();
     private final Set<String> told = new HashSet<>();
     private int followed;
+    private @Nullable WaysOut waysOut;
 
     MpdLinks(PackageFiles files, String path, Consumer<String> notices) {
         this.files = files;
@@ -52,8 +55,23 @@ final class MpdLinks {
     void resolve(Element root, Locator locator) {
         listed.clear();
         followed = 0;
+        waysOut = locator.waysOut(uris(root));
         resolveWithin(root, locator, "", 0);
         remotes.keySet().retainAll(listed);
+    }
+
+    /** Those that its segments' URLs are made of. */
+    private static Stream<String> uris(Element element) {
+        Stream<String> own = Xml.name(element).equals("BaseURL")
+                ? Stream.of(element.getTextContent().strip())
+                : Stream.of(
+                        element.getAttribute("media"),
+                        element.getAttribute("initialization"),
+                        element.getAttribute("sourceURL"),
+                        "?" + element.getAttribute("queryString"));
+        return Xml.name(element).equals("SegmentTimeline")
+                ? Stream.empty()
+                : Stream.concat(own, Xml.children(element).stream().flatMap(MpdLinks::uris));
     }
 
     /** {@code base} is the link that led to these elements. */
@@ -64,7 +82,7 @@ final class MpdLinks {
                 if (href != null && href.getNodeName().contains(":")) {
                     follow(element, locator, Urls.join(base, href.getNodeValue().strip()), depth);
                 } else if (!Xml.name(element).equals("SegmentTimeline")) {
-                    leadOut(element, locator);
+                    leadOut(element);
                     resolveWithin(element, locator, base, depth);
                 }
             } catch (BadInput | UncheckedIOException e) {
@@ -80,6 +98,7 @@ final class MpdLinks {
     private void follow(Element element, Locator locator, String link, int depth) {
         String where = path + " (" + Xml.name(element) + " at " + Uris.path(link) + ")";
         if (!files.isLive() && link.matches("(?is)https?://.*") && !files.allows(Urls.resolve(null, link))) {
+            Objects.requireNonNull(Xml.attributeNode(element, "href")).setNodeValue(outside(element, link));
             tell(element, where + " is left for players to fetch; --allow-host would have it published.");
             return;
         }
@@ -135,13 +154,13 @@ final class MpdLinks {
         }
     }
 
-    private void leadOut(Element element, Locator locator) {
+    private void leadOut(Element element) {
         Node link = linkOf(element);
         String uri = link == null ? "" : link.getTextContent().strip();
         if (link == null || uri.isEmpty()) {
             return;
         }
-        String outside = locator.outside(uri);
+        String outside = outside(element, uri);
         if (!Uris.isAbsolute(outside)) {
             throw PackageFiles.bad(
                     path + " (" + Xml.name(element) + ")",
@@ -149,6 +168,18 @@ final class MpdLinks {
                     null);
         }
         link.setTextContent(outside);
+    }
+
+    private String outside(Element element, String uri) {
+        boolean isForKeys = Xml.name(element).matches("(?i)laurl|certurl")
+                || Xml.attributeNode(element, "licenseUrl") != null
+                || Xml.attributeNode(element, "keyUriTemplate") != null;
+        try {
+            WaysOut ways = Objects.requireNonNull(waysOut);
+            return isForKeys ? ways.licence(uri) : ways.link(uri);
+        } catch (BadInput e) {
+            throw PackageFiles.bad(path + " (" + Xml.name(element) + ")", String.valueOf(e.getMessage()), e);
+        }
     }
 
     private static @Nullable Node linkOf(Element element) {

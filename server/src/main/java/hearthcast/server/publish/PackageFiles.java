@@ -5,6 +5,7 @@ import hearthcast.server.publish.Locator.Found;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Body;
+import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
@@ -18,7 +19,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class PackageFiles {
     private static final int MAX_MANIFEST_BYTES = 32 << 20;
     private static final int MAX_KEY_BYTES = 4096;
+    private static final int AES_KEY_BYTES = 16;
 
     /**
      * Bytes as they were at one moment.
@@ -44,12 +48,13 @@ final class PackageFiles {
     private final WebFolder web;
     private final boolean live;
     private final Renewal renewal = new Renewal();
+    private final Map<String, Variants> variants = new ConcurrentHashMap<>();
     private final List<Reference> tops = new ArrayList<>();
 
     PackageFiles(Input input, boolean live) {
         URI first = Input.url(input.manifests().getFirst());
         folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
-        web = new WebFolder(first, input.access(), live, renewal);
+        web = new WebFolder(first, input, live, renewal);
         this.live = live;
         input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));
     }
@@ -84,6 +89,15 @@ final class PackageFiles {
         return new PackageLocator(folder, web, manifest.path(), content.url);
     }
 
+    WebNames names() {
+        return web.names();
+    }
+
+    /** What an on-demand top playlist listed when it was last read. */
+    Variants variants(Reference top) {
+        return variants.computeIfAbsent(top.path(), _ -> new Variants());
+    }
+
     boolean isLive() {
         return live;
     }
@@ -106,22 +120,37 @@ final class PackageFiles {
 
     /** Of the whole file. */
     Stat stat(Reference file) {
-        URI url = file.url();
-        return guarded(file, () -> url == null ? local().stat(file.path()) : web.request(url, HttpSource::stat));
+        return stat(file, Expected.ANYTHING);
     }
 
-    byte[] read(Reference file, long offset, int length) {
-        return read(file, offset, length, HttpSource.ANY_SIZE);
-    }
-
-    /** Refused if the source now gives the file another size: one of its answers was not the file. */
-    byte[] read(Reference file, long offset, int length, long size) {
+    Stat stat(Reference file, Expected expected) {
         URI url = file.url();
         return guarded(
                 file,
                 () -> url == null
-                        ? local().read(file.path(), offset, length)
-                        : web.request(url, (http, asked) -> http.read(asked, offset, length, size)));
+                        ? local().stat(file.path())
+                        : web.request(url, (http, asked) -> http.stat(asked, expected)));
+    }
+
+    byte[] read(Reference file, long offset, int length) {
+        return read(file, offset, length, HttpSource.ANY_SIZE, Expected.ANYTHING).bytes;
+    }
+
+    /** Refused if the file now has another size: it was replaced, or one of the source's answers was not the file. */
+    Content read(Reference file, long offset, int length, long size, Expected expected) {
+        URI url = file.url();
+        return guarded(file, () -> {
+            if (url != null) {
+                Body body = web.request(url, (http, asked) -> http.range(asked, offset, length, size, expected));
+                return new Content(body.bytes(), body.stat(), body.url());
+            }
+            byte[] bytes = local().read(file.path(), offset, length);
+            Stat stat = local().stat(file.path());
+            if (size != HttpSource.ANY_SIZE && size != stat.size()) {
+                throw new IOException("its size changed while it was being published");
+            }
+            return new Content(bytes, stat, null);
+        });
     }
 
     /** Text that is other once the file has been touched or has moved. */
@@ -136,9 +165,8 @@ final class PackageFiles {
             return new Content(read(file, file.offset(), (int) file.length()), new Stat(file.length(), "", 0), remote);
         }
         if (remote != null && file.isWhole()) {
-            Body body = guarded(
-                    file,
-                    () -> web.request(remote, (http, url) -> http.whole(url, maxBytes, file.kind() == Kind.PLAYLIST)));
+            Expected expected = file.kind() == Kind.PLAYLIST ? Expected.MANIFEST : Expected.ANYTHING;
+            Body body = guarded(file, () -> web.request(remote, (http, url) -> http.whole(url, maxBytes, expected)));
             return new Content(body.bytes(), body.stat(), body.url());
         }
         Stat stat = stat(file);
@@ -161,7 +189,7 @@ final class PackageFiles {
     byte[] readKey(Reference key) {
         byte[] embedded = key.url() == null ? key.embedded() : fetchKey(key, key.url());
         long size = embedded != null ? embedded.length : stat(key).size();
-        if (size == 0 || size > MAX_KEY_BYTES) {
+        if (size == 0 || size > MAX_KEY_BYTES || (size != AES_KEY_BYTES && PackageKeys.isScript(key.path()))) {
             throw bad(key.where(), key.path() + " is no key: it has " + size + " bytes", null);
         }
         return embedded != null ? embedded : read(key, 0, (int) size);
@@ -183,20 +211,32 @@ final class PackageFiles {
     }
 
     private byte[] fetchKey(Reference key, URI url) {
-        Content content = read(key, 1 << 20);
-        if (content.url != null && !PackageKeys.isSameFile(renewal.current(url), content.url)) {
+        if (web.input().keys() == Input.Keys.ALL) {
+            return read(key, 1 << 20).bytes;
+        }
+        Body body = guarded(key, () -> {
+            try {
+                return web.readAsStranger(renewal.current(url), 1 << 20);
+            } catch (Refused e) {
+                // Sources turn a stranger away with almost any status, or a page. This says if the key is simply
+                // missing.
+                var _ = web.request(url, (http, asked) -> http.stat(asked, Expected.ANYTHING));
+                throw new BadInput(key.path() + " needs the publisher's credentials; " + WaysOut.KEY_REMEDIES, e);
+            }
+        });
+        if (!PackageKeys.isSameFile(renewal.current(url), body.url())) {
             throw bad(
                     key.where(),
-                    key.path() + " redirects to " + Urls.shown(content.url)
-                            + ", which may be a key server; name that in the playlist, so that players ask it",
+                    key.path() + " redirects to " + Urls.shown(body.url()) + ", which may be a key server; "
+                            + WaysOut.KEY_REMEDIES,
                     null);
         }
-        return content.bytes;
+        return body.bytes();
     }
 
     private Reference top(String manifest) {
         if (Input.url(manifest) != null) {
-            Found found = web.locate("", null, manifest, false);
+            Found found = web.locate("", null, manifest, Kind.PLAYLIST, false);
             return Reference.whole(Kind.PLAYLIST, found.path(), found.url(), "");
         }
         if (folder == null) {

@@ -6,11 +6,13 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Tells a key file in a fetched package from a key server on the same host. A copied key goes to any enrolled home, past
+ * Tells a key file in a package from a key server on the same host. A copied key goes to any enrolled home, past
  * the operator's check, and one that is left costs a player only a request. So in doubt it is left.
  */
 final class PackageKeys {
-    private static final Pattern FILE = Pattern.compile("(?is)[^/].*\\.(?!php|as[hpm]|jsp|cgi|do$|pl$|py$)\\w+");
+    private static final Pattern FILE = Pattern.compile("(?is)[^/].*\\.\\w+");
+    private static final Pattern SCRIPT =
+            Pattern.compile("(?i)\\.(?:(?:php|as[hpm]|jsp|cgi)\\w*|do|pl|py|rb|cfm|action|json)(?:/|$)");
     private static final Pattern KEY_FILE = Pattern.compile("(?is).*\\.(key|bin)");
 
     private PackageKeys() {}
@@ -20,9 +22,19 @@ final class PackageKeys {
         String path = Uris.path(uri);
         Set<String> parameters = WebFolder.parameters(uri).keySet();
         return FILE.matcher(path).matches()
+                && !isScript(path)
                 && (parameters.isEmpty()
                         || (tokens.containsAll(parameters)
                                 && KEY_FILE.matcher(path).matches()));
+    }
+
+    /** ffmpeg may write a key file's whole path, and one that leaves the package's folder is refused when it is located. */
+    static boolean isLocalFile(String uri, Set<String> tokens) {
+        return isFile(uri.replaceFirst("^/+", ""), tokens);
+    }
+
+    static boolean isScript(String path) {
+        return SCRIPT.matcher(path).find();
     }
 
     /** Whether a redirect led to the same file on another host or under a token, and not to a key server. */

@@ -7,6 +7,8 @@ import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ record PackageLocator(
     @Override
     public Found locate(String uri, Kind kind, boolean ranged) {
         if (folder == null || url != null || isUrl(uri)) {
-            return web.locate(from, url, uri, ranged);
+            return web.locate(from, url, uri, kind, ranged);
         }
         Found found = folder.locate(from, uri);
         if (found == null) {
@@ -40,6 +42,25 @@ record PackageLocator(
             return named != null && folder != null && folder.exists(named) ? null : outside(uri);
         }
         return url == null || web.ownPath(from, url, WebFolder.absolute(url, uri)) != null ? null : outside(uri);
+    }
+
+    @Override
+    public boolean mayFetch() {
+        return !web.input().access().hosts().isEmpty();
+    }
+
+    @Override
+    public WaysOut waysOut(Stream<String> uris) {
+        List<String> own =
+                Stream.concat(Stream.ofNullable(url).map(URI::toString), uris).toList();
+        boolean isSecret = mayFetch() && !web.input().hasPublicUrls();
+        return new WaysOut(
+                this,
+                web.input().keys(),
+                isSecret ? Tokens.of(Stream.concat(web.entrances(), own.stream())) : null,
+                own.stream()
+                        .flatMap(uri -> WebFolder.parameters(uri).keySet().stream())
+                        .collect(Collectors.toSet()));
     }
 
     @Override

@@ -11,9 +11,16 @@ import java.util.stream.Stream;
  * @param texts each manifest as players will get it, by path
  * @param others keys, initialisation segments and side files
  * @param notices what the operator should know
+ * @param listings the files of each media playlist or representation, by a name that the next reading gives it too
+ * @param isEnded false if its encoder may still be adding to its files
  */
 record Presentation(
-        Map<String, String> texts, List<Rendition> renditions, List<Reference> others, List<String> notices) {
+        Map<String, String> texts,
+        List<Rendition> renditions,
+        List<Reference> others,
+        List<String> notices,
+        Map<String, List<Reference>> listings,
+        boolean isEnded) {
     static Presentation read(PackageFiles files, Reference top) {
         Content content = files.readManifest(top);
         return Mpd.isMpd(top, content) ? DashPackage.read(files, top, content) : HlsPackage.read(files, top, content);

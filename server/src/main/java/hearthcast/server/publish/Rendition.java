@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * One series of segments: a media playlist, or a DASH representation.
  *
  * @param grade null unless it is a rung that players choose among
+ * @param isText whether its manifest says that it is neither sound nor video
  */
-record Rendition(List<Segment> segments, @Nullable Grade grade) {
+record Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText) {
     /**
      * A segment as its manifest lists it.
      *

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fresh URLs for an on-demand package whose tokens expire before it has been read. The manifests are read again, and
- * each file takes the URL that now stands in its place. Thread-safe.
+ * each file takes the URL that now stands in its place in its own playlist or representation. Thread-safe.
  */
 final class Renewal {
     /** A package may well lack files, and each is not worth reading all its manifests again. */
     private static final long FOR_MISSING_EVERY_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private final Map<Supplier<Presentation>, List<Reference>> firstRead = new LinkedHashMap<>();
+    private final Map<Supplier<Presentation>, Map<String, List<Reference>>> firstRead = new LinkedHashMap<>();
     private final Map<URI, URI> renewed = new ConcurrentHashMap<>();
     private final ReentrantLock lock = new ReentrantLock();
     private @Nullable Long renewedNs;
@@ -29,7 +29,7 @@ final class Renewal {
     void add(Presentation read, Supplier<Presentation> again) {
         lock.lock();
         try {
-            firstRead.put(again, read.references().toList());
+            firstRead.put(again, read.listings());
         } finally {
             lock.unlock();
         }
@@ -39,9 +39,14 @@ final class Renewal {
         return renewed.getOrDefault(url, url);
     }
 
+    /** Whether this thread is reading the manifests again, which it does only for their URLs. */
+    boolean isReading() {
+        return lock.isHeldByCurrentThread();
+    }
+
     /** Whether the request that began at {@code askedNs} is worth making again. */
     boolean renew(Refused refusal, long askedNs) {
-        if (lock.isHeldByCurrentThread() || !refusal.mayHaveExpired()) {
+        if (isReading() || !refusal.mayHaveExpired()) {
             return false;
         }
         lock.lock();
@@ -53,8 +58,8 @@ final class Renewal {
                     || (renewedNs != null && refusal.isMissing() && askedNs - renewedNs < FOR_MISSING_EVERY_NS)) {
                 return false;
             }
-            firstRead.forEach(
-                    (again, old) -> match(old, again.get().references().toList()));
+            firstRead.forEach((again, old) ->
+                    again.get().listings().forEach((name, now) -> match(old.getOrDefault(name, List.of()), now)));
             renewedNs = System.nanoTime();
             return true;
         } catch (BadInput | UncheckedIOException _) {

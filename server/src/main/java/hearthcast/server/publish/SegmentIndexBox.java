@@ -17,17 +17,19 @@ final class SegmentIndexBox {
     private final PackageFiles files;
     private final long fileSize;
     private final List<Segment> segments = new ArrayList<>();
+    private long startMs;
 
-    private SegmentIndexBox(PackageFiles files, long fileSize) {
+    private SegmentIndexBox(PackageFiles files, long fileSize, long startMs) {
+        this.startMs = startMs;
         this.files = files;
         this.fileSize = fileSize;
     }
 
-    /** Empty if the range holds no such box, as in WebM. */
-    static List<Segment> read(PackageFiles files, Reference range) {
+    /** Empty if the range holds no such box, as in WebM. {@code startMs} is where the file begins on the timeline. */
+    static List<Segment> read(PackageFiles files, Reference range, long startMs) {
         long size = files.stat(range).size();
         PackageFiles.end(range, size);
-        SegmentIndexBox index = new SegmentIndexBox(files, size);
+        SegmentIndexBox index = new SegmentIndexBox(files, size, startMs);
         try {
             index.add(range, true);
         } catch (BufferUnderflowException e) {
@@ -65,7 +67,8 @@ final class SegmentIndexBox {
             if (typeAndSize < 0 && top) {
                 add(bytes, false);
             } else {
-                segments.add(new Segment(bytes, 0, Math.clamp(durationMs, 0, Integer.MAX_VALUE), false));
+                segments.add(new Segment(bytes, startMs, Math.clamp(durationMs, 0, Integer.MAX_VALUE), false));
+                startMs += durationMs;
             }
         }
     }

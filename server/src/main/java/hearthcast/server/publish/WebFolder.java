@@ -4,20 +4,24 @@ import hearthcast.BadInput;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.io.Sha256;
 import hearthcast.server.publish.Locator.Found;
+import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Body;
+import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.server.source.Urls;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,8 @@ final class WebFolder {
     /** A live stream's next poll is its next try, and its other rungs are waiting. */
     private static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
 
+    private static final int SAMPLE_BYTES = 32 << 10;
+
     /** Some CDNs want the top manifest's token on every file, and others refuse a signature made for another file. */
     private enum Token {
         NONE,
@@ -46,22 +52,33 @@ final class WebFolder {
         T to(HttpSource http, URI url) throws IOException;
     }
 
+    private final Input input;
     private final SourceAccess access;
     private final HttpSource http;
     private final @Nullable URI top;
     private final boolean live;
-    private final Map<String, URI> named = new ConcurrentHashMap<>();
+    private final WebNames names;
     private final Renewal renewal;
     private volatile Token shared = Token.NONE;
     private volatile @Nullable URI topReached;
 
     /** {@code top} is null if the top manifest is local. */
-    WebFolder(@Nullable URI top, SourceAccess access, boolean live, Renewal renewal) {
+    WebFolder(@Nullable URI top, Input input, boolean live, Renewal renewal) {
+        this.input = input;
         this.renewal = renewal;
-        this.access = access;
+        this.access = input.access();
         this.http = new HttpSource(access, live ? LIVE : ON_DEMAND);
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
+        this.names = new WebNames(Tokens.of(input.manifests().stream()), live, this::looks);
+    }
+
+    Input input() {
+        return input;
+    }
+
+    WebNames names() {
+        return names;
     }
 
     /** The URL that {@code uri} means in the manifest at {@code base}, without a user or password. */
@@ -100,12 +117,19 @@ final class WebFolder {
                 .toList());
     }
 
+    /** The top manifests' URLs as they were given, and where the first led. */
+    Stream<String> entrances() {
+        return Stream.concat(
+                input.manifests().stream().filter(one -> Input.url(one) != null),
+                Stream.ofNullable(topReached).map(URI::toString));
+    }
+
     void onTopReached(@Nullable URI url) {
         topReached = url;
     }
 
     /** {@code base} is the URL of the manifest at {@code from}, after redirects; null if that is local. */
-    Found locate(String from, @Nullable URI base, String uri, boolean ranged) {
+    Found locate(String from, @Nullable URI base, String uri, Kind kind, boolean ranged) {
         URI url = absolute(base, uri);
         if (!access.allows(url)) {
             throw new BadInput(Urls.shown(url) + " is " + (top == null ? "not a local file" : "on another host")
@@ -117,10 +141,7 @@ final class WebFolder {
         }
         // A live name that comes back with other bytes gets a version instead, as it does in a folder.
         if (!live || from.isEmpty()) {
-            URI first = named.computeIfAbsent(path, _ -> url);
-            if (ranged ? !Urls.shown(first).equals(Urls.shown(url)) : !first.equals(url)) {
-                path = apart(path, ranged ? Urls.shown(url) : url.toString());
-            }
+            path = names.of(path, url, kind, ranged);
         }
         return new Found(path, url, Locator.uriOf(from, path));
     }
@@ -165,6 +186,34 @@ final class WebFolder {
         }
     }
 
+    /** A file as the source gives it to a caller without a query, a header or a cookie. */
+    Body readAsStranger(URI url, int maxBytes) throws IOException {
+        var stranger = new SourceAccess(access.hosts(), List.of(), access.authorities(), new SourceAccess.Session());
+        return new HttpSource(stranger, live ? LIVE : ON_DEMAND)
+                .whole(URI.create(Urls.shown(url)), maxBytes, Expected.ANYTHING);
+    }
+
+    /** Its size, and bytes from its middle, since two languages may have the same size and the same start. */
+    private Optional<Object> looks(URI file) {
+        if (renewal.isReading()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(request(file, (source, url) -> {
+                long size = source.stat(url, Expected.ANYTHING).size();
+                int length = (int) Math.min(size, SAMPLE_BYTES);
+                return List.of(size, Sha256.hex(source.read(url, (size - length) / 2, length, size)));
+            }));
+        } catch (Refused e) {
+            if (e.isMissing()) {
+                return Optional.empty();
+            }
+            throw new BadInput(String.valueOf(e.getMessage()), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
     private <T> T withAnyToken(URI url, Request<T> request) throws IOException {
         Set<URI> tried = new HashSet<>();
         Refused denial = null;
@@ -198,11 +247,12 @@ final class WebFolder {
     }
 
     /** What follows the folder of {@code rawPath}. An escaped slash or dot cannot make a step of its own, and {@code ;session=1} is a query too. */
-    private static String nameIn(String rawPath, URI url) {
+    private String nameIn(String rawPath, URI url) {
         String name = Uris.decode(url.getRawPath()
                         .substring(Locator.folderOf(rawPath).length())
                         .replaceAll(";\\w+=[^/]*$", ""))
                 .replaceAll("(?<=^|/)\\.\\.(?=/|$)", "__");
-        return name.isEmpty() || name.endsWith("/") ? name + "index" : name;
+        name = name.isEmpty() || name.endsWith("/") ? name + "index" : name;
+        return input.hasPublicUrls() ? name : names.withoutTokens(name);
     }
 }

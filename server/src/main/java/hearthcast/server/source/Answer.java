@@ -2,6 +2,7 @@ package hearthcast.server.source;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.HttpSource.Stat;
@@ -34,8 +35,6 @@ final class Answer implements AutoCloseable {
             Pattern.compile("bytes[ =](?:(\\d{1,18})-(\\d{1,18})|\\*)/(\\d{1,18}|\\*)");
     private static final Pattern PAGE = Pattern.compile("(?is)(?:\\s|<\\?.*?\\?>|<!--.*?-->)*+"
             + "<(?:!doctype\\s+html|html|head|body|title|meta|script|center|div|h[1-3]|p|pre|br|error)[\\s/>].*");
-    private static final Pattern MEDIA_NAME =
-            Pattern.compile("(?i).*\\.(?:ts|m2ts|mp4|m4[sva]|fmp4|cmf[vat]|web[ma]|aac|mp3|[ae]c3)");
     private static final Pattern TEXT = Pattern.compile("[^\\x00-\\x08\\x0e-\\x1f]+");
     private static final Pattern DOCUMENT = Pattern.compile("(?s)\\s*(?:#EXT|WEBVTT|[<{\\[]).*");
     private static final int KEY_BYTES = 16;
@@ -45,7 +44,7 @@ final class Answer implements AutoCloseable {
         private static final long serialVersionUID = 1;
 
         ErrorPage() {
-            super("the answer is a web page or an error message, not the file");
+            super("the answer is a web page, an error message or empty, and not the file");
         }
     }
 
@@ -61,10 +60,6 @@ final class Answer implements AutoCloseable {
     Answer(HttpResponse<InputStream> response, Patience patience) {
         this.response = response;
         this.patience = patience;
-    }
-
-    static boolean namesMedia(URI url) {
-        return MEDIA_NAME.matcher(url.getPath()).matches();
     }
 
     URI url() {
@@ -83,6 +78,11 @@ final class Answer implements AutoCloseable {
     /** Object stores send a file that was stored compressed as it is, whatever the request accepts. */
     boolean isCompressed() {
         return encoding().matches("(x-)?gzip|deflate|br|zstd");
+    }
+
+    /** Whether it ends only with its connection, so that one which was cut short looks whole. */
+    boolean isUnframed() {
+        return length() < 0 && !isCompressed() && header("Transfer-Encoding").isEmpty();
     }
 
     Extent extent() throws Refused {
@@ -104,11 +104,13 @@ final class Answer implements AutoCloseable {
         long modifiedMs = Optional.ofNullable(DateFormatter.parseHttpDate(header("Last-Modified")))
                 .map(date -> date.toInstant().toEpochMilli())
                 .orElse(0L);
-        return new Stat(size, header("ETag") + header("Last-Modified"), modifiedMs);
+        // A script dates each answer anew, which says nothing of the file.
+        String date = header("Last-Modified").equals(header("Date")) ? "" : header("Last-Modified");
+        return new Stat(size, header("ETag") + date, modifiedMs);
     }
 
     /** Call it once. {@code asked} is the URL before redirects, whose name says what the file should be. */
-    InputStream body(URI asked) throws IOException {
+    InputStream body(URI asked, Expected expected) throws IOException {
         watch();
         InputStream body = new BufferedInputStream(
                 switch (encoding()) {
@@ -118,7 +120,7 @@ final class Answer implements AutoCloseable {
                     default -> new Counted();
                 });
         body.mark(HEAD_BYTES);
-        if (extent().start == 0 && isErrorPage(asked, new String(body.readNBytes(HEAD_BYTES), ISO_8859_1))) {
+        if (extent().start == 0 && isErrorPage(asked, expected, new String(body.readNBytes(HEAD_BYTES), ISO_8859_1))) {
             throw new ErrorPage();
         }
         body.reset();
@@ -136,14 +138,15 @@ final class Answer implements AutoCloseable {
     }
 
     /** The type alone proves nothing: scripts send video, playlists and keys as text/html. */
-    private boolean isErrorPage(URI asked, String start) {
+    private boolean isErrorPage(URI asked, Expected expected, String start) {
         String head = start.replaceFirst("^\u00ef\u00bb\u00bf", "");
         String type = header("Content-Type").toLowerCase(Locale.ROOT);
         if (!TEXT.matcher(head).matches()) {
-            return false;
+            return expected == Expected.MEDIA && head.isEmpty();
         }
-        return PAGE.matcher(head).matches()
-                || (namesMedia(asked)
+        return (expected == Expected.MEDIA && !head.startsWith("WEBVTT"))
+                || PAGE.matcher(head).matches()
+                || (Urls.namesMedia(asked)
                         ? type.matches(".*(html|json|xml).*") || head.matches("(?s)\\s*(<[?!a-zA-Z]|\\{\\s*\").*")
                         : type.contains("html")
                                 && head.length() != KEY_BYTES

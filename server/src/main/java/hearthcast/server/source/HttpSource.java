@@ -14,6 +14,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,16 @@ public final class HttpSource {
      */
     public record Stat(long size, String version, long modifiedMs) {}
 
-    /** A whole file, and its URL after redirects. */
+    /** What a file should be. */
+    public enum Expected {
+        /** It has no mirrors, and is asked for again when the cookies that it sets expire. */
+        MANIFEST,
+        /** Sound or pictures. They may be encrypted or of any format, but are neither text nor empty. */
+        MEDIA,
+        ANYTHING
+    }
+
+    /** Bytes of a file, its URL after redirects, and what their answer said of the whole file. */
     public record Body(URI url, byte[] bytes, Stat stat) {}
 
     private final SourceAccess access;
@@ -111,43 +121,56 @@ public final class HttpSource {
     }
 
     /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
-    public Stat stat(URI file) throws IOException {
+    public Stat stat(URI file, Expected expected) throws IOException {
         return request(file, true, url -> {
+            // Some servers refuse a range that ends past the end, so a 416 does not show that the file is empty.
             try (Answer answer = client.get(url, "bytes=0-" + (Answer.HEAD_BYTES - 1), false)) {
-                if (answer.status() == UNSATISFIABLE) {
-                    return answer.stat(0);
-                }
-                if (!answer.isCompressed() && answer.extent().size() >= 0) {
-                    var _ = answer.body(url);
+                if (answer.status() != UNSATISFIABLE
+                        && !answer.isCompressed()
+                        && answer.extent().size() >= 0) {
+                    var _ = answer.body(url, expected);
                     return answer.stat(answer.extent().size());
                 }
             }
-            try (Answer answer = client.get(url, null, false)) {
-                return answer.stat(answer.body(url).transferTo(OutputStream.nullOutputStream()));
-            }
+            return toItsEnd(
+                    url,
+                    expected,
+                    answer -> answer.stat(answer.body(url, expected).transferTo(OutputStream.nullOutputStream())),
+                    Stat::size);
         });
     }
 
-    /** A {@code manifest} has no mirrors, and is asked for again when the cookies that it sets expire. */
-    public Body whole(URI file, int maxBytes, boolean manifest) throws IOException {
-        return request(file, !manifest, url -> {
-            try (Answer answer = client.get(url, null, manifest)) {
-                byte[] bytes = answer.body(url).readNBytes(maxBytes + 1);
-                if (bytes.length > maxBytes) {
-                    throw new Refused("it is larger than " + (maxBytes >> 20) + " MiB", 0);
-                }
-                if (bytes.length == 0 && Answer.namesMedia(url)) {
-                    throw new IOException("the answer is empty");
-                }
-                return new Body(answer.url(), bytes, answer.stat(bytes.length));
-            }
-        });
+    public Body whole(URI file, int maxBytes, Expected expected) throws IOException {
+        return request(
+                file,
+                expected != Expected.MANIFEST,
+                url -> toItsEnd(
+                        url,
+                        expected,
+                        answer -> {
+                            byte[] bytes = answer.body(url, expected).readNBytes(maxBytes + 1);
+                            if (bytes.length > maxBytes) {
+                                throw new Refused("it is larger than " + (maxBytes >> 20) + " MiB", 0);
+                            }
+                            if (bytes.length == 0 && Urls.namesMedia(url)) {
+                                throw new IOException("the answer is empty");
+                            }
+                            return new Body(answer.url(), bytes, answer.stat(bytes.length));
+                        },
+                        body -> body.bytes.length));
     }
 
     /** Exactly these bytes, of a file that has this size or {@link #ANY_SIZE}. */
     public byte[] read(URI file, long offset, int length, long size) throws IOException {
+        return range(file, offset, length, size, Expected.ANYTHING).bytes;
+    }
+
+    /** Likewise, with the version that they have. */
+    public Body range(URI file, long offset, int length, long size, Expected expected) throws IOException {
         return request(file, true, url -> {
             ByteBuffer bytes = ByteBuffer.allocate(length);
+            Stat stat = new Stat(size, "", 0);
+            URI reached = url;
             boolean ranged = true;
             while (bytes.hasRemaining()) {
                 long at = offset + bytes.position();
@@ -155,20 +178,43 @@ public final class HttpSource {
                 try (Answer answer = client.get(url, range, false)) {
                     ranged = answer.status() == 200 || !answer.isCompressed();
                     if (ranged) {
-                        copy(url, answer, at, size, bytes);
+                        copy(url, answer, at, size, expected, bytes);
+                        stat = answer.stat(size);
+                        reached = answer.url();
                     }
                 }
             }
-            return bytes.array();
+            return new Body(reached, bytes.array(), stat);
         });
     }
 
+    private interface Reading<T> {
+        T of(Answer answer) throws IOException;
+    }
+
+    /** Reads a whole file. Where an answer cannot show that it was cut short, the longer of two counts. */
+    private <T> T toItsEnd(URI url, Expected expected, Reading<T> reading, ToLongFunction<T> size) throws IOException {
+        T first;
+        try (Answer answer = client.get(url, null, expected == Expected.MANIFEST)) {
+            first = reading.of(answer);
+            if (!answer.isUnframed()) {
+                return first;
+            }
+        }
+        try (Answer answer = client.get(url, null, expected == Expected.MANIFEST)) {
+            T second = reading.of(answer);
+            return size.applyAsLong(second) < size.applyAsLong(first) ? first : second;
+        }
+    }
+
     /** A server may send the whole file, or less of the range than was asked for. */
-    private static void copy(URI url, Answer answer, long at, long size, ByteBuffer into) throws IOException {
+    private static void copy(URI url, Answer answer, long at, long size, Expected expected, ByteBuffer into)
+            throws IOException {
         if (answer.status() == UNSATISFIABLE) {
             throw changed();
         }
-        InputStream body = answer.body(url);
+        // A few bytes of any file may look like text.
+        InputStream body = answer.body(url, answer.status() == 200 ? expected : Expected.ANYTHING);
         Extent sent = answer.extent();
         if (sent.size() >= 0 && (sent.size() < at + into.remaining() || (size != ANY_SIZE && size != sent.size()))) {
             throw changed();
@@ -184,6 +230,9 @@ public final class HttpSource {
         byte[] part = body.readNBytes(length);
         if (part.length < length) {
             throw new IOException("the answer was cut short");
+        }
+        if (sent.end() < 0 && at + length == size && body.readNBytes(1).length > 0) {
+            throw changed();
         }
         into.put(part);
     }

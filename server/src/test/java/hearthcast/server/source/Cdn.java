@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A web server on loopback whose answers a test writes. It ignores Range unless the test answers it. */
 public final class Cdn implements AutoCloseable {
@@ -45,6 +46,27 @@ public final class Cdn implements AutoCloseable {
     /** Each header is {@code Name: value}. */
     public static Reply ok(String body, String... headers) {
         return new Reply(200, body, List.of(headers), 0);
+    }
+
+    /** Bytes that are no text, and so can pass for sound or pictures. */
+    public static String media(String label) {
+        return "\0" + label;
+    }
+
+    /** Answers a Range. */
+    public static Reply file(Ask ask, String body, String... headers) {
+        if (ask.header("Range").isEmpty()) {
+            return ok(body, headers);
+        }
+        String[] range = ask.header("Range").split("[=-]", -1);
+        int from = Integer.parseInt(range[1]);
+        int to = Math.min(Integer.parseInt(range[2]) + 1, body.length());
+        String sent = "Content-Range: bytes %d-%d/%d".formatted(from, to - 1, body.length());
+        return new Reply(
+                206,
+                body.substring(from, to),
+                Stream.concat(Stream.of(sent), Stream.of(headers)).toList(),
+                0);
     }
 
     public static Reply status(int status, String... headers) {

@@ -8,8 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.common.io.Json;
 import hearthcast.server.source.Cdn.Reply;
+import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Patience;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -121,8 +127,8 @@ class HttpSourceTest {
         if (isFile) {
             assertThat(text(source, "/" + name)).isEqualTo(body);
         } else {
-            assertThatThrownBy(() -> source.stat(url)).hasMessageContainingAll(name, "web page");
-            assertThatThrownBy(() -> source.whole(url, 99, false)).hasMessageContaining("web page");
+            assertThatThrownBy(() -> source.stat(url, Expected.ANYTHING)).hasMessageContainingAll(name, "web page");
+            assertThatThrownBy(() -> source.whole(url, 99, Expected.ANYTHING)).hasMessageContaining("web page");
             assertThatThrownBy(() -> source.read(url, 2, 3, HttpSource.ANY_SIZE))
                     .hasMessageContaining("web page");
         }
@@ -161,7 +167,80 @@ class HttpSourceTest {
                 .isEqualTo(video);
     }
 
+    @Test
+    void aRangeThatIsRefusedForEndingLateDoesNotMakeTheFileEmpty() throws Exception {
+        cdn.script = ask -> ask.header("Range").isEmpty() ? ok("WEBVTT") : status(416, "Content-Range: bytes */6");
+
+        assertThat(new HttpSource(cdn.access(), ONCE)
+                        .stat(cdn.url("/a.vtt"), Expected.ANYTHING)
+                        .size())
+                .isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3", "4", "5"})
+    void anAnswerWithoutALengthThatBreaksOffIsNotTakenForTheFile(int cut) throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> {
+                for (int answer = 1; !server.isClosed(); answer++) {
+                    try (Socket caller = server.accept()) {
+                        var lines = new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8));
+                        lines.lines().takeWhile(line -> !line.isEmpty()).forEach(_ -> {});
+                        String body = answer == cut ? "half" : "half and half";
+                        caller.getOutputStream()
+                                .write(("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + body).getBytes(UTF_8));
+                    } catch (IOException _) {
+                        // The caller has read enough, or the test is over.
+                    }
+                }
+            });
+            URI url = URI.create("http://127.0.0.1:" + server.getLocalPort() + "/a.ts");
+            HttpSource source = new HttpSource(SourceAccess.of(url, List.of(), List.of(), ""), ONCE);
+
+            assertThat(source.stat(url, Expected.ANYTHING).size()).isEqualTo(13);
+            assertThat(source.whole(url, 99, Expected.ANYTHING).bytes())
+                    .asString()
+                    .isEqualTo("half and half");
+            assertThatThrownBy(() -> source.read(url, 0, 4, 4)).hasMessageContaining("size is not what it was");
+        }
+    }
+
+    @Test
+    void oneFailureDoesNotHideTheOnlyMirrorThatHasTheFiles() throws Exception {
+        AtomicInteger failures = new AtomicInteger();
+        cdn.script = ask -> !ask.path().startsWith("/main/")
+                ? status(404)
+                : failures.getAndDecrement() > 0 ? status(503) : ok("video");
+        HttpSource source = new HttpSource(cdn.access(), ONCE);
+        source.addMirrors(
+                List.of(cdn.url("/main/").toString(), cdn.url("/backup/").toString()));
+
+        for (int round = 0; round < 2; round++) {
+            failures.set(1);
+            assertThatThrownBy(() -> source.read(cdn.url("/main/1.ts"), 0, 5, 5))
+                    .hasMessageContaining("503");
+            assertThat(source.read(cdn.url("/main/1.ts"), 0, 5, 5)).asString().isEqualTo("video");
+        }
+    }
+
+    @Test
+    void aMirrorThatIsDownIsNotWaitedForWhenTheOtherLacksAFile() throws Exception {
+        cdn.script = ask ->
+                ask.path().startsWith("/down/") ? status(503) : ask.name().equals("1.ts") ? ok("video") : status(404);
+        HttpSource source = new HttpSource(cdn.access(), ONCE);
+        source.addMirrors(
+                List.of(cdn.url("/main/").toString(), cdn.url("/down/").toString()));
+        source.read(cdn.url("/main/1.ts"), 0, 5, 5);
+
+        for (int poll = 0; poll < 6; poll++) {
+            assertThatThrownBy(() -> source.read(cdn.url("/main/2.ts"), 0, 5, 5))
+                    .hasMessageContaining("404");
+        }
+        assertThat(cdn.asked).filteredOn(ask -> ask.path().startsWith("/down/")).hasSize(3);
+    }
+
     private String text(HttpSource source, String path) throws IOException {
-        return new String(source.whole(cdn.url(path), 1 << 20, true).bytes(), UTF_8);
+        return new String(
+                source.whole(cdn.url(path), 1 << 20, Expected.MANIFEST).bytes(), UTF_8);
     }
 }

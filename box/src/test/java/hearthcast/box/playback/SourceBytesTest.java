@@ -1,0 +1,275 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.file;
+import static hearthcast.server.source.Cdn.media;
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.PlayingOrder;
+import hearthcast.common.io.Sha256;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.server.publish.Edition;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each file of a title has the bytes that its source has, or the package is refused. */
+class SourceBytesTest extends PackageStage {
+    SourceBytesTest() throws IOException {}
+
+    @Test
+    void rangedFilesThatDifferOnlyInTheirQueriesKeepTheirOwnBytes() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok(master("en.m3u8", "fr.m3u8"));
+            case "all.mp4" -> file(ask, media(ask.query()));
+            default -> ok(playlist("", range(3, 0, "all.mp4?l=" + ask.name().substring(0, 2))));
+        };
+        publish(edition("/top.m3u8"));
+
+        assertThat(played("en.m3u8")).containsExactly(media("l=en"));
+        assertThat(played("fr.m3u8")).containsExactly(media("l=fr"));
+    }
+
+    @Test
+    void aFileWithASignatureForEachRangeIsStoredOnce() throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist(
+                        "", range(2, 0, "all.ts?sig=a"), range(2, 2, "all.ts?sig=b"), range(2, 4, "all.ts?sig=c")))
+                : file(ask, media("video"));
+        publish(edition("/v.m3u8"));
+
+        assertThat(listed("v.m3u8")).containsOnly("all.ts");
+        assertThat(cluster.text("show/all.ts")).isEqualTo(media("video"));
+    }
+
+    @Test
+    void filesThatOnlyLookAlikeAreRefused() {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok(master("en.m3u8", "fr.m3u8"));
+            case "all.mp4" -> file(ask, media(ask.query()) + "silence".repeat(10_000));
+            default -> ok(playlist("", range(9, 0, "all.mp4?l=" + ask.name().substring(0, 2))));
+        };
+
+        assertThatThrownBy(() -> publish(edition("/top.m3u8")))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("a path of its own");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seg.ts?n=N&sig=SIG", "seg.ts?n=N&x=170000000SIG", "exp=SIG/N.ts"})
+    void theSameBytesUnderNewSignaturesKeepTheirEdition(String uri) throws Exception {
+        AtomicInteger readings = new AtomicInteger();
+        cdn.script = ask -> {
+            if (!ask.name().equals("v.m3u8")) {
+                return ok(media((ask.name() + ask.query()).replaceAll("&.*", "")));
+            }
+            String signed = uri.replace("SIG", String.valueOf(readings.incrementAndGet()));
+            return ok(playlist("", signed.replace("N", "1"), signed.replace("N", "2")));
+        };
+
+        assertThat(publish(edition("/v.m3u8")).id())
+                .isEqualTo(publish(edition("/v.m3u8")).id());
+        assertThat(played("v.m3u8")).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aFileWhoseQueryHoldsNoTokenIsNamedAfterItsUrlAsInEveryRelease() throws Exception {
+        cdn.script = ask -> ok(ask.name().equals("v.m3u8") ? playlist("", "a.ts?n=1", "a.ts?n=2") : media(ask.query()));
+        publish(edition("/v.m3u8"));
+
+        String digest = Sha256.ofToken(cdn.url("/a.ts") + "?n=2").substring(0, 16);
+        assertThat(listed("v.m3u8")).containsExactly("a.ts", "hearthcast-files/" + digest + "/a.ts");
+    }
+
+    @Test
+    void eachPeriodHasItsOwnSegmentsWhereAQueryGivesTheirTimes() throws Exception {
+        String period = """
+                <Period duration="PT2S"><AdaptationSet mimeType="video/mp4"><Representation id="v">
+                  <SegmentTemplate presentationTimeOffset="%d" duration="2" media="seg.m4s?t=$Time$"/>
+                </Representation></AdaptationSet></Period>""";
+        cdn.script = ask -> ok(
+                ask.name().equals("m.mpd")
+                        ? "<MPD>" + period.formatted(0) + period.formatted(2) + "</MPD>"
+                        : media(ask.query()));
+        publish(edition("/m.mpd"));
+
+        List<String> played = new ArrayList<>();
+        for (String after :
+                List.of(cluster.text("show/m.mpd").split("media=\"", -1)).subList(1, 3)) {
+            played.add(cluster.text("show/" + after.split("\"", 2)[0].replace("$Number$", "1")));
+        }
+        assertThat(played).containsExactly(media("t=0"), media("t=2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LANG/i.m3u8?token=T", "i.m3u8?l=LANG&token=T", "token=TLANG/i.m3u8?l=LANG&token=T"})
+    void renewedUrlsStayWithTheirLanguageWhenTheTopPlaylistChangesItsOrder(String uri) throws Exception {
+        AtomicInteger token = new AtomicInteger(1);
+        cdn.script = ask -> {
+            String language = (ask.path() + ask.query()).contains("fr") ? "fr" : "en";
+            if (ask.name().equals("top.m3u8")) {
+                return ok((token.get() == 1 ? Stream.of("en", "fr") : Stream.of("fr", "en"))
+                        .map(one -> "#EXT-X-STREAM-INF:NAME=\"%s\"\n%s\n"
+                                .formatted(one, uri.replace("LANG", one).replace("=T", "=" + token)))
+                        .collect(Collectors.joining("", "#EXTM3U\n", "")));
+            }
+            return !ask.query().endsWith("token=" + token)
+                    ? status(403)
+                    : ok(
+                            ask.name().equals("i.m3u8")
+                                    ? playlist("", "a.ts?l=" + language + "&token=" + token)
+                                    : media(language));
+        };
+        Edition edition = edition("/top.m3u8");
+        token.incrementAndGet();
+        publish(edition);
+
+        assertThat(played(listed("top.m3u8").getFirst())).containsExactly(media("en"));
+        assertThat(played(listed("top.m3u8").getLast())).containsExactly(media("fr"));
+    }
+
+    @Test
+    void aFileThatIsReplacedByALargerOneIsRefused() throws Exception {
+        AtomicInteger length = new AtomicInteger(8);
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist("", range(4, 0, "a.ts")))
+                : file(ask, media("v".repeat(length.get())));
+        write("a.ts", "old");
+        List<Edition> editions = List.of(edition("/v.m3u8"), new Edition(write("v.m3u8", playlist("", "a.ts"))));
+        length.incrementAndGet();
+        write("a.ts", "a new one");
+
+        for (Edition edition : editions) {
+            assertThatThrownBy(() -> publish(edition))
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageContaining("size");
+        }
+        assertThat(cluster.titles).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"old key, true", "new key, false"})
+    void filesWithNewDatesAndTheSameSizesAreComparedWithWhatWasRead(String key, boolean isSame) throws Exception {
+        write("k.key", "old key");
+        Files.setLastModifiedTime(write("a.ts", "under old key"), FileTime.fromMillis(0));
+        Edition edition = new Edition(write("v.m3u8", playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", "a.ts")));
+        write("k.key", key);
+        write("a.ts", "under " + key);
+
+        if (isSame) {
+            publish(edition);
+            assertThat(played("v.m3u8")).containsExactly("under old key");
+        } else {
+            assertThatThrownBy(() -> publish(edition))
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageContaining("changed");
+            assertThat(cluster.titles).isEmpty();
+        }
+    }
+
+    @Test
+    void theFileOfAnUnfinishedPlaylistMayGrow() throws Exception {
+        write("a.ts", "one");
+        Edition edition = new Edition(write("v.m3u8", "#EXTM3U\n#EXTINF:2,\n" + range(3, 0, "a.ts")));
+        write("a.ts", "one two");
+        publish(edition);
+
+        assertThat(played("v.m3u8")).containsExactly("one");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.ts, text/plain, Try again later", "a.ts, video/mp2t, ''", "1, application/json, {\"error\": 1}"})
+    void textIsNoSoundOrVideo(String name, String type, String body) {
+        cdn.script = ask -> ask.name().equals("v.m3u8") ? ok(playlist("", name)) : ok(body, "Content-Type: " + type);
+
+        assertThatThrownBy(() -> edition("/v.m3u8"))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("error message");
+        assertThat(cdn.count(name)).isGreaterThan(1);
+    }
+
+    @Test
+    void subtitlesMayBeTextOrEmpty() throws Exception {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "top.m3u8" -> master("v.m3u8") + "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"s.m3u8\"\n";
+                    case "v.m3u8" -> playlist("", "a.ts");
+                    case "s.m3u8" -> playlist("", "1", "2");
+                    case "1" -> "00:01.000 --> 00:02.000\nHello";
+                    case "2" -> "";
+                    default -> media("video");
+                });
+        publish(edition("/top.m3u8"));
+
+        assertThat(played("s.m3u8")).containsExactly("00:01.000 --> 00:02.000\nHello", "");
+    }
+
+    @Test
+    void aLastDashSegmentMayBeMissingOnlyIfNextToNoneOfItIsPlayed() throws Exception {
+        String mpd = """
+                <MPD mediaPresentationDuration="PT%sS"><Period><AdaptationSet mimeType="video/mp4"><Representation id="v">
+                  <SegmentTemplate duration="4" media="$Number$.m4s"/>
+                </Representation></AdaptationSet></Period></MPD>""";
+        write("1.m4s", "one");
+        Path cut = write("cut.mpd", mpd.formatted("7.9"));
+
+        assertThatThrownBy(() -> new Edition(cut)).isInstanceOf(BadInput.class).hasMessageContaining("2.m4s");
+        publish(new Edition(write("m.mpd", mpd.formatted("4.1"))));
+        assertThat(cluster.text("show/1.m4s")).isEqualTo("one");
+    }
+
+    @Test
+    void aFileOfOnePeriodIsNoLowerRungOfAnother() throws Exception {
+        StringBuilder mpd = new StringBuilder("<MPD>");
+        for (List<String> period : List.of(List.of("60", "30"), List.of("59", "29"))) {
+            mpd.append("<Period duration=\"PT2S\"><AdaptationSet mimeType=\"video/mp4\">");
+            for (String kbps : period) {
+                write(kbps + ".mp4", kbps);
+                mpd.append(
+                        "<Representation id=\"%1$s\" bandwidth=\"%1$s000\"><BaseURL>%1$s.mp4</BaseURL></Representation>"
+                                .formatted(kbps));
+            }
+            mpd.append("</AdaptationSet></Period>");
+        }
+        Title title = publish(new Edition(write("m.mpd", mpd + "</MPD>")));
+
+        assertThat(title.tracks().subList(2, 6)).map(Track::lower).containsExactly(3, Track.NONE, 5, Track.NONE);
+    }
+
+    @Test
+    void aRenditionsOrderHasTheSegmentsThatItSharesOrRepeats() throws Exception {
+        for (String name : List.of("logo", "ad", "lo", "hi")) {
+            write(name + ".ts", name);
+        }
+        write("lo.m3u8", playlist("", "logo.ts", "lo.ts"));
+        write("hi.m3u8", playlist("", "logo.ts", "ad.ts", "hi.ts", "ad.ts"));
+        Title title = publish(new Edition(write("top.m3u8", master("lo.m3u8", "hi.m3u8"))));
+
+        assertThat(inOrder(title, 2)).containsExactly("logo", "lo");
+        assertThat(inOrder(title, 3)).containsExactly("logo", "ad", "hi", "ad");
+    }
+
+    private Stream<String> inOrder(Title title, int track) throws Exception {
+        return PlayingOrder.of(title, track, cluster.stored::get).stream()
+                .map(key -> new String(cluster.stored.get(key), StandardCharsets.UTF_8));
+    }
+
+    private static String range(int length, int offset, String uri) {
+        return "#EXT-X-BYTERANGE:" + length + "@" + offset + "\n" + uri;
+    }
+}

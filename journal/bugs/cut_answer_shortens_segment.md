@@ -1,0 +1,13 @@
+# An answer that broke off shortened a segment
+
+**Found by** a model tester of titles and origins.
+
+**How it showed.** From a source with neither lengths nor chunks, a segment was signed with 70,000 of its 200,000 bytes.
+
+**Cause.** The cut answer gave the size, and the later read stopped there without looking for more.
+
+**Fix.** A whole file whose answer ends only with its connection is read twice, and the longer counts. That covers manifests and live segments too. A read that should end the file checks that the body ends.
+
+**Test.** `HttpSourceTest.anAnswerWithoutALengthThatBreaksOffIsNotTakenForTheFile`.
+
+**Cost.** One more request for each file of such a source. Two answers in a row that are both cut still pass for a manifest or a live segment.

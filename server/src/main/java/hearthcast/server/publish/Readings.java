@@ -1,0 +1,60 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.common.io.Crc;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Keeps an edition from being a mixture of two packages, when its source changes while it is read. Each segment must have
+ * the same bytes whenever it is read. A file with a new date or ETag may only have been copied again, or come from another
+ * server, so then the last segment's reader reads the whole package afresh and compares. Thread-safe.
+ */
+final class Readings {
+    private final String entry;
+    private final int[] checksums;
+    private final BitSet read = new BitSet();
+    private final Supplier<List<Supplier<byte[]>>> afresh;
+    private volatile boolean isInDoubt;
+
+    /** @param afresh the segments of the package as it is now */
+    Readings(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh) {
+        this.entry = entry;
+        this.checksums = new int[segments];
+        this.afresh = afresh;
+    }
+
+    void onOtherVersion() {
+        isInDoubt = true;
+    }
+
+    /** Returns the content, or throws {@link BadInput}. */
+    byte[] checked(int segment, byte[] content) {
+        if (note(segment, Crc.of(content)) && isInDoubt) {
+            int[] now = afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
+            if (!Arrays.equals(now, checksums)) {
+                throw changed();
+            }
+        }
+        return content;
+    }
+
+    /** Whether it was the last to be read for the first time. */
+    private synchronized boolean note(int segment, int checksum) {
+        if (read.get(segment)) {
+            if (checksums[segment] != checksum) {
+                throw changed();
+            }
+            return false;
+        }
+        read.set(segment);
+        checksums[segment] = checksum;
+        return read.nextClearBit(0) == checksums.length;
+    }
+
+    private BadInput changed() {
+        return new BadInput(entry + " or its files changed while they were being published; publish it again");
+    }
+}
