@@ -143,6 +143,9 @@ final class WebFolder {
         if (!live || from.isEmpty()) {
             path = names.of(path, url, kind, ranged);
         }
+        if (live && !from.isEmpty() && (path.equals(from) || named.containsKey(path))) {
+            path = apart(path, path); // A manifest's path has no versions, as where one script serves both.
+        }
         return new Found(path, url, Locator.uriOf(from, path));
     }
 
