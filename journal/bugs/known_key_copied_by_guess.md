@@ -6,7 +6,7 @@
 
 **Cause.** The name alone decided, and the key was then fetched with the publisher's credentials.
 
-**Fix.** A key is fetched as a stranger would: with no header, cookie or query. If only the publisher gets it, the package is refused, and the message names `--copy-keys` and `--leave-keys`. More kinds of script are known by name, at any step of the path. A source that admits the publisher by its address cannot be told from an open one; `--leave-keys` is for that.
+**Fix.** A key is fetched once more as a stranger would: with no header, cookie or query. A first try used only that answer, which may be another key where the query chooses one. If only the publisher gets it, the package is refused, and the message names `--copy-keys` and `--leave-keys`. More kinds of script are known by name, at any step of the path. A source that admits the publisher by its address cannot be told from an open one; `--leave-keys` is for that.
 
 **Test.** `SourceSecretsTest.aKeyFileThatTheSourceGuardsIsCopiedOnlyOnRequest` and `aScriptStaysAtTheSource`.
 

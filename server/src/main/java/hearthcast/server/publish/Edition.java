@@ -425,7 +425,8 @@ public final class Edition {
         File file = Objects.requireNonNull(files.get(from.path()));
         long size = file.mayGrow ? HttpSource.ANY_SIZE : file.stat.size();
         PackageFiles.Content content = source.read(from, piece.offset(), piece.length(), size, file.expected);
-        if (!file.mayGrow && !content.stat().version().equals(file.stat.version())) {
+        List<String> versions = List.of(file.stat.version(), content.stat().version());
+        if (!file.mayGrow && !versions.contains("") && !versions.getFirst().equals(versions.getLast())) {
             readings.onOtherVersion();
         }
         return content.bytes();

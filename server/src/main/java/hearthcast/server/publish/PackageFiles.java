@@ -211,27 +211,21 @@ final class PackageFiles {
     }
 
     private byte[] fetchKey(Reference key, URI url) {
+        Content content = read(key, 1 << 20);
         if (web.input().keys() == Input.Keys.ALL) {
-            return read(key, 1 << 20).bytes;
+            return content.bytes;
         }
-        Body body = guarded(key, () -> {
-            try {
-                return web.readAsStranger(renewal.current(url), 1 << 20);
-            } catch (Refused e) {
-                // Sources turn a stranger away with almost any status, or a page. This says if the key is simply
-                // missing.
-                var _ = web.request(url, (http, asked) -> http.stat(asked, Expected.ANYTHING));
-                throw new BadInput(key.path() + " needs the publisher's credentials; " + WaysOut.KEY_REMEDIES, e);
-            }
-        });
-        if (!PackageKeys.isSameFile(renewal.current(url), body.url())) {
+        if (content.url != null && !PackageKeys.isSameFile(renewal.current(url), content.url)) {
             throw bad(
                     key.where(),
-                    key.path() + " redirects to " + Urls.shown(body.url()) + ", which may be a key server; "
+                    key.path() + " redirects to " + Urls.shown(content.url) + ", which may be a key server; "
                             + WaysOut.KEY_REMEDIES,
                     null);
         }
-        return body.bytes();
+        if (!guarded(key, () -> web.givesStrangers(renewal.current(url), content.bytes))) {
+            throw bad(key.where(), key.path() + " needs the publisher's credentials; " + WaysOut.KEY_REMEDIES, null);
+        }
+        return content.bytes;
     }
 
     private Reference top(String manifest) {

@@ -28,9 +28,10 @@ final class PackageKeys {
                                 && KEY_FILE.matcher(path).matches()));
     }
 
-    /** ffmpeg may write a key file's whole path, and one that leaves the package's folder is refused when it is located. */
+    /** ffmpeg may write a key file's whole path, unescaped. One that leaves the folder is refused when it is located. */
     static boolean isLocalFile(String uri, Set<String> tokens) {
-        return isFile(uri.replaceFirst("^/+", ""), tokens);
+        String name = uri.replaceFirst("^/+", "");
+        return isFile(name, tokens) || isFile(name.replace('#', '_'), tokens);
     }
 
     static boolean isScript(String path) {

@@ -20,8 +20,11 @@ record Tokens(Set<String> carried, Set<String> folders) {
             + "|session|expires|hdn(?:ts|tl|ea)|apikey|api_key|key-pair|(?<![a-z])(?:sig|exp|auth|acl|jwt))"
             + "(?:id|[_-]\\w{0,20})?=");
     private static final Pattern LONG_RUN = Pattern.compile("[A-Za-z0-9]{10,}");
-    private static final Pattern WORDS =
-            Pattern.compile("(?:[A-Z]?[a-z]{2,}+){1,4}(?:[0-9]{1,9}[a-z]{0,4})?|[A-Z]+[0-9]{0,4}|[0-9]{1,9}[a-z]+");
+    private static final Pattern WORDS = Pattern.compile(
+            "(?=.{0,24}$)(?:(?:[A-Z][a-z]++|[a-z]{2,}+){1,4}(?:[0-9]{1,9}[a-z]{0,4})?|[A-Z]+[0-9]{0,4}|[0-9]{1,9}[a-z]+)");
+
+    /** Sizes, rates and codecs, which packagers run together with words. */
+    private static final Pattern FORMATS = Pattern.compile("[0-9]{3,4}(?:x[0-9]{3,4}|[pk])|[hHx]26[45]");
 
     /** A number, or an id of the film or its key, is in many URLs of a package and opens nothing. */
     private static final Pattern HARMLESS =
@@ -42,7 +45,7 @@ record Tokens(Set<String> carried, Set<String> folders) {
     /** Whether a folder's name, or a query, may hold one. */
     boolean isIn(String text) {
         return isSurelyIn(text)
-                || LONG_RUN.matcher(text)
+                || LONG_RUN.matcher(FORMATS.matcher(text).replaceAll("-"))
                         .results()
                         .anyMatch(run -> !WORDS.matcher(run.group()).matches());
     }

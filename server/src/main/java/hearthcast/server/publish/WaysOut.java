@@ -21,7 +21,7 @@ record WaysOut(Locator locator, Keys keys, @Nullable Tokens tokens, Set<String> 
     /** How a player reaches at the source something that playing does not need. */
     String link(String uri) {
         String link = locator.outside(uri);
-        if (tokens == null || !link.matches("(?is)(https?:)?//.*")) {
+        if (tokens == null || link.regionMatches(true, 0, "data:", 0, 5)) {
             return link;
         }
         if (tokens.isInPath(link)) {

@@ -6,7 +6,6 @@ import hearthcast.common.io.Sha256;
 import hearthcast.server.publish.Locator.Found;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.source.HttpSource;
-import hearthcast.server.source.HttpSource.Body;
 import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +143,7 @@ final class WebFolder {
         if (!live || from.isEmpty()) {
             path = names.of(path, url, kind, ranged);
         }
-        if (live && !from.isEmpty() && (path.equals(from) || named.containsKey(path))) {
+        if (live && !from.isEmpty() && (path.equals(from) || names.isTaken(path))) {
             path = apart(path, path); // A manifest's path has no versions, as where one script serves both.
         }
         return new Found(path, url, Locator.uriOf(from, path));
@@ -189,11 +189,18 @@ final class WebFolder {
         }
     }
 
-    /** A file as the source gives it to a caller without a query, a header or a cookie. */
-    Body readAsStranger(URI url, int maxBytes) throws IOException {
+    /** Whether a caller without a query, a header or a cookie gets these bytes too. */
+    boolean givesStrangers(URI url, byte[] content) throws IOException {
         var stranger = new SourceAccess(access.hosts(), List.of(), access.authorities(), new SourceAccess.Session());
-        return new HttpSource(stranger, live ? LIVE : ON_DEMAND)
-                .whole(URI.create(Urls.shown(url)), maxBytes, Expected.ANYTHING);
+        try {
+            return Arrays.equals(
+                    content,
+                    new HttpSource(stranger, live ? LIVE : ON_DEMAND)
+                            .whole(URI.create(Urls.shown(url)), content.length, Expected.ANYTHING)
+                            .bytes());
+        } catch (Refused _) {
+            return false; // Sources turn a stranger away with almost any status.
+        }
     }
 
     /** Its size, and bytes from its middle, since two languages may have the same size and the same start. */

@@ -76,6 +76,10 @@ final class WebNames {
         return path;
     }
 
+    synchronized boolean isTaken(String path) {
+        return named.containsKey(path);
+    }
+
     /** What tells a file from its namesakes: its URI, unless that may be other at the next reading. */
     String distinction(String uri, String place) {
         return tokens.mayBeSigned(uri) ? place : uri;
