@@ -24,7 +24,7 @@ final class Patience {
     private static final long STEP_US = 100_000;
     private static final Duration LEAST_ROUND = Duration.ofSeconds(1);
 
-    private final long startNs = System.nanoTime();
+    private final long startNs;
     private final Duration waited;
     private final Duration inAll;
     private final Duration round;
@@ -33,22 +33,28 @@ final class Patience {
     private final Deadline deadline;
 
     Patience() {
-        this(Duration.ZERO, LONGEST_SILENCE);
+        this(System.nanoTime(), Duration.ZERO, LONGEST_SILENCE);
     }
 
-    /** @param waited in the rounds before this one */
-    Patience(Duration waited, Duration inAll) {
+    /**
+     * @param startNs since when the player has heard nothing. A thread that begins late will wake late too.
+     * @param waited in the rounds before this one
+     */
+    Patience(long startNs, Duration waited, Duration inAll) {
         this(
+                startNs,
                 waited,
                 inAll,
                 Collections.min(List.of(LONGEST_SILENCE, Collections.max(List.of(LEAST_ROUND, inAll.minus(waited))))));
     }
 
-    private Patience(Duration waited, Duration inAll, Duration round) {
+    private Patience(long startNs, Duration waited, Duration inAll, Duration round) {
+        this.startNs = startNs;
         this.waited = waited;
         this.inAll = inAll;
         this.round = round;
         deadline = new Deadline((int) MICROSECONDS.convert(round), 0);
+        deadline.allowForLateness(nowUs());
     }
 
     long startNs() {
@@ -74,7 +80,7 @@ final class Patience {
 
     /** For a step that may take only a part of the time. */
     Patience within(Duration most) throws Unavailable {
-        return new Patience(Duration.ZERO, Duration.ZERO, atMost(most));
+        return new Patience(System.nanoTime(), Duration.ZERO, Duration.ZERO, atMost(most));
     }
 
     /** Waits for the work to end, however it does. Returns false if the time has run out first. */

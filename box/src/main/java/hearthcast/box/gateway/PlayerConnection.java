@@ -106,8 +106,9 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
             boolean isTooMany = waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES;
             isFull = isTooMany;
             mayHalfClose = Player.of(head.headers()) == Player.OTHER;
+            long arrivedNs = System.nanoTime();
             worker.execute(() -> {
-                answer(head, isTooMany);
+                answer(head, arrivedNs - answeredNs > 0 ? arrivedNs : answeredNs, isTooMany);
                 waitingBytes.addAndGet(-bytes);
             });
         }
@@ -140,7 +141,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
         drop();
     }
 
-    private void answer(HttpRequest head, boolean isTooMany) {
+    private void answer(HttpRequest head, long sinceNs, boolean isTooMany) {
         Reply current = new Reply(channel);
         reply = current;
         try {
@@ -151,7 +152,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
                 current.headers().set("Connection", "close").set("Retry-After", 1);
                 current.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "too many requests wait on this connection");
             } else {
-                responder.respond(Request.of(head), current);
+                responder.respond(Request.of(head, sinceNs), current);
             }
         } catch (IOException | InterruptedException _) {
             drop();

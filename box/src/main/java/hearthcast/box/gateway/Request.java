@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's head, with what it names and the time that is left to answer it. */
 record Request(HttpRequest head, Target target, Player player, Patience patience) {
-    static Request of(HttpRequest head) {
+    static Request of(HttpRequest head, long sinceNs) {
         // Netty reads the request line as Latin-1, and some players send UTF-8 unescaped.
         Target target = Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
         Player player = Player.of(head.headers());
-        return new Request(head, target, player, new Patience(target.waited(), player.patience()));
+        return new Request(head, target, player, new Patience(sinceNs, target.waited(), player.patience()));
     }
 
     HttpMethod method() {

@@ -72,6 +72,14 @@ class SegmentsTest implements SegmentFetcher {
                 .isLessThan(ATTEMPT);
     }
 
+    @Test
+    void aRequestThatWaitedForItsThreadHasThatMuchLessTimeAndAWiderMargin() {
+        long arrivedNs = System.nanoTime() - Duration.ofSeconds(2).toNanos();
+
+        assertThat(new Patience(arrivedNs, Duration.ZERO, Patience.LONGEST_SILENCE).remaining())
+                .isLessThan(Duration.ofSeconds(3));
+    }
+
     private Fetched fetch(long segment, Duration most) throws Unavailable, InterruptedException {
         return segments.fetch(segment, ATTEMPT, new Patience().within(most), false, room, () -> {});
     }
