@@ -3,7 +3,7 @@ package hearthcast.client.example;
 import hearthcast.client.RefusedException;
 import hearthcast.client.ViewerClient;
 import hearthcast.client.hls.Initialization;
-import hearthcast.core.catalog.SegmentKey;
+import hearthcast.client.hls.PlayingOrder;
 import hearthcast.core.catalog.Title;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 
-/** Saves a title's last track as a playable file. Arguments: JOIN_FILE DATA_DIR TITLE OUTPUT. */
+/** Saves a title's last rendition as a playable file. Arguments: JOIN_FILE DATA_DIR TITLE OUTPUT. */
 public final class SaveTrack {
     public static void main(String[] args) throws Exception {
         try (ViewerClient viewer = ViewerClient.connect(Path.of(args[0]), Path.of(args[1]), null);
@@ -21,9 +21,12 @@ public final class SaveTrack {
                 throw new IllegalArgumentException("no such title: " + args[2]);
             }
             int track = title.tracks().size() - 1;
+            while (title.tracks().get(track).segments() == 0 && track > 0) {
+                track--;
+            }
             out.write(Initialization.of(title, track, segment -> fetch(viewer, segment)));
-            for (int sequence = 0; sequence < title.tracks().get(track).segments(); sequence++) {
-                out.write(fetch(viewer, SegmentKey.of(title.id(), track, sequence)));
+            for (long segment : PlayingOrder.of(title, track, key -> fetch(viewer, key))) {
+                out.write(fetch(viewer, segment));
             }
         }
     }
