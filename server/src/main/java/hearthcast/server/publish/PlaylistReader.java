@@ -52,7 +52,7 @@ final class PlaylistReader {
     private final List<Item> items = new ArrayList<>();
 
     private List<PlaylistLine> lines = List.of();
-    private @Nullable Set<String> tokens;
+    private @Nullable WaysOut waysOut;
     private @Nullable PlaylistLine described;
     private @Nullable PlaylistLine range;
     private boolean gap;
@@ -114,7 +114,7 @@ final class PlaylistReader {
                 throw bad(line, "a playlist cannot list both segments and other playlists");
             }
         }
-        if (locator.url() != null) {
+        if (locator.mayFetch()) {
             items.removeAll(items.stream().filter(this::isSpentDefinition).toList());
         }
         return new Playlist(path, items, variables);
@@ -169,7 +169,12 @@ final class PlaylistReader {
                 if (locator.url() != null && line.tag().endsWith("STEERING")) {
                     return withLinks(line); // Its answers change, and name further ones.
                 }
-                return line.uri() == null ? plain(line) : ownOrElsewhere(line, Kind.ASSET);
+                return line.uri() == null
+                        ? plain(line)
+                        : ownOr(
+                                locator.elsewhere(uri(line)) == null ? null : leadOut(line, uri(line)),
+                                line,
+                                Kind.ASSET);
             }
             default -> {
                 return line.tag().isEmpty() ? plain(line) : withLinks(line);
@@ -185,11 +190,11 @@ final class PlaylistReader {
             return plain(new PlaylistLine(
                     line.number(),
                     link.replaceAll(found -> Matcher.quoteReplacement(
-                            found.group(1) + locator.outside(expand(line, found.group(2), ""))))));
+                            found.group(1) + leadOut(line, expand(line, found.group(2), ""))))));
         }
         String uri = line.tag().equals("EXT-X-DATERANGE") && link.find() ? expand(line, link.group(2), "") : null;
         if (uri == null || Uris.isAbsolute(uri)) {
-            return plain(line);
+            return plain(locator.mayFetch() ? withoutTokens(line) : line);
         }
         Found found = locate(line, uri, Kind.LINK);
         String text = line.text().substring(0, link.start(2))
@@ -200,6 +205,24 @@ final class PlaylistReader {
                 Reference.whole(Kind.LINK, found.path(), null, where(line)),
                 null,
                 false);
+    }
+
+    /** A local playlist's links stay as they are written, unless they hold a token. */
+    private PlaylistLine withoutTokens(PlaylistLine line) {
+        return new PlaylistLine(
+                line.number(), GatewayLink.ATTRIBUTE.matcher(line.text()).replaceAll(found -> {
+                    String uri = expand(line, found.group(2), "");
+                    String link = leadOut(line, uri);
+                    return Matcher.quoteReplacement(link.equals(uri) ? found.group() : found.group(1) + link);
+                }));
+    }
+
+    private String leadOut(PlaylistLine line, String uri) {
+        try {
+            return waysOut().link(uri);
+        } catch (BadInput e) {
+            throw bad(line, String.valueOf(e.getMessage()));
+        }
     }
 
     private Item onUri(PlaylistLine line) {
@@ -223,7 +246,9 @@ final class PlaylistReader {
             if (!gap) {
                 throw e;
             }
-            return new Item(line, null, extinf, true);
+            // No player asks for it, and its URI may hold a token.
+            boolean isSecret = locator.mayFetch() && waysOut().mayBeSigned(line.text());
+            return new Item(isSecret ? line.withUri(WebFolder.OTHERS + "gap") : line, null, extinf, true);
         }
         Reference file = item.reference();
         if (range != null && file != null) {
@@ -255,8 +280,15 @@ final class PlaylistReader {
     private Item key(PlaylistLine line) {
         String uri = uri(line);
         String format = line.attribute("KEYFORMAT");
-        if (!uri.regionMatches(true, 0, "data:", 0, 5) || (format != null && !format.equals("identity"))) {
-            return ownOrElsewhere(line, Kind.KEY);
+        boolean isPlain = format == null || format.equals("identity");
+        if (!uri.regionMatches(true, 0, "data:", 0, 5) || !isPlain) {
+            String elsewhere;
+            try {
+                elsewhere = waysOut().key(uri, isPlain);
+            } catch (BadInput e) {
+                throw bad(line, String.valueOf(e.getMessage()));
+            }
+            return ownOr(elsewhere, line, Kind.KEY);
         }
         int base64 = uri.indexOf(";base64,");
         if (base64 < 0 || !uri.equals(line.uri())) {
@@ -276,25 +308,35 @@ final class PlaylistReader {
                 false);
     }
 
-    private Item ownOrElsewhere(PlaylistLine line, Kind kind) {
-        String uri = uri(line);
-        boolean keyServer = kind == Kind.KEY && locator.url() != null && !PackageKeys.isFile(uri, tokens());
-        String elsewhere = keyServer ? locator.outside(uri) : locator.elsewhere(uri);
+    /** {@code elsewhere} is null if the line's URI names a file of the package. */
+    private Item ownOr(@Nullable String elsewhere, PlaylistLine line, Kind kind) {
         return elsewhere == null
                 ? own(line, kind, null)
-                : plain(elsewhere.equals(uri) ? line : line.withUri(elsewhere));
+                : plain(elsewhere.equals(uri(line)) ? line : line.withUri(elsewhere));
     }
 
-    /** The query parameters of the playlist's URL and of its segments. */
-    private Set<String> tokens() {
-        if (tokens == null) {
-            tokens = Stream.concat(
-                            Stream.of(String.valueOf(locator.url())),
-                            lines.stream().filter(PlaylistLine::isUri).map(PlaylistLine::text))
-                    .flatMap(uri -> WebFolder.parameters(uri.strip()).keySet().stream())
+    private WaysOut waysOut() {
+        if (waysOut == null) {
+            List<String> uris = lines.stream()
+                    .filter(PlaylistLine::isUri)
+                    .map(line -> line.text().strip())
+                    .toList();
+            Set<String> inQueries = uris.stream()
+                    .flatMap(
+                            uri -> VARIABLE.matcher(uri.substring(Uris.path(uri).length()))
+                                    .results())
+                    .map(found -> found.group(1))
                     .collect(Collectors.toSet());
+            Map<String, String> values = new HashMap<>(imports);
+            lines.stream()
+                    .filter(line -> line.tag().equals("EXT-X-DEFINE"))
+                    .forEach(line -> values.put(
+                            Objects.toString(line.attribute("NAME"), ""),
+                            Objects.toString(line.attribute("VALUE"), "")));
+            waysOut = locator.waysOut(Stream.concat(
+                    uris.stream(), inQueries.stream().map(name -> "?" + values.getOrDefault(name, ""))));
         }
-        return tokens;
+        return waysOut;
     }
 
     /** A URI that has to name a file of the package. */
@@ -313,7 +355,7 @@ final class PlaylistReader {
         }
     }
 
-    /** Returns the line for players. A fetched playlist imports nothing, since its parent may lose the definition. */
+    /** Returns the line for players. One of a fetched package imports nothing, since its parent may lose the definition. */
     private PlaylistLine define(PlaylistLine line) {
         String name = line.attribute("NAME");
         String value = line.attribute("VALUE");
@@ -327,7 +369,7 @@ final class PlaylistReader {
             if (fromUrl != null) {
                 variables.put(FROM_URL + imported, fromUrl);
             }
-            if (locator.url() != null) {
+            if (locator.mayFetch()) {
                 String own = fromUrl != null ? "QUERYPARAM=\"%s\"" : "NAME=\"%s\",VALUE=\"%s\"";
                 return new PlaylistLine(
                         line.number(), "#EXT-X-DEFINE:" + own.formatted(imported, imports.get(imported)));

@@ -191,6 +191,11 @@ final class WebFolder {
 
     /** Whether a caller without a query, a header or a cookie gets these bytes too. */
     boolean givesStrangers(URI url, byte[] content) throws IOException {
+        if (asRequested(url).getRawQuery() == null
+                && access.headers().isEmpty()
+                && access().session().cookies().isEmpty()) {
+            return true; // That is how they were fetched.
+        }
         var stranger = new SourceAccess(access.hosts(), List.of(), access.authorities(), new SourceAccess.Session());
         try {
             return Arrays.equals(

@@ -1,0 +1,189 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.file;
+import static hearthcast.server.source.Cdn.media;
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.Input.Keys;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No token of the publisher's, and no key that it guards, reaches a home unless the operator says so. */
+class SourceSecretsTest extends PackageStage {
+    private static final String KEY = "0123456789abcdef";
+
+    SourceSecretsTest() throws IOException {}
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/keys/1?id=7&t=s3cret", "/keys/1?id=7&t={$t}", "/keys/1?Signature=own&id=7"})
+    void aKeyServersUrlWithATokenIsRefusedUntilTheOperatorChooses(String uri) throws Exception {
+        serve(playlist("#EXT-X-DEFINE:NAME=\"t\",VALUE=\"s3cret\"\n" + key(uri), "a.ts?t={$t}"));
+        assertThatThrownBy(() -> edition("/film/v.m3u8"))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContainingAll("line 3", "--copy-keys", "--leave-keys")
+                .hasMessageNotContaining("s3cret");
+
+        publish(Keys.LOCAL_FILES, false);
+        assertThat(cluster.text("show/v.m3u8"))
+                .contains(cdn.url("/keys/1") + "?id=7\"")
+                .doesNotContain("s3cret");
+        assertThat(keys()).isEmpty();
+
+        publish(Keys.ALL, false);
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("s3cret", "http");
+        assertThat(keys()).containsExactly(KEY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Authorization", "Cookie", "query"})
+    void aKeyFileThatTheSourceGuardsIsCopiedOnlyOnRequest(String guard) throws Exception {
+        serve(playlist(key("k.key?t=s3cret"), "a.ts?t=s3cret"));
+        var open = cdn.script;
+        cdn.script = ask -> (guard.equals("query") ? ask.query() : ask.header(guard)).contains("s3cret")
+                ? open.apply(ask)
+                : status(403);
+        List<String> top = List.of(cdn.url("/film/v.m3u8?t=s3cret").toString());
+        var access = cdn.access("Authorization: s3cret", "Cookie: pass=s3cret");
+
+        assertThatThrownBy(() -> new Edition(new Input(top, access)))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContainingAll("k.key needs", "--copy-keys");
+        publish(new Edition(new Input(top, access, Keys.ALL, false)));
+        assertThat(cluster.text("show/k.key")).isEqualTo(KEY);
+    }
+
+    @Test
+    void aStrangersKeyIsNotTakenForThePublishers() {
+        serve(playlist(key("k.key?s=1"), "a.ts?s=1"));
+        var open = cdn.script;
+        cdn.script =
+                ask -> ask.name().equals("k.key") && ask.query().isEmpty() ? ok("a decoy of a key") : open.apply(ask);
+
+        assertThatThrownBy(() -> edition("/film/v.m3u8"))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("k.key needs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"getkey.cfm", "key.action", "key.php/1.key", "api/keys/1.json"})
+    void aScriptStaysAtTheSource(String uri) throws Exception {
+        serve(playlist(key(uri), "a.ts"));
+        publish(edition("/film/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8")).contains(cdn.url("/film/" + uri).toString());
+        assertThat(keys()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"key.php, key.php", "keys/1, keys/1", "k.key?id=1, k.key"})
+    void aLocalKeyServerIsRefused(String uri, String file) throws Exception {
+        write(file, KEY);
+        write("a.ts", "video");
+        Path top = write("v.m3u8", playlist(key(uri), "a.ts"));
+
+        assertThatThrownBy(() -> new Edition(top))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContainingAll("key server", "--copy-keys");
+    }
+
+    @Test
+    void otherLinksLoseTheirTokens() throws Exception {
+        serve(playlist("""
+                #EXT-X-DATERANGE:ID="1",X-ASSET-LIST="/ads?n=2&t=s3cret"
+                #EXT-X-SESSION-DATA:DATA-ID="a",URI="/about.json?t=s3cret"
+                """, "a.ts?t=s3cret", "#EXT-X-GAP\nhttp://other.invalid/b.ts?t=s3cret"));
+        publish(edition("/film/v.m3u8"));
+        assertThat(cluster.text("show/v.m3u8"))
+                .contains(cdn.url("/ads?n=2") + "\"")
+                .doesNotContain("s3cret");
+
+        cdn.script = ask -> ok(!ask.name().equals("m.mpd") ? media("video") : """
+                <MPD mediaPresentationDuration="PT2S"><Period><AdaptationSet><Representation id="v">
+                  <SegmentTemplate duration="2" media="$Number$.m4s?t=s3cret"/>
+                </Representation></AdaptationSet></Period>
+                <UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-iso:2014" value="/time?t=s3cret"/></MPD>""");
+        publish(edition("/m.mpd"));
+        assertThat(cluster.text("show/m.mpd")).contains(cdn.url("/time") + "\"").doesNotContain("s3cret");
+    }
+
+    @Test
+    void aLocalPlaylistKeepsNoVariableThatSignedItsSegments() throws Exception {
+        serve("");
+        write("v.m3u8", playlist("#EXT-X-DEFINE:IMPORT=\"t\"\n", cdn.url("/a.ts") + "?t={$t}"));
+        Path top = write(
+                "top.m3u8",
+                "#EXTM3U\n#EXT-X-DEFINE:NAME=\"t\",VALUE=\"s3cret\"\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n");
+        publish(new Edition(new Input(List.of(top.toString()), cdn.access())));
+
+        assertThat(cluster.text("show/top.m3u8") + cluster.text("show/v.m3u8")).doesNotContain("DEFINE", "s3cret");
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "exp=4102444800~hmac=ab, true",
+        "5d41402abc4b2a76b9719d911017c592, true",
+        "123e4567-e89b-12d3-a456-426614174000, true",
+        "dGhpcyBpcyBh_IHRva2Vu, true",
+        "1080_4800000, false",
+        "video=1000000, false",
+        "BigBuckBunny, false",
+        "subtitles_en, false",
+        "TearsOfSteel, false",
+        "video1920x1080, false",
+        "h264720p3000k, false"
+    })
+    void aFolderThatMayHoldATokenGetsAnotherName(String name, boolean isHidden) throws Exception {
+        serve(playlist("", name + "/a.ts"));
+        publish(edition("/film/v.m3u8"));
+        assertThat(listed("v.m3u8")).containsExactly((isHidden ? "hearthcast-files/1" : name) + "/a.ts");
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
+
+        publish(Keys.OPEN_FILES, true);
+        assertThat(listed("v.m3u8")).containsExactly(name + "/a.ts");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keys/1", "k.key"})
+    void aKeyBelowATokensFolderIsRefused(String uri) {
+        serve(playlist(key(uri), "a.ts"));
+
+        assertThatThrownBy(() -> edition("/5d41402abc4b2a76b9719d911017c592/v.m3u8"))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("--public-urls");
+    }
+
+    private void serve(String playlist) {
+        cdn.script =
+                ask -> ok(ask.name().equals("v.m3u8") ? playlist : ask.name().endsWith(".ts") ? media("video") : KEY);
+    }
+
+    private void publish(Keys keys, boolean hasPublicUrls) throws Exception {
+        publish(new Edition(new Input(List.of(cdn.url("/film/v.m3u8").toString()), cdn.access(), keys, hasPublicUrls)));
+    }
+
+    private Stream<String> keys() {
+        return cluster.stored.entrySet().stream()
+                .filter(one -> SegmentKey.track(one.getKey()) == TrackLayout.KEY_TRACK)
+                .map(one -> new String(one.getValue(), StandardCharsets.UTF_8));
+    }
+
+    private static String key(String uri) {
+        return "#EXT-X-KEY:METHOD=AES-128,URI=\"" + uri + "\"\n";
+    }
+}
