@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,10 +60,11 @@ abstract class CdnStage {
                         .toList());
     }
 
+    /** Each segment without the byte that makes it no text. */
     List<String> track(int rung) {
         int track = TrackLayout.FIRST_MEDIA_TRACK + rung;
         return cluster.stored.subMap(SegmentKey.of(0, track, 0), SegmentKey.of(0, track + 1, 0)).values().stream()
-                .map(bytes -> new String(bytes, UTF_8))
+                .map(bytes -> new String(bytes, UTF_8).replaceFirst("^\0(?=.)", ""))
                 .toList();
     }
 
@@ -81,7 +83,7 @@ abstract class CdnStage {
     }
 
     static Reply segment(Ask ask) {
-        return ok("video " + ask.name().replaceAll(".*-(\\d+)\\..*", "$1"));
+        return ok(media("video " + ask.name().replaceAll(".*-(\\d+)\\..*", "$1")));
     }
 
     /** @param zero the segment that it numbers 0 */

@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,7 +110,7 @@ class LiveCdnTest extends CdnStage {
     @Test
     void anEncoderThatRestartsBehindACdnIsSplicedOn() throws Exception {
         cdn.script = ask -> ask.name().endsWith(".ts")
-                ? ok(nowMs < START_MS + 4000 ? "old" : "new " + ask.name())
+                ? ok(media(nowMs < START_MS + 4000 ? "old" : "new " + ask.name()))
                 : ok("#EXTM3U\n#EXTINF:2,\n0.ts\n" + (nowMs < START_MS + 5000 ? "" : "#EXTINF:2,\n1.ts\n"));
         start("/v.m3u8");
         run(8);
@@ -131,7 +132,7 @@ class LiveCdnTest extends CdnStage {
                     n -> "s-" + n + ".ts" + (marked && n == 502 ? "\n#EXT-X-DISCONTINUITY" : ""));
             return switch (ask.name()) {
                 case "v.m3u8" -> isSilent ? status(404) : ok(list);
-                case "init.mp4" -> ok(nowMs < restartMs ? "old" : "new");
+                case "init.mp4" -> ok(media(nowMs < restartMs ? "old" : "new"));
                 default -> segment(ask);
             };
         };
@@ -142,7 +143,7 @@ class LiveCdnTest extends CdnStage {
 
         run(20);
         assertThat(playlist("v.m3u8")).containsOnlyOnce("#EXT-X-MAP").contains("init.mp4?hearthcast-version=1");
-        assertThat(cluster.text("tv/init.mp4?hearthcast-version=1")).isEqualTo("new");
+        assertThat(cluster.text("tv/init.mp4?hearthcast-version=1")).isEqualTo(media("new"));
         assertThat(cdn.count("init.mp4")).isEqualTo(2);
     }
 
@@ -152,13 +153,13 @@ class LiveCdnTest extends CdnStage {
         cdn.script = ask -> switch (ask.name()) {
             case "m.mpd" -> mpd(0, "", "id=\"p\"", 0, WINDOW);
             case "v.m3u8" -> plain(ask, 0);
-            default -> ask.name().startsWith("s-505.") && nowMs < 1_011_500 ? ok("vid") : segment(ask);
+            default -> ask.name().startsWith("s-505.") && nowMs < 1_011_500 ? ok(media("vid")) : segment(ask);
         };
         start("/" + manifest);
         run(14);
 
         assertThat(cluster.text("tv/s-505." + (manifest.endsWith("mpd") ? "m4s" : "ts")))
-                .isEqualTo("video 505");
+                .isEqualTo(media("video 505"));
     }
 
     @Test
@@ -180,7 +181,7 @@ class LiveCdnTest extends CdnStage {
     @Test
     void anEndedStreamEndsThoughItsTokensGoOnChanging() throws Exception {
         cdn.script = ask -> ask.name().endsWith(".ts")
-                ? ok("video")
+                ? ok(media("video"))
                 : ok("#EXTM3U\n#EXTINF:2,\n/" + serial.incrementAndGet() + "/0.ts\n#EXT-X-ENDLIST\n");
         start("/v.m3u8");
         run(8);
@@ -210,11 +211,12 @@ class LiveCdnTest extends CdnStage {
         assertThat(cdn.count("k-2.key")).isOne();
     }
 
-    @Test
-    void anErrorPageLeavesAGapAndOneThatPassesDoesNot() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"<html>Later</html>", "Try again later"})
+    void anErrorPageLeavesAGapAndOneThatPassesDoesNot(String page) throws Exception {
         cdn.script =
                 ask -> ask.name().equals("s-503.ts") || (ask.name().equals("s-502.ts") && cdn.count(ask.name()) == 1)
-                        ? ok("<html>Later</html>")
+                        ? ok(page)
                         : plain(ask, 0);
         start("/v.m3u8");
         run(12);
@@ -293,7 +295,7 @@ class LiveCdnTest extends CdnStage {
             return ask.name().equals("m.mpd")
                     ? ok("<MPD type=\"dynamic\" availabilityStartTime=\"" + Instant.EPOCH + "\"><Period id=\"p\">"
                             + both + "</Period></MPD>")
-                    : ok(nowMs == START_MS ? "silence" : ask.query());
+                    : ok(media(nowMs == START_MS ? "silence" : ask.query()));
         };
         start("/m.mpd");
         run(4);

@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -211,12 +212,12 @@ class LiveFieldTest extends CdnStage {
     void segmentsThatDifferFromTheirPlaylistOnlyInTheQueryGetAnotherPath() throws Exception {
         cdn.script = ask -> ask.query().equals("ch=1")
                 ? ok(window(0, WINDOW, "", n -> "live.php?seg=" + n))
-                : ok(ask.query().replace("seg=", "video "));
+                : ok(media(ask.query().replace("seg=", "video ")));
         start("/live.php?ch=1");
         run(2);
 
         assertThat(cluster.text("tv/" + playlist("live.php").lines().toList().getLast()))
-                .isEqualTo("video 501");
+                .isEqualTo(media("video 501"));
     }
 
     @Test
@@ -226,14 +227,15 @@ class LiveFieldTest extends CdnStage {
             case "v.m3u8" ->
                 ok(list(nowMs / 2000, 0, "#EXT-X-MAP:URI=\"init.mp4?v=1\"\n")
                         .replace("#EXTINF:2,\ns-502", "#EXT-X-MAP:URI=\"init.mp4?v=2\"\n#EXTINF:2,\ns-502"));
-            case "init.mp4" -> ask.query().equals("v=2") && !hasFailed.getAndSet(true) ? status(503) : ok(ask.query());
+            case "init.mp4" ->
+                ask.query().equals("v=2") && !hasFailed.getAndSet(true) ? status(503) : ok(media(ask.query()));
             default -> segment(ask);
         };
         start("/v.m3u8");
         run(6);
 
         assertThat(playlist("v.m3u8")).containsSubsequence("s-501.ts", "init.mp4?hearthcast-version=1", "s-502.ts");
-        assertThat(cluster.text("tv/init.mp4?hearthcast-version=1")).isEqualTo("v=2");
+        assertThat(cluster.text("tv/init.mp4?hearthcast-version=1")).isEqualTo(media("v=2"));
     }
 
     @ParameterizedTest

@@ -96,7 +96,10 @@ class StandbyTest extends ChannelStage {
         encodeFrom(0, 4);
         encoder.end(HIGH, LOW);
         try (Cdn cdn = new Cdn()) {
-            cdn.script = ask -> Cdn.ok(read(encoder.folder.resolve(ask.name())));
+            cdn.script = ask -> {
+                String text = read(encoder.folder.resolve(ask.name()));
+                return Cdn.ok(ask.name().matches(".*[.](m3u8|mpd)") ? text : Cdn.media(text));
+            };
             Input input = new Input(List.of(cdn.url("/" + manifest).toString()), cdn.access());
             running.add(new LiveChannel(cluster, "tv", input, 3000, true, notices::add));
             pass(20_000);
@@ -105,7 +108,9 @@ class StandbyTest extends ChannelStage {
             encoder.restart("b", 28);
             encodeFrom(0, 6);
         }
-        assertThat(track(2).values()).contains("b 900 0", "b 900 5").allMatch(text -> text.startsWith("b "));
+        assertThat(track(2).values())
+                .contains(Cdn.media("b 900 0"), Cdn.media("b 900 5"))
+                .allMatch(text -> text.startsWith(Cdn.media("b ")));
     }
 
     @Test

@@ -15,7 +15,6 @@ import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
-import hearthcast.server.source.Urls;
 import hearthcast.transport.media.Location;
 import java.net.URI;
 import java.nio.file.Path;
@@ -31,10 +30,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,6 @@ public final class Edition {
 
     private static final int REQUESTS_AT_ONCE = 16;
     private static final long COARSEST_CLOCK_MS = 2000;
-    private static final Pattern TEXT_NAME = Pattern.compile("(?is).*\\.(?:vtt|webvtt|srt|ttml|dfxp|xml)");
 
     /**
      * One segment to send. Its content is read only when asked for.
@@ -246,24 +243,24 @@ public final class Edition {
     /** Over HTTP each size costs a round trip, so several are asked for at once. */
     private void findFiles(Presentation presentation) {
         Map<String, Segment> wanted = new LinkedHashMap<>();
-        Set<String> media = new HashSet<>();
-        BiConsumer<Segment, Boolean> want = (segment, isMedia) -> {
-            Reference file = segment.reference();
-            if (file != null && !files.containsKey(file.path())) {
-                wanted.merge(file.path(), segment, (a, b) -> a.optional() ? b : a);
-                if (isMedia && !TEXT_NAME.matcher(file.path()).matches()) {
-                    media.add(file.path());
-                }
-            }
-        };
-        presentation
-                .renditions()
-                .forEach(one -> one.segments().forEach(segment -> want.accept(segment, !one.isText())));
-        presentation.others().stream()
-                .filter(other -> other.kind() != Kind.KEY)
-                .forEach(other -> want.accept(
-                        new Segment(other, 0, 0, false), other.url() != null && Urls.namesMedia(other.url())));
-        Function<Segment, List<File>> find = segment -> find(segment, media, presentation.isEnded());
+        Set<String> played = presentation.renditions().stream()
+                .filter(one -> !one.isText())
+                .flatMap(one -> one.segments().stream())
+                .flatMap(one -> Stream.ofNullable(one.reference()))
+                .map(Reference::path)
+                .collect(Collectors.toSet());
+        Stream.concat(
+                        presentation.renditions().stream().flatMap(one -> one.segments().stream()),
+                        presentation.others().stream()
+                                .filter(other -> other.kind() != Kind.KEY)
+                                .map(other -> new Segment(other, 0, 0, false)))
+                .forEach(one -> {
+                    if (one.reference() != null
+                            && !files.containsKey(one.reference().path())) {
+                        wanted.merge(one.reference().path(), one, (a, b) -> a.optional() ? b : a);
+                    }
+                });
+        Function<Segment, List<File>> find = segment -> find(segment, played, presentation.isEnded());
         Stream<Segment> all = wanted.values().stream();
         (access.hosts().isEmpty() ? all.map(find) : all.gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, find)))
                 .flatMap(List::stream)
@@ -271,9 +268,9 @@ public final class Edition {
     }
 
     /** Empty if an optional file is not there, which object stores say with a 403. */
-    private List<File> find(Segment segment, Set<String> media, boolean isEnded) {
+    private List<File> find(Segment segment, Set<String> played, boolean isEnded) {
         Reference file = Objects.requireNonNull(segment.reference());
-        Expected expected = media.contains(file.path()) ? Expected.MEDIA : Expected.ANYTHING;
+        Expected expected = PackageFiles.expected(file, played.contains(file.path()));
         try {
             return List.of(new File(file, source.stat(file, expected), expected, !isEnded && !file.isWhole()));
         } catch (BadInput e) {

@@ -313,11 +313,15 @@ final class LiveTrack {
         return Edition.track(bytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower);
     }
 
+    private Content fetch(Reference file) {
+        return title.source.read(file, LiveFiles.MAX_FILE_BYTES, PackageFiles.expected(file, grade != null || isSound));
+    }
+
     /** Null if it cannot be read. */
     @Nullable
     Content tryRead(Reference file) {
         try {
-            return title.source.read(file, LiveFiles.MAX_FILE_BYTES);
+            return fetch(file);
         } catch (BadInput | UncheckedIOException _) {
             return null;
         }
@@ -394,7 +398,7 @@ final class LiveTrack {
         Content content = trouble.attempt(() -> {
             title.files.checkKind(file);
             try {
-                return title.source.read(file, LiveFiles.MAX_FILE_BYTES);
+                return fetch(file);
             } catch (BadInput e) {
                 if (due && PackageFiles.isMissing(e)) {
                     return null;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class PackageFiles {
     private static final int MAX_MANIFEST_BYTES = 32 << 20;
     private static final int MAX_KEY_BYTES = 4096;
     private static final int AES_KEY_BYTES = 16;
+    private static final Pattern TEXT_NAME = Pattern.compile("(?is).*\\.(?:vtt|webvtt|srt|ttml|dfxp|xml)");
 
     /**
      * Bytes as they were at one moment.
@@ -118,6 +120,17 @@ final class PackageFiles {
         return read;
     }
 
+    /** @param isPlayed whether it is known to be a segment of sound or video, unless it is named as subtitles are */
+    static Expected expected(Reference file, boolean isPlayed) {
+        if (file.kind() == Kind.PLAYLIST) {
+            return Expected.MANIFEST;
+        }
+        boolean namesMedia = file.kind() != Kind.KEY && file.url() != null && Urls.namesMedia(file.url());
+        return namesMedia || (isPlayed && !TEXT_NAME.matcher(file.path()).matches())
+                ? Expected.MEDIA
+                : Expected.ANYTHING;
+    }
+
     /** Of the whole file. */
     Stat stat(Reference file) {
         return stat(file, Expected.ANYTHING);
@@ -160,12 +173,15 @@ final class PackageFiles {
 
     /** The bytes that are referred to, in one request. */
     Content read(Reference file, int maxBytes) {
+        return read(file, maxBytes, expected(file, false));
+    }
+
+    Content read(Reference file, int maxBytes, Expected expected) {
         URI remote = file.url();
         if (remote != null && !file.isWhole() && file.length() <= maxBytes) {
             return new Content(read(file, file.offset(), (int) file.length()), new Stat(file.length(), "", 0), remote);
         }
         if (remote != null && file.isWhole()) {
-            Expected expected = file.kind() == Kind.PLAYLIST ? Expected.MANIFEST : Expected.ANYTHING;
             Body body = guarded(file, () -> web.request(remote, (http, url) -> http.whole(url, maxBytes, expected)));
             return new Content(body.bytes(), body.stat(), body.url());
         }

@@ -31,6 +31,10 @@ record WaysOut(Locator locator, Keys keys, @Nullable Tokens tokens, Set<String> 
         return tokens.strip(link);
     }
 
+    boolean mayBeSigned(String uri) {
+        return tokens != null && (tokens.mayBeSigned(uri) || !tokens.strip(uri).equals(uri));
+    }
+
     String licence(String uri) {
         return server(uri, LEAVE_REMEDY);
     }
