@@ -6,7 +6,7 @@
 
 **Cause.** Files with one path were told apart by a digest of their whole URL. DASH templates with a number only in the query were too.
 
-**Fix.** Where the URL may hold a token (`Tokens`), the name comes from the order in which the manifests list such files. Other URLs keep their digest, so titles without signatures keep their editions over the upgrade. Naming all by order would be simpler, but would renew those editions. Still open: such digests, and the names of files outside the top folder, hold the host, so a move of those packages to another host makes a new edition.
+**Fix.** Where the URL may hold a token (`UrlTokens`), the name comes from the order in which the manifests list such files. Other URLs keep their digest, so titles without signatures keep their editions over the upgrade. Naming all by order would be simpler, but would renew those editions. Still open: such digests, and the names of files outside the top folder, hold the host, so a move of those packages to another host makes a new edition.
 
 **Test.** `SourceBytesTest.theSameBytesUnderNewSignaturesKeepTheirEdition`. `aFileWhoseQueryHoldsNoTokenIsNamedAfterItsUrlAsInEveryRelease` pins the old names.
 

@@ -90,7 +90,7 @@ public final class Edition {
     private final Map<Piece, Map<URI, Reference>> twins = new HashMap<>();
 
     private final Map<Piece, Reference> readFrom = new HashMap<>();
-    private final Readings readings;
+    private final SteadyReading readings;
     private final int[] segments = new int[TrackLayout.KEY_TRACK + 1];
     private final long[] bytes = new long[TrackLayout.KEY_TRACK + 1];
     private final int[] largestBytes = new int[TrackLayout.KEY_TRACK + 1];
@@ -138,7 +138,7 @@ public final class Edition {
             throw new BadInput(entry() + " has too many segments for one title: " + parts.size());
         }
         addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
-        readings = new Readings(entry(), parts.size(), () -> new Edition(input).contents);
+        readings = new SteadyReading(entry(), parts.size(), () -> new Edition(input).contents);
     }
 
     /** The path of the first top manifest, under the title's URL. */

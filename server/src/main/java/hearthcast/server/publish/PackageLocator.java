@@ -57,7 +57,7 @@ record PackageLocator(
         return new WaysOut(
                 this,
                 web.input().keys(),
-                isSecret ? Tokens.of(Stream.concat(web.entrances(), own.stream())) : null,
+                isSecret ? UrlTokens.of(Stream.concat(web.entrances(), own.stream())) : null,
                 own.stream()
                         .flatMap(uri -> WebFolder.parameters(uri).keySet().stream())
                         .collect(Collectors.toSet()));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokens null if its URLs hold none
  * @param parameters the names in the queries of the manifest and of the files that it lists
  */
-record WaysOut(Locator locator, Keys keys, @Nullable Tokens tokens, Set<String> parameters) {
+record WaysOut(Locator locator, Keys keys, @Nullable UrlTokens tokens, Set<String> parameters) {
     private static final String LEAVE_REMEDY = "--leave-keys sends players to the source with credentials of their own";
     static final String KEY_REMEDIES = "--copy-keys gives the key to every enrolled home, and " + LEAVE_REMEDY;
     private static final String PUBLIC_REMEDY = "if that is no secret, give --public-urls";

@@ -70,7 +70,7 @@ final class WebFolder {
         this.http = new HttpSource(access, live ? LIVE : ON_DEMAND);
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
-        this.names = new WebNames(Tokens.of(input.manifests().stream()), live, this::looks);
+        this.names = new WebNames(UrlTokens.of(input.manifests().stream()), live, this::looks);
     }
 
     Input input() {

@@ -24,14 +24,14 @@ final class WebNames {
         int files;
     }
 
-    private final Tokens tokens;
+    private final UrlTokens tokens;
     private final boolean live;
     private final Function<URI, Optional<Object>> looks;
     private final Map<String, Namesakes> named = new HashMap<>();
     private final Map<String, Integer> hidden = new HashMap<>();
 
     /** @param looks what is equal for URLs of one file; empty if the file is missing, or its name does not matter */
-    WebNames(Tokens tokens, boolean live, Function<URI, Optional<Object>> looks) {
+    WebNames(UrlTokens tokens, boolean live, Function<URI, Optional<Object>> looks) {
         this.tokens = tokens;
         this.live = live;
         this.looks = looks;

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * the same bytes whenever it is read. A file with a new date or ETag may only have been copied again, or come from another
  * server, so then the last segment's reader reads the whole package afresh and compares. Thread-safe.
  */
-final class Readings {
+final class SteadyReading {
     private final String entry;
     private final int[] checksums;
     private final BitSet read = new BitSet();
@@ -20,7 +20,7 @@ final class Readings {
     private volatile boolean isInDoubt;
 
     /** @param afresh the segments of the package as it is now */
-    Readings(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh) {
+    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh) {
         this.entry = entry;
         this.checksums = new int[segments];
         this.afresh = afresh;

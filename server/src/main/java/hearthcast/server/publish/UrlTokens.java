@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param carried the values in those queries
  * @param folders the names of the folders from which the package is fetched
  */
-record Tokens(Set<String> carried, Set<String> folders) {
+record UrlTokens(Set<String> carried, Set<String> folders) {
     private static final Pattern NAMED = Pattern.compile("(?i)(?:token|signature|hmac|secret|credential|policy|passw"
             + "|session|expires|hdn(?:ts|tl|ea)|apikey|api_key|key-pair|(?<![a-z])(?:sig|exp|auth|acl|jwt))"
             + "(?:id|[_-]\\w{0,20})?=");
@@ -31,15 +31,15 @@ record Tokens(Set<String> carried, Set<String> folders) {
             Pattern.compile("(?is)(?:k|key|content|asset|video)?[_-]?id=.*|(?:[^=]*=)?(?:[0-9]{0,9}|[^=]{0,5})");
 
     /** @param uris those with which the package's files are fetched */
-    static Tokens of(Stream<String> uris) {
+    static UrlTokens of(Stream<String> uris) {
         List<String> all = uris.toList();
-        return new Tokens(
+        return new UrlTokens(
                 all.stream()
-                        .flatMap(Tokens::pairs)
+                        .flatMap(UrlTokens::pairs)
                         .filter(pair -> !HARMLESS.matcher(pair).matches())
                         .map(pair -> Uris.decode(pair.substring(pair.indexOf('=') + 1)))
                         .collect(Collectors.toSet()),
-                all.stream().flatMap(Tokens::foldersOf).collect(Collectors.toSet()));
+                all.stream().flatMap(UrlTokens::foldersOf).collect(Collectors.toSet()));
     }
 
     /** Whether a folder's name, or a query, may hold one. */
