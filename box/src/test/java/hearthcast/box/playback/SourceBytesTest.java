@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.Initialization;
 import hearthcast.client.hls.PlayingOrder;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;
@@ -231,6 +232,19 @@ class SourceBytesTest extends PackageStage {
         assertThatThrownBy(() -> new Edition(cut)).isInstanceOf(BadInput.class).hasMessageContaining("2.m4s");
         publish(new Edition(write("m.mpd", mpd.formatted("4.1"))));
         assertThat(cluster.text("show/1.m4s")).isEqualTo("one");
+    }
+
+    @Test
+    void anMpdMayHaveManySignedUrls() throws Exception {
+        write("a.m4s", "video");
+        String segment = "<SegmentURL media=\"a.m4s?" + "p=1&amp;".repeat(101) + "\"/>";
+        Title title = publish(new Edition(write(
+                "m.mpd",
+                "<MPD><Period><AdaptationSet><Representation><SegmentList duration=\"2\">" + segment.repeat(1000)
+                        + "</SegmentList></Representation></AdaptationSet></Period></MPD>")));
+
+        assertThat(cluster.text("show/a.m4s")).isEqualTo("video");
+        assertThat(Initialization.of(title, 2, cluster.stored::get)).isEmpty();
     }
 
     @Test

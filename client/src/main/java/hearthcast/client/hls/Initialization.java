@@ -81,6 +81,9 @@ public final class Initialization {
     private static @Nullable String inMpd(String path, String text, String segment) throws IOException {
         XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
         parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        // The JDK counts each &amp; against these.
+        parsers.setProperty("jdk.xml.maxGeneralEntitySizeLimit", "0");
+        parsers.setProperty("jdk.xml.totalEntitySizeLimit", "0");
         Deque<Map<String, String>> levels = new ArrayDeque<>(List.of(new HashMap<>(Map.of("base", path))));
         try {
             XMLStreamReader xml = parsers.createXMLStreamReader(new StringReader(text));

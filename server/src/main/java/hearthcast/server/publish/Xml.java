@@ -32,6 +32,9 @@ final class Xml {
         try {
             DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
             factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+            // The JDK counts each &amp; against these, and without a document type nothing can expand.
+            factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", "0");
+            factory.setAttribute("jdk.xml.totalEntitySizeLimit", "0");
             factory.setCoalescing(true);
             factory.setIgnoringComments(true);
             DocumentBuilder builder = factory.newDocumentBuilder();
