@@ -73,18 +73,18 @@ class FileReceiptStoreTest {
 
     @Test
     @Timeout(60)
-    void saysThatItIsFailingUntilARetryHasWrittenAllWithNoFurtherChange() throws IOException {
+    void saysThatItIsFailingUntilARetryHasWrittenAllWithNoFurtherChange() throws Exception {
         Path obstacle = Files.createFile(dir.resolve("box"));
         Path file = obstacle.resolve("receipts");
         try (FileReceiptStore store = FileReceiptStore.open(file)) {
             store.add(receipt(0));
             while (!store.isFailing()) {
-                Thread.onSpinWait();
+                Thread.sleep(1);
             }
             Files.delete(obstacle);
             store.retry();
             while (store.isFailing()) {
-                Thread.onSpinWait();
+                Thread.sleep(1);
             }
             assertThat(ReceiptJournal.replay(Files.readAllBytes(file), file).held())
                     .containsExactly(receipt(0));

@@ -16,11 +16,13 @@ import hearthcast.transport.media.Signer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(240)
+@Tag("real-time")
 class RetireUnderLiveTest {
     private static final int SEGMENT_MS = 2000;
 
