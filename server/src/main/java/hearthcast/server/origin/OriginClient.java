@@ -55,6 +55,9 @@ public final class OriginClient implements AutoCloseable {
     /** An answer of 20 KB, for which an origin reads the head of so many files. */
     private static final int HASHES_PER_CALL = 512;
 
+    /** An origin that fails so many of those calls running is spared the rest, since a hung disk takes the timeout each time. */
+    private static final int MOST_MISSES = 2;
+
     /** Something to try with the origins. */
     public interface Attempt<T> {
         T run() throws IOException;
@@ -244,12 +247,21 @@ public final class OriginClient implements AutoCloseable {
     /** Asks each origin about keys of one title, a few at a time, and waits out a broken line. */
     public Stocktake hashes(List<Long> keys, Consumer<String> trouble) throws IOException {
         Map<String, Map<Long, byte[]>> held = new TreeMap<>();
+        Map<String, Integer> misses = new ConcurrentHashMap<>();
         for (List<Long> some :
                 keys.stream().gather(Gatherers.windowFixed(HASHES_PER_CALL)).toList()) {
             byte[] json = Json.MAPPER.writeValueAsBytes(some);
-            Call<Map.Entry<String, ByteBuffer>> ask = origin ->
-                    Map.entry(origin.name(), ByteBuffer.wrap(call(origin, "POST", OriginRoutes.HASHES, json)));
-            for (Map.Entry<String, ByteBuffer> answer : persist(() -> onEach(ask), trouble)) {
+            Call<Map.Entry<String, ByteBuffer>> ask = origin -> {
+                if (misses.getOrDefault(origin.name(), 0) >= MOST_MISSES) {
+                    throw new IOException(origin.name() + " keeps failing");
+                }
+                return Map.entry(origin.name(), ByteBuffer.wrap(call(origin, "POST", OriginRoutes.HASHES, json)));
+            };
+            Consumer<String> whenAllFail = trouble.andThen(_ -> misses.clear());
+            List<Map.Entry<String, ByteBuffer>> answers = persist(() -> onEach(ask), whenAllFail);
+            watch.all().forEach(origin -> misses.merge(origin.name(), 1, Integer::sum));
+            for (Map.Entry<String, ByteBuffer> answer : answers) {
+                misses.remove(answer.getKey());
                 Map<Long, byte[]> hashes = held.computeIfAbsent(answer.getKey(), _ -> new HashMap<>());
                 while (answer.getValue().hasRemaining()) {
                     byte[] hash = new byte[OriginRoutes.HASH_BYTES];
