@@ -1,6 +1,7 @@
 package hearthcast.client;
 
 import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.RoutedSocket;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -218,7 +220,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     @Override
     public @Nullable Title lookUpTitle(String name) {
-        return directory.lookUpTitle(name);
+        try {
+            return directory.lookUpTitle(name);
+        } catch (TimeoutException unanswered) {
+            throw new RefusedException(Refusal.NO_SCHEDULER, (int) DirectoryOffer.MIN_POLL_MS);
+        }
     }
 
     @Override

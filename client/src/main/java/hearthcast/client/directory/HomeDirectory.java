@@ -1,13 +1,11 @@
 package hearthcast.client.directory;
 
 import hearthcast.BadInput;
-import hearthcast.client.RefusedException;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.transport.net.Loop;
@@ -108,7 +106,7 @@ public final class HomeDirectory extends CachedDirectory {
     public @Nullable Title findTitle(String name) {
         try {
             return lookUpTitle(name);
-        } catch (RefusedException unanswered) {
+        } catch (TimeoutException unanswered) {
             return null;
         }
     }
@@ -116,9 +114,9 @@ public final class HomeDirectory extends CachedDirectory {
     /**
      * May block for a refresh. Null only if a server has just been heard and the name is still unknown.
      *
-     * @throws RefusedException if it cannot tell
+     * @throws TimeoutException if it cannot tell
      */
-    public @Nullable Title lookUpTitle(String name) {
+    public @Nullable Title lookUpTitle(String name) throws TimeoutException {
         Title known = titleNamed(name);
         if (known != null) {
             return known;
@@ -128,7 +126,7 @@ public final class HomeDirectory extends CachedDirectory {
         boolean isAnswered = awaitAnswer(refreshed);
         Title found = titleNamed(name);
         if (found == null && !isAnswered) {
-            throw new RefusedException(Refusal.NO_SCHEDULER, (int) DEMANDS_APART.toMillis());
+            throw new TimeoutException("no server has answered");
         }
         return found;
     }

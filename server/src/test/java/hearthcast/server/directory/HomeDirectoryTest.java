@@ -5,7 +5,6 @@ import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.client.RefusedException;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
@@ -48,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -98,13 +98,13 @@ class HomeDirectoryTest {
     }
 
     @Test
-    void aNameIsUnknownOnlyOnAServersWord() throws IOException {
+    void aNameIsUnknownOnlyOnAServersWord() throws Exception {
         offer(signed(cluster, 1, title(0, "old")), part -> part);
         try (HomeDirectory home = home()) {
             assertThat(home.lookUpTitle("new")).isNull();
             source.close();
 
-            assertThatThrownBy(() -> home.lookUpTitle("new")).isInstanceOf(RefusedException.class);
+            assertThatThrownBy(() -> home.lookUpTitle("new")).isInstanceOf(TimeoutException.class);
             assertThat(home.lookUpTitle("old")).isNotNull();
         }
     }
