@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The origins that a publisher uses: those of the directory, and of the local file until that is known. Thread-safe.
  *
  * <p>The file may lead to an origin through another admin port, as a tunnel does. That holds until the directory moves the
- * origin, unless it leads nowhere.
+ * origin, unless it leads nowhere. Another host may also be one that the origin has left, so it is used only while the
+ * directory's address leads nowhere.
  */
 final class OriginAddresses {
     private final Map<Server, Server> detours = new HashMap<>();
@@ -21,20 +23,37 @@ final class OriginAddresses {
         listed = inFile;
     }
 
-    synchronized void follow(List<Server> inDirectory) {
-        for (Server origin : isFromFile ? inDirectory : List.<Server>of()) {
+    /** Returns whether it has found detours, so that probes must tell which addresses to use. */
+    synchronized boolean follow(List<Server> inDirectory) {
+        boolean wasFromFile = isFromFile;
+        for (Server origin : wasFromFile ? inDirectory : List.<Server>of()) {
             listed.stream()
-                    .filter(local -> local.isSameAs(origin) && local.name().equals(origin.name()))
+                    .filter(local -> local.name().equals(origin.name()) && !local.equals(origin))
+                    .filter(local ->
+                            local.isSameAs(origin) || inDirectory.stream().noneMatch(local::isSameAs))
                     .forEach(local -> detours.put(origin, local));
         }
         isFromFile = false;
         listed = inDirectory;
+        return wasFromFile && !detours.isEmpty();
+    }
+
+    /** Every address that may come to be used. */
+    synchronized List<Server> candidates() {
+        return listed.stream()
+                .flatMap(origin -> Stream.concat(Stream.of(origin), Stream.ofNullable(detours.get(origin))))
+                .toList();
     }
 
     synchronized List<Server> now(Predicate<Server> leadsNowhere) {
-        detours.values().removeIf(leadsNowhere);
+        detours.entrySet().removeIf(way -> way.getValue().isSameAs(way.getKey()) && leadsNowhere.test(way.getValue()));
         return listed.stream()
-                .map(origin -> detours.getOrDefault(origin, origin))
+                .map(origin -> {
+                    Server local = detours.getOrDefault(origin, origin);
+                    return local.isSameAs(origin) || (leadsNowhere.test(origin) && !leadsNowhere.test(local))
+                            ? local
+                            : origin;
+                })
                 .toList();
     }
 }

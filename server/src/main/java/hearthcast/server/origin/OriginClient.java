@@ -92,8 +92,10 @@ public final class OriginClient implements AutoCloseable {
     }
 
     /** Uses these origins from now on, in place of those of the cluster's file. */
-    public void follow(List<Server> inDirectory) {
-        addresses.follow(inDirectory);
+    public void follow(List<Server> inDirectory) throws InterruptedIOException {
+        if (addresses.follow(inDirectory)) {
+            watch.awaitFirstProbes();
+        }
     }
 
     /** On return the segments are on the disk of every origin that is well, and of one at least. */

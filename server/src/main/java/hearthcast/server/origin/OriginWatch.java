@@ -9,6 +9,7 @@ import hearthcast.common.process.Pause;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,7 @@ final class OriginWatch implements AutoCloseable {
 
     private final AdminClient http;
     private final Function<OriginWatch, List<Server>> origins;
+    private final Supplier<List<Server>> probed;
     private final Map<Server, Standing> standings = new ConcurrentHashMap<>();
 
     /** The round of each silent origin's last probe, and the round since which each of the others has answered. */
@@ -66,15 +68,16 @@ final class OriginWatch implements AutoCloseable {
 
     /** Takes over the client. */
     OriginWatch(AdminClient http, Supplier<List<Server>> origins) {
-        this(http, _ -> origins.get());
+        this(http, _ -> origins.get(), origins);
     }
 
     OriginWatch(AdminClient http, OriginAddresses addresses) {
-        this(http, watch -> addresses.now(watch::wasNeverHeard));
+        this(http, watch -> addresses.now(watch::wasNeverHeard), addresses::candidates);
     }
 
-    private OriginWatch(AdminClient http, Function<OriginWatch, List<Server>> origins) {
+    private OriginWatch(AdminClient http, Function<OriginWatch, List<Server>> origins, Supplier<List<Server>> probed) {
         this.http = http;
+        this.probed = probed;
         this.origins = origins;
         prober = Thread.ofVirtual().name("origin-watch").start(this::keepProbing);
     }
@@ -104,7 +107,9 @@ final class OriginWatch implements AutoCloseable {
 
     /** Of those that answered their last probe. */
     Map<Server, Standing> standings() {
-        return Map.copyOf(standings);
+        Map<Server, Standing> inUse = new HashMap<>(standings);
+        inUse.keySet().retainAll(all());
+        return inUse;
     }
 
     void awaitFirstProbes() throws InterruptedIOException {
@@ -165,7 +170,7 @@ final class OriginWatch implements AutoCloseable {
         try {
             for (long next = 0; ; next++) {
                 long round = next;
-                List<Server> listed = all();
+                List<Server> listed = probed.get();
                 standings.keySet().retainAll(listed);
                 answeringSince.keySet().retainAll(listed);
                 silentIn.keySet().retainAll(listed);

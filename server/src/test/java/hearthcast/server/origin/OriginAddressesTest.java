@@ -30,6 +30,25 @@ class OriginAddressesTest {
         assertThat(addresses.now(_ -> false)).containsExactly(listed);
     }
 
+    @Test
+    void anotherHostOfTheFileIsUsedOnlyWhileTheDirectorysLeadsNowhere() {
+        Server local = new Server(Role.ORIGIN, "", 0, "127.0.1.1", 7000, 7001, 7002, 0);
+        OriginAddresses elsewhere = new OriginAddresses(List.of(local));
+        elsewhere.follow(List.of(listed));
+
+        assertThat(elsewhere.now(_ -> true)).containsExactly(listed);
+        assertThat(elsewhere.now(listed::equals)).containsExactly(local);
+        assertThat(elsewhere.now(_ -> false)).containsExactly(listed);
+    }
+
+    @Test
+    void anAddressOfTheFileThatAnotherOriginHasTakenIsNoWayToTheFirst() {
+        Server moved = origin(0, 7020, 7021);
+        Server successor = origin(1, 7000, 7001);
+        addresses.follow(List.of(moved, successor));
+        assertThat(addresses.now(moved::equals)).containsExactly(moved, successor);
+    }
+
     private static Server origin(int index, int port, int adminPort) {
         return new Server(Role.ORIGIN, "", index, "127.0.0.1", port, adminPort, port + 2, 0);
     }
