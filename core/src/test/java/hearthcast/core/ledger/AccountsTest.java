@@ -221,6 +221,29 @@ class AccountsTest {
         }
     }
 
+    @Property(tries = 100, seed = "9")
+    void marksAndGapsOfAnyDepthAgreeWithAFullMemoryThroughSnapshots(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Accounts accounts = new Accounts();
+        Set<Integer> seen = new HashSet<>();
+        int top = -1;
+        int floor = 0;
+        for (int step = 0; step < 3_000; step++) {
+            int grant = Math.max(0, top + random.nextInt(-300, step % 500 == 0 ? 1_500 : 60));
+            int number = Run.number(grant, random.nextInt(Run.MAX_LEASES));
+            int depth = random.nextInt(20) == 0 ? random.nextInt(4) : 8 + random.nextInt(24);
+            if (grant > top) {
+                top = grant;
+                floor = Math.max(floor, grant - Depth.grants(depth) + 1);
+            }
+            Outcome expected = grant < floor ? Outcome.TOO_OLD : seen.add(number) ? Outcome.FRESH : Outcome.REPEAT;
+            assertThat(claim(accounts, 1, 7, depth, number, true)).isEqualTo(expected);
+            if (step % 700 == 0) {
+                accounts = copy(accounts);
+            }
+        }
+    }
+
     @Property(tries = 100, seed = "11")
     void aLeaseOfARunIsARepeatOnlyIfItWasCreditedInAnyOrderAndStart(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
