@@ -10,6 +10,8 @@
 
 **Test:** `LiveCdnTest.anySegmentThatWasListedUnfinishedIsMended`, for HLS and DASH.
 
-**Cost:** one small range request for each segment. Two counts of requests in `LiveCdnTest` rested on the sampling, and now allow exactly that one more.
+**Cost:** one small range request for each segment. Two counts of requests in `LiveCdnTest` rested on the sampling. The MPD's limit rose by 13, for the
+seven segments in eight that had no look before. The ladder's rose by 60, one for every segment, so about 7 of that is new slack. It stays, since rungs are
+refreshed side by side with a patience in real time, so nothing fixes their count, though it was at most 272 of 300 in two runs.
 
 **Left:** until the next segment is listed, the first file that grows is served as it was read.

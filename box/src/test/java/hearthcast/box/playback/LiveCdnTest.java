@@ -241,7 +241,7 @@ class LiveCdnTest extends CdnStage {
         assertEachOnceToTheEdge(0, 481);
         assertThat(playlist("m.mpd")).containsOnlyOnce("<Period").doesNotContain("session", "BaseURL");
         assertThat(notices).singleElement().asString().contains("without its Location");
-        assertThat(cdn.asked).hasSizeLessThan(20 + 30 * 2 + 30 / 2);
+        assertThat(cdn.asked).hasSizeLessThan(20 + 30 * 2 + 15 * 7 / 8);
     }
 
     @ParameterizedTest
