@@ -12,8 +12,13 @@
 Old logs must replay as they did, and a new version of every claims entry would stop old replicas in the middle of an upgrade. So one entry
 switches gaps on, and a leader writes it once all three replicas say that they can read it.
 
+At first new groups waited for that entry too, so they had the bug until all three had reported, and the test hid it by trying until a gap was credited. An
+independent reading of the tests found that. `init` and `apply` now found a group from a snapshot with gaps on. Earlier releases founded from zero bytes, which still mean gaps off.
+
 **Cost.** 8 or 16 bytes for each remembered grant with a gap, and an array copied for each skip; not timed. With the list of
-[blind starts](known_blind_starts_expire.md), 8 bytes of heap and 4 of snapshot for every box. Gaps from before the switch stay unknown.
+[blind starts](known_blind_starts_expire.md), 8 bytes of heap and 4 of snapshot for every box. Gaps from before the switch stay unknown,
+and an upgraded group has the bug until its third replica is upgraded and answers. Earlier releases cannot run a group that this one founded.
 
 **Tests.** `AccountsTest.aLeaseOfARunIsARepeatOnlyIfItWasCreditedInAnyOrderAndStart` and `LedgerClusterTest.aReceiptThatComesAfterALaterOneOfItsRunIsCreditedOnce`.
-The older property of marks now runs on accounts without the switch, as old logs do.
+`SharedAccountsTest.aNewGroupKeepsGapsFromTheStart...` shows the founding, and `LedgerClusterTest.aGroupThatAnEarlierReleaseFounded...` the switch.
+The older property of marks now runs on accounts without the switch, as old logs do; `marksAndGapsOfAnyDepth...` is its twin with gaps.

@@ -24,7 +24,7 @@ public final class Accounts {
     private long receipts;
     private long bytes;
 
-    /** As a new group is once its leader has written {@link LedgerEntry#keepingGaps}. */
+    /** Of a new group, which keeps gaps from its first entry. */
     public Accounts() {
         this(Preamble.founding());
         keepsGaps = true;

@@ -61,8 +61,16 @@ class LedgerClusterTest extends LedgerStories {
     @Test
     void aReceiptThatComesAfterALaterOneOfItsRunIsCreditedOnce() throws Exception {
         start(1);
-        // A new group's leader takes a moment to learn that all three can keep gaps.
-        long[] serial = {10};
+        for (int number : List.of(2, 0, 0, 2)) {
+            credit(ANN, number);
+        }
+        assertThat(ledger("balance", "" + ANN)).containsExactly(HEADER, ANN + ",2,2000");
+    }
+
+    @Test
+    void aGroupThatAnEarlierReleaseFoundedKeepsGapsOnceAllThreeCan() throws Exception {
+        startOld();
+        long[] serial = {1_000};
         TestCluster.eventually("a gap is credited", () -> {
             long box = HomeId.of(0, 0, serial[0]++);
             for (int number : List.of(2, 0, 0, 2)) {
@@ -231,18 +239,7 @@ class LedgerClusterTest extends LedgerStories {
 
     @Test
     void whatVersion020StoredOpensWholeAndItsReceiptsOutlastTheirKeysRetirement() throws Exception {
-        ClusterDir made =
-                NewCluster.init(dir.resolve("cluster"), TestCluster.builder().build());
-        Files.copy(
-                OLD.resolve("throwaway-master.key"),
-                made.path().resolve("keys/master.key"),
-                StandardCopyOption.REPLACE_EXISTING);
-        try (FileSystem zip = FileSystems.newFileSystem(OLD.resolve("replicas.zip"))) {
-            for (var server : made.spec().ledgers()) {
-                copyFolder(zip.getPath(server.name()), Replicas.dir(made.dataDir(server)));
-            }
-        }
-        start(made);
+        startOld();
         assertThat(ledger("export")).containsExactlyInAnyOrderElementsOf(old("total.csv"));
 
         control.control().prepareEpoch();
@@ -290,5 +287,20 @@ class LedgerClusterTest extends LedgerStories {
 
     private static List<String> old(String name) throws IOException {
         return Files.readAllLines(OLD.resolve(name));
+    }
+
+    private void startOld() throws IOException {
+        ClusterDir made =
+                NewCluster.init(dir.resolve("cluster"), TestCluster.builder().build());
+        Files.copy(
+                OLD.resolve("throwaway-master.key"),
+                made.path().resolve("keys/master.key"),
+                StandardCopyOption.REPLACE_EXISTING);
+        try (FileSystem zip = FileSystems.newFileSystem(OLD.resolve("replicas.zip"))) {
+            for (var server : made.spec().ledgers()) {
+                copyFolder(zip.getPath(server.name()), Replicas.dir(made.dataDir(server)));
+            }
+        }
+        start(made);
     }
 }

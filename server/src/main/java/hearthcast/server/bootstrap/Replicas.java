@@ -11,11 +11,20 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 
-/** Places ledger and control servers in their replica groups. Every group starts from a snapshot of zero bytes. */
+/** Places ledger and control servers in their replica groups. */
 public final class Replicas {
+    /** A ledger's snapshot of version 4, which stays readable. Replicas that are founded apart need the same bytes. */
+    private static final String NEW_LEDGER = "48434c4100000004"
+            + "000000000000000000" // no periods
+            + "02ffffffff0202ffffffff00" // no doubt
+            + "00000000" // no forks
+            + "01" // gaps are kept
+            + "00000000"; // no accounts
+
     private Replicas() {}
 
     public static Path dir(Path dataDir) {
@@ -24,7 +33,13 @@ public final class Replicas {
 
     /** Only for a group that has never run. The mark is the same for its three replicas, and for no other cluster. */
     public static void create(UUID mark, Server server, Path dataDir) {
-        Replica.create(dir(dataDir), mark, group(server), server.index() % ClusterSpec.REPLICAS, new Blank());
+        Replica.create(
+                dir(dataDir), mark, group(server), server.index() % ClusterSpec.REPLICAS, new First(server.role()));
+    }
+
+    /** The snapshot that a new group starts from. Control's has zero bytes, as the ledger's had in earlier releases. */
+    public static byte[] firstSnapshot(Role role) {
+        return HexFormat.of().parseHex(role == Role.LEDGER ? NEW_LEDGER : "");
     }
 
     /** The group's members are dialled as {@code cluster.toml} says, unless {@code peers} lists other addresses. */
@@ -54,7 +69,7 @@ public final class Replicas {
         return server.role() == Role.CONTROL ? "control" : "ledger-" + server.index() / ClusterSpec.REPLICAS;
     }
 
-    private static final class Blank implements StateMachine {
+    private record First(Role role) implements StateMachine {
         @Override
         public byte[] apply(ByteBuffer command) {
             throw new IllegalStateException("a group is created without commands");
@@ -62,7 +77,7 @@ public final class Replicas {
 
         @Override
         public Snapshot capture() {
-            return _ -> {};
+            return out -> out.write(firstSnapshot(role));
         }
 
         @Override

@@ -34,7 +34,7 @@ final class AccountsFormat {
 
     private AccountsFormat() {}
 
-    /** Reads the preamble at once, and the records on demand. An empty stream is a group that has just been founded. */
+    /** Reads the preamble at once, and the records on demand. An empty stream is a group as earlier releases founded it. */
     static final class Reader implements ChunkSource {
         private final DataInputStream in;
         private final int version;

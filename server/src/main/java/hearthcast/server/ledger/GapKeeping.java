@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
-/** Has a leader write {@link LedgerEntry#keepingGaps} once all three replicas can read it, so that an upgrade stops none. */
+/**
+ * In a group that an earlier release founded, has a leader write {@link LedgerEntry#keepingGaps} once all three replicas can
+ * read it, so that an upgrade stops none.
+ */
 final class GapKeeping implements AutoCloseable {
     private static final long EVERY_MS = 250;
     private static final int NEEDED_FORMAT = 4;

@@ -3,11 +3,13 @@ package hearthcast.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.cluster.Role;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.core.ledger.Periods;
 import hearthcast.protocol.auth.Run;
+import hearthcast.server.bootstrap.Replicas;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -47,6 +49,17 @@ class SharedAccountsTest {
         accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(VERSION_1_ENTRY)));
         assertThat(accounts.<Balance>with(current -> current.balance(7))).isEqualTo(new Balance(7, 2, 120));
         assertThat(accounts.with(Accounts::periods).find("first")).isZero();
+    }
+
+    @Test
+    void aNewGroupKeepsGapsFromTheStartAndOneThatAnEarlierReleaseFoundedDoesNot() throws IOException {
+        byte[] fresh = bytes(accounts.capture());
+        accounts.restore(new ByteArrayInputStream(Replicas.firstSnapshot(Role.LEDGER)));
+        assertThat(bytes(accounts.capture())).isEqualTo(fresh);
+        assertThat(List.of(claim(0, 2), claim(0, 0), claim(0, 0))).containsExactly(FRESH, FRESH, REPEAT);
+
+        accounts.restore(new ByteArrayInputStream(new byte[0]));
+        assertThat(List.of(claim(0, 2), claim(0, 0))).containsExactly(FRESH, REPEAT);
     }
 
     @Test
