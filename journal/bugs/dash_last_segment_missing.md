@@ -6,8 +6,8 @@
 
 **Cause.** A segment was optional if it ended after its period, however much of it lay within.
 
-**Fix.** It is optional only if at most half a second lies within, which leaves room for packagers' rounding.
+**Fix.** If over half a second lies within, a missing file gets a notice, and an error page is refused. Refusing both was tried; see `ffmpeg_dash_is_refused.md`.
 
-**Test.** `SourceBytesTest.aLastDashSegmentMayBeMissingOnlyIfNextToNoneOfItIsPlayed`.
+**Test.** `SourceBytesTest.aMissingLastDashSegmentIsNamedUnlessNextToNoneOfItIsPlayed`.
 
-**Cost.** An MPD that overstates its length by more than that is refused.
+**Cost.** One more request for each representation.

@@ -6,7 +6,7 @@
 
 **Cause.** Sizes were not checked for ranged or local files, and versions never.
 
-**Fix.** Every read checks the size, and notes the version. Refusing any new version would refuse a package that was only copied again, or whose mirrors have other ETags. So after one, `SteadyReading` reads the whole package afresh, manifests and keys too, before the last segment is handed over, and refuses if a checksum differs. Ranged files of an unfinished playlist may still grow. A replacement that stands still half way, and has touched only unread files without changing a size, looks like a sound package.
+**Fix.** Every read checks the size, and notes the version. Refusing any new version would refuse a package that was only copied again, or whose mirrors have other ETags. So after one, `SteadyReading` reads every segment and key again (at first the manifests too; see `unfinished_playlist_refused.md`) before the last segment is handed over, and refuses if a checksum differs. Ranged files of an unfinished playlist may still grow. A replacement that stands still half way, and has touched only unread files without changing a size, looks like a sound package.
 
 **Test.** `SourceBytesTest.aFileThatIsReplacedByALargerOneIsRefused` and `filesWithNewDatesAndTheSameSizesAreComparedWithWhatWasRead`.
 

@@ -184,6 +184,17 @@ class SourceBytesTest extends PackageStage {
     }
 
     @Test
+    void serversMayDifferInTheirDatesAndManifestsIfTheSegmentsAreTheSame() throws Exception {
+        AtomicInteger turn = new AtomicInteger();
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist("# " + turn.incrementAndGet() + "\n", "a.ts"))
+                : ok(media("video"), "ETag: " + turn.incrementAndGet());
+        publish(edition("/v.m3u8"));
+
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
+    }
+
+    @Test
     void theFileOfAnUnfinishedPlaylistMayGrow() throws Exception {
         write("a.ts", "one");
         Edition edition = new Edition(write("v.m3u8", "#EXTM3U\n#EXTINF:2,\n" + range(3, 0, "a.ts")));
@@ -221,7 +232,7 @@ class SourceBytesTest extends PackageStage {
     }
 
     @Test
-    void aLastDashSegmentMayBeMissingOnlyIfNextToNoneOfItIsPlayed() throws Exception {
+    void aMissingLastDashSegmentIsNamedUnlessNextToNoneOfItIsPlayed() throws Exception {
         String mpd = """
                 <MPD mediaPresentationDuration="PT%sS"><Period><AdaptationSet mimeType="video/mp4"><Representation id="v">
                   <SegmentTemplate duration="4" media="$Number$.m4s"/>
@@ -229,8 +240,9 @@ class SourceBytesTest extends PackageStage {
         write("1.m4s", "one");
         Path cut = write("cut.mpd", mpd.formatted("7.9"));
 
-        assertThatThrownBy(() -> new Edition(cut)).isInstanceOf(BadInput.class).hasMessageContaining("2.m4s");
-        publish(new Edition(write("m.mpd", mpd.formatted("4.1"))));
+        assertThat(new Edition(cut).notices()).singleElement().asString().contains("2.m4s", "3900 ms");
+        assertThat(new Edition(write("m.mpd", mpd.formatted("4.1"))).notices()).isEmpty();
+        publish(new Edition(cut));
         assertThat(cluster.text("show/1.m4s")).isEqualTo("one");
     }
 

@@ -13,9 +13,11 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.Input.Keys;
+import hearthcast.server.publish.LiveStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -145,6 +147,11 @@ class SourceSecretsTest extends PackageStage {
         "BigBuckBunny, false",
         "subtitles_en, false",
         "TearsOfSteel, false",
+        "Season01Episode02, false",
+        "BBCOneScotland, false",
+        "20270106093000, false",
+        "Video360High, false",
+        "aB3xK9mQ2pLz7Rt4, true",
         "video1920x1080, false",
         "h264720p3000k, false"
     })
@@ -166,6 +173,51 @@ class SourceSecretsTest extends PackageStage {
         assertThatThrownBy(() -> edition("/5d41402abc4b2a76b9719d911017c592/v.m3u8"))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining("--public-urls");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"?t=9f3b7c1e5a2d48e6, a.ts{$a}, /keys/1{$a}", "9f3b7c1e5a2d48e6, /{$a}/a.ts, /{$a}/keys/1"})
+    void aVariableDoesNotHideAToken(String value, String segment, String uri) {
+        serve(playlist("#EXT-X-DEFINE:NAME=\"a\",VALUE=\"" + value + "\"\n" + key(uri), segment));
+
+        assertThatThrownBy(() -> edition("/film/v.m3u8"))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("token");
+    }
+
+    @Test
+    void aLiveLinkBelowAHashIsLeftOutAndTheChannelGoesOn() throws Exception {
+        serve(
+                "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-DATERANGE:ID=\"1\",X-ASSET-LIST=\"ads.json\"\n#EXTINF:2,\na.ts\n");
+        List<String> notices = new ArrayList<>();
+        startLive("/5d41402abc4b2a76b9719d911017c592/v.m3u8", notices);
+
+        assertThat(cluster.text("show/v.m3u8")).contains("a.ts").doesNotContain("5d41402");
+        assertThat(notices).anyMatch(notice -> notice.contains("left out") && notice.contains("--public-urls"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<Laurl>/licence?QUERY</Laurl>", "<ms:laurl licenseUrl=\"/licence?QUERY\"/>"})
+    void aLicenceUrlKeepsAWordAndIsRefusedWithATokenLiveToo(String licence) throws Exception {
+        cdn.script = ask ->
+                ok(!ask.name().equals("m.mpd") ? media("video") : """
+                <MPD mediaPresentationDuration="PT2S"><Period><AdaptationSet><ContentProtection>%s</ContentProtection>
+                <Representation id="v">
+                  <SegmentTemplate duration="2" media="$Number$.m4s" bitstreamSwitching="b.mp4?token=1"/>
+                </Representation></AdaptationSet></Period></MPD>""".formatted(licence.replace("QUERY", ask.query())));
+        publish(edition("/m.mpd?channel=sportone"));
+        assertThat(cluster.text("show/m.mpd"))
+                .contains("/licence?channel=sportone")
+                .doesNotContain("token");
+
+        assertThatThrownBy(() -> edition("/m.mpd?t=s3cret")).hasMessageContaining("--leave-keys");
+        assertThatThrownBy(() -> startLive("/m.mpd?t=s3cret", new ArrayList<>()))
+                .hasMessageContaining("--leave-keys");
+    }
+
+    private void startLive(String path, List<String> notices) throws IOException {
+        new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), 0, notices::add)
+                .start(cluster, "show", 0);
     }
 
     private void serve(String playlist) {

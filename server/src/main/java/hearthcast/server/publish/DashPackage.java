@@ -22,7 +22,7 @@ import org.w3c.dom.Element;
  * addressing of its own, with URLs that do.
  */
 final class DashPackage {
-    /** So little of a last segment may lie within its period, and still have no file. */
+    /** So little of a last segment may lie within its period, and its lack not be worth a notice. */
     private static final int ROUNDING_MS = 500;
 
     private final PackageFiles files;
@@ -134,16 +134,32 @@ final class DashPackage {
             long startMs = one.millisInPeriod(slot.time());
             long untilMs = one.millisInPeriod(slot.end());
             endMs = Math.max(endMs, one.period().startMs() + untilMs);
+            Reference file = one.reference(found, address, Kind.SEGMENT);
             listed.add(new Segment(
-                    one.reference(found, address, Kind.SEGMENT),
+                    file,
                     one.period().startMs() + startMs,
                     Math.clamp(untilMs - startMs, 0, Integer.MAX_VALUE),
                     one.isOpenEnded()
                             && untilMs > durationMs
-                            && durationMs - startMs <= ROUNDING_MS
-                            && !listed.isEmpty()));
+                            && !listed.isEmpty()
+                            && (durationMs - startMs <= ROUNDING_MS || isAbsent(file, durationMs - startMs))));
         }
         return listed;
+    }
+
+    /** ffmpeg writes no last segment where the sound ends early or key frames are far apart, which looks like a lost one. */
+    private boolean isAbsent(Reference last, long playedMs) {
+        try {
+            files.stat(last);
+            return false;
+        } catch (BadInput e) {
+            if (!PackageFiles.isMissing(e) && !PackageFiles.isDenial(e)) {
+                return false;
+            }
+            notices.add("%s. It is published without that last segment, so up to %d ms may be missing at the end."
+                    .formatted(e.getMessage(), playedMs));
+            return true;
+        }
     }
 
     /** Players get no query of a source's, so a number that is only there has to move into the path. */

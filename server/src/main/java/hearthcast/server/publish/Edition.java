@@ -110,6 +110,7 @@ public final class Edition {
     /** Throws {@link BadInput} if any of it cannot be published. */
     public Edition(Input input) {
         source = new PackageFiles(input, false);
+        source.tellTo(notices::add);
         access = input.access();
         List<Presentation> presentations =
                 source.tops().stream().map(this::readTop).toList();
@@ -138,7 +139,8 @@ public final class Edition {
             throw new BadInput(entry() + " has too many segments for one title: " + parts.size());
         }
         addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
-        readings = new SteadyReading(entry(), parts.size(), () -> new Edition(input).contents);
+        source.tellTo(_ -> {});
+        readings = new SteadyReading(entry(), parts.size(), () -> contents);
     }
 
     /** The path of the first top manifest, under the title's URL. */
@@ -285,6 +287,7 @@ public final class Edition {
         if (keys.add(key.path())) {
             byte[] content = source.readKey(key);
             int sequence = addPart(TrackLayout.KEY_TRACK, content.length, () -> content, null);
+            contents.set(parts.size() - 1, () -> source.readKey(key));
             piecesOf(key.path()).put(0L, new Piece(0, content.length, TrackLayout.KEY_TRACK, sequence));
         }
     }

@@ -33,6 +33,7 @@ final class LiveTitle {
 
     LiveTitle(Input input, Consumer<String> notices) {
         this(new PackageFiles(input, true), notices);
+        this.source.tellTo(this.notices);
     }
 
     LiveTitle(PackageFiles source, Consumer<String> notices) {

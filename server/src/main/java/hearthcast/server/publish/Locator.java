@@ -54,7 +54,7 @@ interface Locator {
 
     /** Says what players get of the manifest's links and keys. {@code uris} are those of the files that it lists. */
     default WaysOut waysOut(Stream<String> uris) {
-        return new WaysOut(this, Input.Keys.ALL, null, Set.of());
+        return new WaysOut(this, Input.Keys.ALL, null, Set.of(), _ -> {});
     }
 
     /** Which of these places with the same files gives them their names. They are read from any that answers. */

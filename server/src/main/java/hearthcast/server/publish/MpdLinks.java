@@ -44,6 +44,10 @@ final class MpdLinks {
     private final Set<String> listed = new HashSet<>();
     private final Set<String> told = new HashSet<>();
     private int followed;
+
+    /** No channel can be played without its licence server, so that element is never just left out. */
+    private @Nullable BadInput refusal;
+
     private @Nullable WaysOut waysOut;
 
     MpdLinks(PackageFiles files, String path, Consumer<String> notices) {
@@ -83,10 +87,12 @@ final class MpdLinks {
                     follow(element, locator, Urls.join(base, href.getNodeValue().strip()), depth);
                 } else if (!Xml.name(element).equals("SegmentTimeline")) {
                     leadOut(element);
-                    resolveWithin(element, locator, base, depth);
+                    if (element.getParentNode() != null) {
+                        resolveWithin(element, locator, base, depth);
+                    }
                 }
             } catch (BadInput | UncheckedIOException e) {
-                if (!files.isLive()) {
+                if (!files.isLive() || e.equals(refusal)) {
                     throw e;
                 }
                 tell(element, e.getMessage() + ". The element is left out.");
@@ -98,7 +104,12 @@ final class MpdLinks {
     private void follow(Element element, Locator locator, String link, int depth) {
         String where = path + " (" + Xml.name(element) + " at " + Uris.path(link) + ")";
         if (!files.isLive() && link.matches("(?is)https?://.*") && !files.allows(Urls.resolve(null, link))) {
-            Objects.requireNonNull(Xml.attributeNode(element, "href")).setNodeValue(outside(element, link));
+            String outside = outside(element, link);
+            if (outside == null) {
+                element.getParentNode().removeChild(element);
+                return;
+            }
+            Objects.requireNonNull(Xml.attributeNode(element, "href")).setNodeValue(outside);
             tell(element, where + " is left for players to fetch; --allow-host would have it published.");
             return;
         }
@@ -155,12 +166,23 @@ final class MpdLinks {
     }
 
     private void leadOut(Element element) {
+        // No player needs the files that these name, and the title lacks them.
+        for (String unused : List.of("index", "bitstreamSwitching")) {
+            if (Xml.name(element).equals("SegmentTemplate")
+                    && Objects.requireNonNull(waysOut).mayBeSigned(element.getAttribute(unused))) {
+                element.removeAttribute(unused);
+            }
+        }
         Node link = linkOf(element);
         String uri = link == null ? "" : link.getTextContent().strip();
         if (link == null || uri.isEmpty()) {
             return;
         }
         String outside = outside(element, uri);
+        if (outside == null) {
+            element.getParentNode().removeChild(element);
+            return;
+        }
         if (!Uris.isAbsolute(outside)) {
             throw PackageFiles.bad(
                     path + " (" + Xml.name(element) + ")",
@@ -170,7 +192,7 @@ final class MpdLinks {
         link.setTextContent(outside);
     }
 
-    private String outside(Element element, String uri) {
+    private @Nullable String outside(Element element, String uri) {
         boolean isForKeys = Xml.name(element).matches("(?i)laurl|certurl")
                 || Xml.attributeNode(element, "licenseUrl") != null
                 || Xml.attributeNode(element, "keyUriTemplate") != null;
@@ -178,13 +200,15 @@ final class MpdLinks {
             WaysOut ways = Objects.requireNonNull(waysOut);
             return isForKeys ? ways.licence(uri) : ways.link(uri);
         } catch (BadInput e) {
-            throw PackageFiles.bad(path + " (" + Xml.name(element) + ")", String.valueOf(e.getMessage()), e);
+            refusal = PackageFiles.bad(path + " (" + Xml.name(element) + ")", String.valueOf(e.getMessage()), e);
+            throw refusal;
         }
     }
 
     private static @Nullable Node linkOf(Element element) {
         if (Xml.name(element).matches("(?i)laurl|certurl|ImportedMPD")
-                && Xml.children(element).isEmpty()) {
+                && Xml.children(element).isEmpty()
+                && !element.getTextContent().isBlank()) {
             return element;
         }
         if (element.getAttribute("schemeIdUri").matches(URL_SCHEMES)) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,11 @@ final class PackageFiles {
 
     Locator locator(Reference manifest, Content content) {
         return new PackageLocator(folder, web, manifest.path(), content.url);
+    }
+
+    /** Hears of what players do not get because it may hold a token. */
+    void tellTo(Consumer<String> notices) {
+        web.tellTo(notices);
     }
 
     WebNames names() {

@@ -60,7 +60,8 @@ record PackageLocator(
                 isSecret ? UrlTokens.of(Stream.concat(web.entrances(), own.stream())) : null,
                 own.stream()
                         .flatMap(uri -> WebFolder.parameters(uri).keySet().stream())
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                web::tell);
     }
 
     @Override

@@ -21,8 +21,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,12 +167,7 @@ final class PlaylistReader {
                 if (locator.url() != null && line.tag().endsWith("STEERING")) {
                     return withLinks(line); // Its answers change, and name further ones.
                 }
-                return line.uri() == null
-                        ? plain(line)
-                        : ownOr(
-                                locator.elsewhere(uri(line)) == null ? null : leadOut(line, uri(line)),
-                                line,
-                                Kind.ASSET);
+                return line.uri() == null ? plain(line) : sideFile(line);
             }
             default -> {
                 return line.tag().isEmpty() ? plain(line) : withLinks(line);
@@ -186,11 +179,11 @@ final class PlaylistReader {
     /** A fetched playlist's links lead back to its source, which may choose an ad for each viewer. A local ad is published. */
     private Item withLinks(PlaylistLine line) {
         Matcher link = GatewayLink.ATTRIBUTE.matcher(line.text());
+        if (line.tag().startsWith("EXT-X-PREFETCH") && waysOut().mayBeSigned(line.value())) {
+            return plain(leftOut(line));
+        }
         if (locator.url() != null) {
-            return plain(new PlaylistLine(
-                    line.number(),
-                    link.replaceAll(found -> Matcher.quoteReplacement(
-                            found.group(1) + leadOut(line, expand(line, found.group(2), ""))))));
+            return plain(withoutTokens(line));
         }
         String uri = line.tag().equals("EXT-X-DATERANGE") && link.find() ? expand(line, link.group(2), "") : null;
         if (uri == null || Uris.isAbsolute(uri)) {
@@ -209,20 +202,30 @@ final class PlaylistReader {
 
     /** A local playlist's links stay as they are written, unless they hold a token. */
     private PlaylistLine withoutTokens(PlaylistLine line) {
-        return new PlaylistLine(
-                line.number(), GatewayLink.ATTRIBUTE.matcher(line.text()).replaceAll(found -> {
-                    String uri = expand(line, found.group(2), "");
-                    String link = leadOut(line, uri);
-                    return Matcher.quoteReplacement(link.equals(uri) ? found.group() : found.group(1) + link);
-                }));
+        Matcher found = GatewayLink.ATTRIBUTE.matcher(line.text());
+        StringBuilder text = new StringBuilder();
+        while (found.find()) {
+            String uri = expand(line, found.group(2), "");
+            String link = waysOut().link(uri);
+            if (link == null) {
+                return leftOut(line);
+            }
+            boolean stays = locator.url() == null && link.equals(uri);
+            found.appendReplacement(text, Matcher.quoteReplacement(stays ? found.group() : found.group(1) + link));
+        }
+        return new PlaylistLine(line.number(), found.appendTail(text).toString());
     }
 
-    private String leadOut(PlaylistLine line, String uri) {
-        try {
-            return waysOut().link(uri);
-        } catch (BadInput e) {
-            throw bad(line, String.valueOf(e.getMessage()));
+    private static PlaylistLine leftOut(PlaylistLine line) {
+        return new PlaylistLine(line.number(), "# A link was left out.");
+    }
+
+    private Item sideFile(PlaylistLine line) {
+        if (locator.elsewhere(uri(line)) == null) {
+            return own(line, Kind.ASSET, null);
         }
+        String link = waysOut().link(uri(line));
+        return link == null ? plain(leftOut(line)) : ownOr(link, line, Kind.ASSET);
     }
 
     private Item onUri(PlaylistLine line) {
@@ -317,26 +320,29 @@ final class PlaylistReader {
 
     private WaysOut waysOut() {
         if (waysOut == null) {
-            List<String> uris = lines.stream()
-                    .filter(PlaylistLine::isUri)
-                    .map(line -> line.text().strip())
-                    .toList();
-            Set<String> inQueries = uris.stream()
-                    .flatMap(
-                            uri -> VARIABLE.matcher(uri.substring(Uris.path(uri).length()))
-                                    .results())
-                    .map(found -> found.group(1))
-                    .collect(Collectors.toSet());
             Map<String, String> values = new HashMap<>(imports);
             lines.stream()
                     .filter(line -> line.tag().equals("EXT-X-DEFINE"))
                     .forEach(line -> values.put(
                             Objects.toString(line.attribute("NAME"), ""),
                             Objects.toString(line.attribute("VALUE"), "")));
-            waysOut = locator.waysOut(Stream.concat(
-                    uris.stream(), inQueries.stream().map(name -> "?" + values.getOrDefault(name, ""))));
+            waysOut = locator.waysOut(lines.stream()
+                    .filter(PlaylistLine::isUri)
+                    .map(line -> filled(line.text().strip(), values)));
         }
         return waysOut;
+    }
+
+    /** As far as it can be yet. What is wrong with it is refused when its own line is read. */
+    private static String filled(String uri, Map<String, String> values) {
+        long added = VARIABLE.matcher(uri)
+                .results()
+                .mapToLong(found -> values.getOrDefault(found.group(1), "").length())
+                .sum();
+        return added > MAX_EXPANDED_CHARS
+                ? uri
+                : VARIABLE.matcher(uri)
+                        .replaceAll(found -> Matcher.quoteReplacement(values.getOrDefault(found.group(1), "")));
     }
 
     /** A URI that has to name a file of the package. */

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * Keeps an edition from being a mixture of two packages, when its source changes while it is read. Each segment must have
  * the same bytes whenever it is read. A file with a new date or ETag may only have been copied again, or come from another
- * server, so then the last segment's reader reads the whole package afresh and compares. Thread-safe.
+ * server, so then the last segment's reader reads every segment and key again and compares. Thread-safe.
  */
 final class SteadyReading {
     private final String entry;
@@ -19,7 +19,7 @@ final class SteadyReading {
     private final Supplier<List<Supplier<byte[]>>> afresh;
     private volatile boolean isInDoubt;
 
-    /** @param afresh the segments of the package as it is now */
+    /** @param afresh its segments as the source now gives them */
     SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh) {
         this.entry = entry;
         this.checksums = new int[segments];

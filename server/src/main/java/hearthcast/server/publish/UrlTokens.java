@@ -3,6 +3,7 @@ package hearthcast.server.publish;
 import hearthcast.client.hls.Uris;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,15 +21,22 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
             + "|session|expires|hdn(?:ts|tl|ea)|apikey|api_key|key-pair|(?<![a-z])(?:sig|exp|auth|acl|jwt))"
             + "(?:id|[_-]\\w{0,20})?=");
     private static final Pattern LONG_RUN = Pattern.compile("[A-Za-z0-9]{10,}");
-    private static final Pattern WORDS = Pattern.compile(
-            "(?=.{0,24}$)(?:(?:[A-Z][a-z]++|[a-z]{2,}+){1,4}(?:[0-9]{1,9}[a-z]{0,4})?|[A-Z]+[0-9]{0,4}|[0-9]{1,9}[a-z]+)");
+    private static final Pattern WORD = Pattern.compile("[A-Z][a-z]+|[A-Z]+(?![a-z])|[a-z]+");
 
-    /** Sizes, rates and codecs, which packagers run together with words. */
-    private static final Pattern FORMATS = Pattern.compile("[0-9]{3,4}(?:x[0-9]{3,4}|[pk])|[hHx]26[45]");
+    /** Longer than any word or date, or a hash. */
+    private static final Pattern NO_NAME =
+            Pattern.compile(".{33,}|.*(?:[a-z]{21}|[0-9]{15}).*|(?=.*[a-fA-F])\\p{XDigit}+");
 
-    /** A number, or an id of the film or its key, is in many URLs of a package and opens nothing. */
-    private static final Pattern HARMLESS =
-            Pattern.compile("(?is)(?:k|key|content|asset|video)?[_-]?id=.*|(?:[^=]*=)?(?:[0-9]{0,9}|[^=]{0,5})");
+    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern TIME = Pattern.compile("[0-9]{10}");
+
+    /** Sizes, rates, codecs and episodes, which packagers run together with words. */
+    private static final Pattern FORMATS =
+            Pattern.compile("[0-9]{3,4}(?:x[0-9]{3,4}|[pk])|[hHx]26[45]|[Ss][0-9]{1,2}[Ee][0-9]{1,3}");
+
+    /** A number, a word, or an id of the film or its key, is in many URLs of a package and opens nothing. */
+    private static final Pattern HARMLESS = Pattern.compile(
+            "(?is)(?:k|key|content|asset|video)?[_-]?id=.*|(?:[^=]*=)?(?:[0-9]{0,9}|[^=]{0,5}|(?=.{0,24}$)(?-i:[A-Za-z][a-z_-]+[0-9]{0,4}))");
 
     /** @param uris those with which the package's files are fetched */
     static UrlTokens of(Stream<String> uris) {
@@ -45,13 +53,27 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
     /** Whether a folder's name, or a query, may hold one. */
     boolean isIn(String text) {
         return isSurelyIn(text)
+                || UUID.matcher(text).find()
                 || LONG_RUN.matcher(FORMATS.matcher(text).replaceAll("-"))
                         .results()
-                        .anyMatch(run -> !WORDS.matcher(run.group()).matches());
+                        .anyMatch(run -> isIrregular(run.group()));
+    }
+
+    /** It opens nothing, but a signature's expiry is other at each reading. */
+    static boolean mayBeExpiry(String text) {
+        return TIME.matcher(text).find();
+    }
+
+    /** Random letters and digits fall into many scraps of one or two letters, and names into words and numbers. */
+    private static boolean isIrregular(String run) {
+        List<String> words = WORD.matcher(run).results().map(MatchResult::group).toList();
+        long scraps = words.stream().filter(word -> word.length() <= 2).count();
+        return scraps > 1 || NO_NAME.matcher(run).matches();
     }
 
     boolean mayBeSigned(String uri) {
-        return Stream.concat(foldersOf(uri), pairs(uri).map(Uris::decode)).anyMatch(this::isIn);
+        return Stream.concat(foldersOf(uri), pairs(uri).map(Uris::decode)).anyMatch(this::isIn)
+                || pairs(uri).anyMatch(UrlTokens::mayBeExpiry);
     }
 
     /** A link without the parameters that hold one. An irregular value stays, as that is how keys and ads are named. */

@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.publish.Input.Keys;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,22 +14,31 @@ import org.jspecify.annotations.Nullable;
  * @param tokens null if its URLs hold none
  * @param parameters the names in the queries of the manifest and of the files that it lists
  */
-record WaysOut(Locator locator, Keys keys, @Nullable UrlTokens tokens, Set<String> parameters) {
+record WaysOut(
+        Locator locator, Keys keys, @Nullable UrlTokens tokens, Set<String> parameters, Consumer<String> notices) {
     private static final String LEAVE_REMEDY = "--leave-keys sends players to the source with credentials of their own";
     static final String KEY_REMEDIES = "--copy-keys gives the key to every enrolled home, and " + LEAVE_REMEDY;
     private static final String PUBLIC_REMEDY = "if that is no secret, give --public-urls";
 
-    /** How a player reaches at the source something that playing does not need. */
+    /** How a player reaches at the source something that playing does not need. Null if the link is to be left out. */
+    @Nullable
     String link(String uri) {
+        String link = withoutTokens(uri);
+        if (link == null) {
+            notices.accept("A link is left out, as its path may hold a token; " + PUBLIC_REMEDY + ".");
+        } else if (!link.equals(locator.outside(uri))) {
+            notices.accept("A link loses a parameter that may be a token; " + PUBLIC_REMEDY + ".");
+        }
+        return link;
+    }
+
+    /** Null if one is in its path. */
+    private @Nullable String withoutTokens(String uri) {
         String link = locator.outside(uri);
         if (tokens == null || link.regionMatches(true, 0, "data:", 0, 5)) {
             return link;
         }
-        if (tokens.isInPath(link)) {
-            throw new BadInput(
-                    "its URL has what may be a token in its path, which every home would get; " + PUBLIC_REMEDY);
-        }
-        return tokens.strip(link);
+        return tokens.isInPath(link) ? null : tokens.strip(link);
     }
 
     boolean mayBeSigned(String uri) {
@@ -72,7 +82,11 @@ record WaysOut(Locator locator, Keys keys, @Nullable UrlTokens tokens, Set<Strin
 
     /** A key or licence server would deny a player whose link has lost its token. */
     private String server(String uri, String remedies) {
-        String link = link(uri);
+        String link = withoutTokens(uri);
+        if (link == null) {
+            throw new BadInput(
+                    "its URL has what may be a token in its path, which every home would get; " + PUBLIC_REMEDY);
+        }
         if (keys != Keys.LOCAL_FILES && !link.equals(locator.outside(uri))) {
             throw new BadInput(
                     "its URL has the publisher's token, which no home may get; " + remedies + "; " + PUBLIC_REMEDY);

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,8 @@ final class WebFolder {
     private final boolean live;
     private final WebNames names;
     private final Renewal renewal;
+    private final Set<String> told = ConcurrentHashMap.newKeySet();
+    private volatile Consumer<String> notices = _ -> {};
     private volatile Token shared = Token.NONE;
     private volatile @Nullable URI topReached;
 
@@ -71,6 +75,17 @@ final class WebFolder {
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
         this.names = new WebNames(UrlTokens.of(input.manifests().stream()), live, this::looks);
+    }
+
+    void tellTo(Consumer<String> listener) {
+        notices = listener;
+    }
+
+    /** Each notice is given once. */
+    void tell(String notice) {
+        if (told.add(notice)) {
+            notices.accept(notice);
+        }
     }
 
     Input input() {
@@ -268,6 +283,10 @@ final class WebFolder {
                         .replaceAll(";\\w+=[^/]*$", ""))
                 .replaceAll("(?<=^|/)\\.\\.(?=/|$)", "__");
         name = name.isEmpty() || name.endsWith("/") ? name + "index" : name;
-        return input.hasPublicUrls() ? name : names.withoutTokens(name);
+        String served = input.hasPublicUrls() ? name : names.withoutTokens(name);
+        if (!served.equals(name)) {
+            tell("A folder's name may hold a token, so players get another; if it is no secret, give --public-urls.");
+        }
+        return served;
     }
 }

@@ -40,8 +40,11 @@ final class WebNames {
     /** With another name for each folder that may hold a token. */
     String withoutTokens(String path) {
         String folders = Locator.folderOf(path);
+        if (Stream.of(folders.split("/", -1)).noneMatch(tokens::isIn)) {
+            return path;
+        }
         return Stream.of(folders.split("/", -1))
-                        .map(folder -> tokens.isIn(folder) ? hide(folder) : folder)
+                        .map(folder -> tokens.isIn(folder) || UrlTokens.mayBeExpiry(folder) ? hide(folder) : folder)
                         .collect(Collectors.joining("/"))
                 + path.substring(folders.length());
     }
