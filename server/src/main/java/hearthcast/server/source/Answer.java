@@ -104,9 +104,7 @@ final class Answer implements AutoCloseable {
         long modifiedMs = Optional.ofNullable(DateFormatter.parseHttpDate(header("Last-Modified")))
                 .map(date -> date.toInstant().toEpochMilli())
                 .orElse(0L);
-        // A script dates each answer anew, which says nothing of the file.
-        String date = header("Last-Modified").equals(header("Date")) ? "" : header("Last-Modified");
-        return new Stat(size, header("ETag") + date, modifiedMs);
+        return new Stat(size, header("ETag") + header("Last-Modified"), modifiedMs);
     }
 
     /** Call it once. {@code asked} is the URL before redirects, whose name says what the file should be. */

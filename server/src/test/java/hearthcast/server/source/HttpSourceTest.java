@@ -168,6 +168,29 @@ class HttpSourceTest {
     }
 
     @Test
+    void aFileHasOneVersionInTheSecondOfItsWritingAndLater() throws Exception {
+        String date = "Mon, 01 Jan 2024 00:00:00 GMT";
+        String answer =
+                "HTTP/1.1 200 OK\r\nDate: " + date + "\r\nLast-Modified: " + date + "\r\nContent-Length: 1\r\n\r\nv";
+        cdn.script = _ -> ok("v", "Last-Modified: " + date);
+        try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> {
+                try (Socket caller = server.accept()) {
+                    var lines = new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8));
+                    lines.lines().takeWhile(line -> !line.isEmpty()).forEach(_ -> {});
+                    caller.getOutputStream().write(answer.getBytes(UTF_8));
+                } catch (IOException _) {
+                    // The caller fails for it.
+                }
+            });
+            URI fresh = URI.create("http://127.0.0.1:" + server.getLocalPort() + "/a");
+            HttpSource source = new HttpSource(SourceAccess.of(fresh, List.of("127.0.0.1"), List.of(), ""), ONCE);
+
+            assertThat(source.stat(fresh, Expected.ANYTHING)).isEqualTo(source.stat(cdn.url("/a"), Expected.ANYTHING));
+        }
+    }
+
+    @Test
     void aRangeThatIsRefusedForEndingLateDoesNotMakeTheFileEmpty() throws Exception {
         cdn.script = ask -> ask.header("Range").isEmpty() ? ok("WEBVTT") : status(416, "Content-Range: bytes */6");
 
