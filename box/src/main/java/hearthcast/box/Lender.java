@@ -11,7 +11,6 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.daemon.DiskThreads;
 import hearthcast.daemon.MirroredFile;
-import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.transport.media.Verifier;
@@ -22,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +65,7 @@ final class Lender implements Source {
                 household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), hasLent, saver::offer);
         cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
-        List<Receipt> held = receipts.load();
-        receipts.setFormerIds(Enrolment.former(
-                join, dataDir, id -> held.stream().anyMatch(receipt -> receipt.box() == id)));
+        receipts.setFormerIds(Enrolment.former(join, dataDir, receipts::mayHoldReceiptsOf));
         resources.add(() -> {
             allowance.close();
             saveHistory(history.toBytes());

@@ -7,6 +7,7 @@ import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,10 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     private boolean needsRewrite;
     private boolean flushQueued;
 
+    /** Files that were once unreadable, and whose receipts are now held. The writer's own, once the store is open. */
+    private final List<Path> recovered = new ArrayList<>();
+
+    private boolean mayLackReceipts;
     private volatile List<Credentials> formerIds = List.of();
     private volatile boolean failing;
 
@@ -54,7 +59,27 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         if (contents.damaged() > 0) {
             LOG.warn("{} has {} damaged records; each may have been an unsent receipt", file, contents.damaged());
         }
-        return new FileReceiptStore(file, contents);
+        FileReceiptStore store = new FileReceiptStore(file, contents);
+        SmallFile.keptAside(file).forEach(store::recover);
+        return store;
+    }
+
+    /** Some may have been settled since, but the ledger credits none twice. */
+    private synchronized void recover(Path aside) {
+        try {
+            ReceiptJournal.Contents contents = ReceiptJournal.replay(Files.readAllBytes(aside), aside);
+            held.addAll(contents.held());
+            highestTerm = Math.max(highestTerm, contents.highestTerm());
+            recovered.add(aside);
+        } catch (IOException e) {
+            LOG.warn("cannot read {}, which may hold receipts; the next start tries again: {}", aside, e.toString());
+            mayLackReceipts = true;
+        }
+    }
+
+    /** Whether that id has receipts here, or may have some in a file that cannot be read yet. */
+    public synchronized boolean mayHoldReceiptsOf(long box) {
+        return mayLackReceipts || held.stream().anyMatch(receipt -> receipt.box() == box);
     }
 
     @Override
@@ -129,6 +154,14 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         }
     }
 
+    private static void discard(Path aside) {
+        try {
+            Files.deleteIfExists(aside);
+        } catch (IOException e) {
+            LOG.warn("cannot delete {}: {}", aside, e.toString());
+        }
+    }
+
     private void flush() {
         boolean rewrite;
         byte[] bytes;
@@ -147,6 +180,8 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
                 DurableFiles.append(file, bytes);
             }
             failing = false;
+            recovered.forEach(FileReceiptStore::discard);
+            recovered.clear();
         } catch (IOException e) {
             if (!failing) {
                 LOG.warn("cannot write {}, so the box lends nothing until it can: {}", file, e.toString());

@@ -1,10 +1,13 @@
 package hearthcast.box.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.BadInput;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,6 +28,17 @@ class SmallFileTest {
         assertThat(SmallFile.read(file)).isPresent();
         assertThat(folder.resolve("usage.unreadable")).isDirectory();
         assertThat(file).isRegularFile();
+    }
+
+    @Test
+    void aFileOfAnotherUserIsRefusedAndLeftAsItIs() throws IOException {
+        Path file = Files.writeString(folder.resolve("receipts"), "whole");
+
+        assertThatThrownBy(() -> SmallFile.replace(file, new AccessDeniedException(file.toString())))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining(file.toString());
+        assertThat(file).hasContent("whole");
+        assertThat(SmallFile.keptAside(file)).isEmpty();
     }
 
     @Test

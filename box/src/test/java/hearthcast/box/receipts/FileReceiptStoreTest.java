@@ -46,6 +46,28 @@ class FileReceiptStoreTest {
     }
 
     @Test
+    void receiptsThatCouldNotBeReadComeBackOnceTheyCan() throws IOException {
+        Path file = dir.resolve("receipts");
+        // A link to a folder fails every read, until a file takes the folder's place.
+        List<Path> faults = List.of(dir.resolve("first"), dir.resolve("second"));
+        for (Path fault : faults) {
+            Files.deleteIfExists(file);
+            Files.createSymbolicLink(file, Files.createDirectory(fault));
+            try (FileReceiptStore store = FileReceiptStore.open(file)) {
+                assertThat(store.load()).isEmpty();
+                assertThat(store.mayHoldReceiptsOf(receipt(0).box())).isTrue();
+            }
+        }
+        for (int i = 0; i < faults.size(); i++) {
+            Files.delete(faults.get(i));
+            Files.write(faults.get(i), ReceiptJournal.whole(List.of(receipt(i)), 0));
+        }
+        assertThat(reopened(file)).containsExactlyInAnyOrder(receipt(0), receipt(1));
+        assertThat(dir).isDirectoryNotContaining("glob:**.unreadable*");
+        assertThat(reopened(file)).containsExactlyInAnyOrder(receipt(0), receipt(1));
+    }
+
+    @Test
     void theHighestTermOutlastsItsReceiptsAndAnyRewrite() {
         Path file = dir.resolve("receipts");
         try (FileReceiptStore store = FileReceiptStore.open(file)) {
