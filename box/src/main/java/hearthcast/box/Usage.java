@@ -31,7 +31,7 @@ final class Usage {
 
     private record Span(long start, long end) {}
 
-    /** The months left behind, in the order of leaving. */
+    /** The months left behind, in the order of leaving. The present one is among them if it has come back. */
     private final SequencedMap<Integer, Span> earlier = new LinkedHashMap<>();
 
     private int month;
@@ -84,7 +84,7 @@ final class Usage {
         }
         boolean carriesOn = isAfterJumpBack(next);
         earlier.putLast(month, new Span(start, total));
-        Span known = earlier.remove(next);
+        Span known = earlier.get(next);
         start = known != null ? known.start : carriesOn ? start : startOfNew(next);
         month = next;
         if (earlier.size() > MONTHS_KEPT) {
@@ -105,10 +105,14 @@ final class Usage {
         return total;
     }
 
-    /** A jump back by more than a year is taken to set the calendar right, unless it ends before this program existed. */
+    /**
+     * A jump back by more than a year, or to a month that was seen before, is taken to set the calendar right, unless it
+     * ends before this program existed.
+     */
     private boolean isAfterJumpBack(int next) {
         int from = earlier.isEmpty() ? 0 : earlier.lastEntry().getKey();
-        return from > month && from > next && (from - month <= YEAR || month <= FIRST_YEAR * YEAR);
+        boolean isSetRight = month > FIRST_YEAR * YEAR && (from - month > YEAR || earlier.containsKey(month));
+        return from > month && from > next && !isSetRight;
     }
 
     private long startOfNew(int next) {

@@ -71,6 +71,14 @@ class AllowanceTest {
     }
 
     @Test
+    void aCalendarThatRanAheadAndIsSetRightCostsNoMonth() {
+        assertThat(run("2027-01", 0)).isZero();
+        assertThat(run("2027-06", 0)).isZero();
+        assertThat(run("2027-01", 2_000)).isEqualTo(1_000);
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+    }
+
+    @Test
     void crashesNeverLetMoreOutThanTheLimitAndForfeitLittle() {
         long sent = 0;
         for (int crashes = 0; crashes < 4; crashes++) {
