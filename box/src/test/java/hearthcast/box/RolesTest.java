@@ -208,7 +208,7 @@ class RolesTest {
     }
 
     @Test
-    void aReplacedEditionHasNoFallbackWhereALaterOneHasItsFolder() throws Exception {
+    void aReplacedEditionHasNoFallbackWhereverTheLatestMoves() throws Exception {
         ControlClient control = cluster.cluster().control();
         int first = cluster.publish("remake", 1, false);
         control.fallbacks(Map.of("remake", "https://cdn.example/a/master.m3u8"));
@@ -224,7 +224,7 @@ class RolesTest {
         assertThat(Stream.of(first, second, third)
                         .map(control.listing()::fallback)
                         .map(url -> url == null ? "none" : url.folder()))
-                .containsExactly("none", "https://cdn.example/a/", "https://cdn.example/b/");
+                .containsExactly("none", "none", "https://cdn.example/b/");
     }
 
     @Test

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,28 +155,15 @@ public final class Listing implements Directory {
         return publication != null && publication.inPlace();
     }
 
-    /** Where else this edition plays, if the operator has said, and no later edition has taken its folder there. */
+    /**
+     * Where else this edition plays, if the operator has said. A replaced one plays nowhere else: its successor inherited
+     * its folder, and nothing shows whose files are there now.
+     */
     public @Nullable FallbackUrl fallback(int id) {
         String url = pages.fallback(id);
         Title title = url == null ? null : catalog().title(id);
-        if (url == null || title == null) {
-            return null;
-        }
-        FallbackUrl own = new FallbackUrl(url);
-        Title current = titleNamed(title.name());
-        boolean isTaken = current != null
-                && IntStream.rangeClosed(Math.min(id + 1, current.id()), current.id())
-                        .anyMatch(later -> later != id && isAt(own.folder(), title.name(), later));
-        return isTaken ? null : own;
-    }
-
-    private boolean isAt(String folder, String name, int id) {
-        String url = pages.fallback(id);
-        Title title = url == null ? null : catalog().title(id);
-        return url != null
-                && title != null
-                && title.name().equals(name)
-                && new FallbackUrl(url).folder().equals(folder);
+        Title current = title == null ? null : titleNamed(title.name());
+        return url != null && current != null && current.id() == id ? new FallbackUrl(url) : null;
     }
 
     /** Whether this home is outside the share that plays from Hearthcast. A larger share keeps every home of a smaller. */
