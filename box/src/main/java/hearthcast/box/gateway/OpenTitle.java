@@ -46,6 +46,7 @@ final class OpenTitle {
     private final ReentrantLock refreshing = new ReentrantLock();
 
     private volatile @Nullable Contents index;
+    private volatile @Nullable Unavailable newerIsMissing;
     private int indexSequence = -1;
     private volatile long confirmedNs;
     private @Nullable Unavailable failure;
@@ -119,6 +120,14 @@ final class OpenTitle {
         }
     }
 
+    /** Fails while a newer index cannot be had, since that may list a file which this one does not. */
+    void requireNewest() throws Unavailable {
+        Unavailable why = newerIsMissing;
+        if (why != null) {
+            throw why;
+        }
+    }
+
     private Contents refreshUnlessJustFailed(Patience patience, boolean mayLag)
             throws Unavailable, InterruptedException {
         if (failure != null && clockNs.getAsLong() - failedNs < FRESH_NS) {
@@ -151,6 +160,9 @@ final class OpenTitle {
             int edge = mayLag ? lag.shown(newest, playback.surplusUs(), clockNs.getAsLong() / 1_000) : newest;
             try {
                 return edge > indexSequence ? load(edge, patience.within(INDEX_DEADLINE)) : known;
+            } catch (Unavailable e) {
+                newerIsMissing = e;
+                throw e;
             } finally {
                 // If the newer index cannot be had, this one is still the newest that can.
                 confirmedNs = clockNs.getAsLong();
@@ -166,6 +178,7 @@ final class OpenTitle {
     private Contents load(int sequence, Patience patience) throws Unavailable, InterruptedException {
         Contents loaded = source.load(SegmentKey.of(id, TrackLayout.INDEX_TRACK, sequence), patience, index == null);
         index = loaded;
+        newerIsMissing = null;
         indexSequence = sequence;
         confirmedNs = clockNs.getAsLong();
         movedNs = confirmedNs;

@@ -91,6 +91,7 @@ final class OpenTitles {
                     + Uris.encodePath(target.title() + "/" + contents.index().entry());
             return new Found.Redirect(target.token().isEmpty() ? entry : Uris.withQuery(entry, target.token()));
         }
+        opened.requireNewest();
         return new Found.Nothing("the title has no such file");
     }
 

@@ -43,6 +43,20 @@ class OpenTitleTest {
     }
 
     @Test
+    void noFileIsKnownToBeAbsentWhileANewerIndexCannotBeHad() throws Exception {
+        OpenTitle open =
+                new OpenTitle(channel(1), cluster, this::onlyTheFirst, playback, new Numbering(_ -> true), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), new byte[1]);
+        open.currentIndex(new Patience(), false);
+        open.requireNewest();
+
+        cluster.stored.put(SegmentKey.of(0, 0, 1), new byte[1]);
+        nowNs += Duration.ofSeconds(4).toNanos();
+        open.currentIndex(new Patience(), false);
+        assertThatThrownBy(open::requireNewest).isInstanceOf(Unavailable.class);
+    }
+
+    @Test
     void aTrackThatARestoreHasTakenAwayNoLongerCountsInAShortage() throws Exception {
         cluster.list(channel(3));
         cluster.stored.put(SegmentKey.of(0, 2, 0), new byte[1]);
