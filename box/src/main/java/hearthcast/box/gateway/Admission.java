@@ -78,7 +78,9 @@ record Admission(List<String> origins, List<String> hosts) {
         String site = request.header("Sec-Fetch-Site");
         String destination = request.header("Sec-Fetch-Dest");
         if (site == null) {
+            // Only a link or a frame comes with this header, and frame-ancestors stops the frame.
             return request.player().isBrowser()
+                    && request.header("Upgrade-Insecure-Requests") == null
                     && page != null
                     && !page.startsWith("http://" + host + "/")
                     && !page.startsWith("https://" + host + "/");

@@ -254,6 +254,23 @@ class GatewayTest {
     }
 
     @Test
+    void aLinkFromAnyPageMayBeFollowedOnALan() throws Exception {
+        String head = """
+                GET /show/one.ts HTTP/1.1
+                Host: 192.168.1.9
+                Connection: close
+                User-Agent: Mozilla/5.0
+                Referer: http://other.test/
+                Upgrade-Insecure-Requests: 1
+
+                """;
+
+        assertThat(raw(head.replace("\n", "\r\n")))
+                .startsWith("HTTP/1.1 200")
+                .contains("frame-ancestors 'self' " + Browser.ORIGIN + "\r\n");
+    }
+
+    @Test
     void aTitleIsNotFoundOnlyIfAServerHasSaidSo() throws Exception {
         cluster.unansweredLookUps.set(Integer.MAX_VALUE);
         assertThat(cluster.get("new/index.m3u8").statusCode()).isEqualTo(503);
