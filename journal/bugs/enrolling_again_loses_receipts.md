@@ -13,3 +13,6 @@ The file goes at the first start that finds none left. Naming the box in a batch
 **Cost.** Receipts under a key that is lost for good stay on the box, which asks about them every 10 to 20 s. Those of an id whose spare is gone too stay unsent.
 
 **Tests.** `HeldReceiptsTest.aFormerIdIsCreditedItsOwnReceiptsAndOneWhoseKeyIsLostHoldsUpNobody` and `IdentityFileTest.enrollingAgainKeepsTheFormerKeyWhileItIsNeeded`.
+
+**Left.** A receipt is under its viewer's epoch. So a box that keeps its id, because it had not changed over yet, can hold one under the lost key. That batch gets no verdict,
+and holds up the box's later receipts. `HeldReceiptsTest.aReceiptUnderAKeyThatTheLedgerHasLost...` shows it, and is expected to fail; it passes if the receipt's epoch is one that the ledger has.

@@ -11,3 +11,5 @@
 **Test:** `LiveFieldTest.aBackupWhoseSegmentsHangHoldsUpNoRoundOfThePrimary`.
 
 **Left:** an MPD's representations are still taken in turn, and a top playlist that hangs still holds its round up.
+
+`LiveFieldTest.aRepresentationWhoseSegmentHangsHoldsUpNoOther` shows the first, and is expected to fail.

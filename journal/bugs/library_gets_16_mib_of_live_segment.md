@@ -13,3 +13,5 @@
 **Cost:** a live track declares 32 MiB as its largest segment, which doubles the most that one lease can earn.
 
 **Left:** what a file gains after it was listed still goes to track 1, so the library does not get it. On its own track it would come out of order, or put the rung out of step.
+
+`LiveCdnTest.theTrackThatTheLibraryReads...` shows that, and is expected to fail.

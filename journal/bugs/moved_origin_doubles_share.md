@@ -21,3 +21,5 @@ measure again.
 **Left.** A firewall that answers control with a reset, while homes still get through, looks like a stopped origin.
 
 **Test.** `ControlServerTest.anOriginThatMayStillBeServingIsMovedOnlyAtTheOperatorsWord`.
+
+`anOriginBehindAFirewallThatResetsControlIsNotMoved` shows what is left, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test:** `LiveFieldTest.aRungThatARestartAddsHasTheOthersDiscontinuityNumber` and `aRungThatWasOutOfReachRejoinsTheOthersWithoutADiscontinuity`.
 
 **Left:** a backup stream whose own encoder restarts still counts one more than the primary.
+
+`LiveFieldTest.aBackupWhoseEncoderRestarts...` shows that, and is expected to fail.

@@ -22,3 +22,5 @@ Ids also index an array in every node, so the range cannot be wide.
 lost too. Nothing in reach then knows of them. Ruling it out needs a mark of the edition in each signed manifest, which changes the wire.
 
 **Tests.** `ControlStateTest.aSecondRestoreOfOneBackupStartsAboveAllThatTheFirstGaveOut` and `aWrongCalendarNeitherRepeatsIdsNorUsesThemUp`.
+
+`aSecondRestoreStartsAboveALargeLibrary...` shows what is left, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `AllowanceTest.aCalendarThatJumpedBackGivesANewCountOnlyAfterAWholeMonth`.
 
 **Cost.** Correcting a calendar that was up to a year ahead may cost a month's uploads. Still undecidable without another clock: a jump ahead by under a year, and a jump back by over a year to 2025 or later. Each can give one allowance too many.
+
+`AllowanceTest.aCalendarThatJumpsMonthsAhead...` and `aCalendarThatJumpsOverAYearBack...` show both in a running box, and are expected to fail.

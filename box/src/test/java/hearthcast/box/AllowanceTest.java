@@ -11,13 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AllowanceTest {
     private static final Household NIGHTS = new Household(4, 1_000, 0, Hours.parse("22:00-7:00"), Household.UNLIMITED);
@@ -76,6 +79,21 @@ class AllowanceTest {
         assertThat(run("2027-06", 0)).isZero();
         assertThat(run("2027-01", 2_000)).isEqualTo(1_000);
         assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the jump is taken for months that have passed", withExceptions = AssertionError.class)
+    void aCalendarThatJumpsMonthsAheadGivesNoSecondAllowance() {
+        assertThat(takenAfterJumps("2027-06-15T12:00:00Z")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a jump back by over a year is taken for a correction",
+            withExceptions = AssertionError.class)
+    void aCalendarThatJumpsOverAYearBackToAMonthsEndGivesNoSecondAllowance() {
+        assertThat(takenAfterJumps("2025-06-30T23:59:59Z", "2025-07-01T00:00:00Z"))
+                .isZero();
     }
 
     @Test
@@ -176,6 +194,21 @@ class AllowanceTest {
 
     private static long take(Allowance allowance, long bytes) {
         return allowance.take(bytes, Loop.nowUs() + 1_000_000);
+    }
+
+    /** What a running box sends at these times, once it has used up January 2027. */
+    private long takenAfterJumps(String... times) {
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2027-01-15T12:00:00Z"));
+        InstantSource calendar = now::get;
+        Allowance allowance = new Allowance(METERED, calendar.withZone(ZoneOffset.UTC), file(), false, Runnable::run);
+        take(allowance, 1_000);
+        long taken = 0;
+        for (String time : times) {
+            now.set(Instant.parse(time));
+            allowance.checkpoint();
+            taken += take(allowance, 1_000);
+        }
+        return taken;
     }
 
     /** Starts, sends what it may, and stops. */

@@ -16,6 +16,7 @@ import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.transfer.Chunks;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A receipt that waits for an older grant is credited within 100 s, and the older grant loses no credit. */
 class HeldReceiptsTest {
@@ -64,6 +65,22 @@ class HeldReceiptsTest {
         assertThat(accounts.balance(former.id()).receipts()).isOne();
         assertThat(accounts.balance(Stage.id(1)).receipts()).isOne();
         assertThat(disk.load()).containsExactly(stuck);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its batch gets no verdict, and is sent again for ever",
+            withExceptions = AssertionError.class)
+    void aReceiptUnderAKeyThatTheLedgerHasLostHoldsUpNoOtherOfItsBox() {
+        Accounts accounts = stage.ledger();
+        MemoryReceiptStore disk = new MemoryReceiptStore();
+        disk.add(new Receipt(Stage.id(1), 1, 0, 9, 1, 1_000, 0, 0));
+        disk.add(receipt(Stage.id(1)));
+        stage.home(
+                1,
+                new Home.Box(new Offer(2, 1_000_000, 0), MemoryCache.full(stage.catalog), new UptimeHistory(), disk));
+        stage.runMs(120_000);
+        assertThat(accounts.balance(Stage.id(1)).receipts()).isOne();
     }
 
     private static Receipt receipt(long box) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live sources behind the habits of CDNs and ad servers. */
 class LiveCdnTest extends CdnStage {
@@ -160,6 +161,18 @@ class LiveCdnTest extends CdnStage {
 
         assertThat(cluster.text("tv/s-505." + (manifest.endsWith("mpd") ? "m4s" : "ts")))
                 .isEqualTo(media("video 505"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "what a file gains goes to track 1, which only the index tells",
+            withExceptions = AssertionError.class)
+    void theTrackThatTheLibraryReadsHasAllOfASegmentThatWasListedUnfinished() throws Exception {
+        cdn.script = ask -> ask.name().equals("s-505.ts") && nowMs < 1_011_500 ? ok(media("vid")) : plain(ask, 0);
+        start("/v.m3u8");
+        run(14);
+
+        assertThat(String.join("", track(0))).contains("video 505");
     }
 
     @Test

@@ -13,9 +13,13 @@ import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live HLS as packagers, mirrors and backup streams really write it. */
 class LiveFieldTest extends CdnStage {
@@ -50,6 +55,41 @@ class LiveFieldTest extends CdnStage {
 
         assertEachOnceToTheEdge(0, FIRST);
         assertThat(hung.get()).as("timeouts that passed, each of 3 s").isLessThan(20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an MPD's representations are taken in turn", withExceptions = AssertionError.class)
+    void aRepresentationWhoseSegmentHangsHoldsUpNoOther() throws Exception {
+        LongFunction<String> mpd = last -> """
+                <MPD type="dynamic" availabilityStartTime="1970-01-01T00:00:00Z"><Period id="p">
+                  <AdaptationSet mimeType="video/mp4">
+                    <SegmentTemplate startNumber="495" media="$RepresentationID$-$Number$.m4s">
+                      <SegmentTimeline><S t="990" d="2" r="%d"/></SegmentTimeline>
+                    </SegmentTemplate>
+                    <Representation id="a" bandwidth="9000"/><Representation id="b" bandwidth="3000"/>
+                  </AdaptationSet>
+                </Period></MPD>""".formatted(last - FIRST);
+        AtomicReference<String> hung = new AtomicReference<>();
+        CompletableFuture<Boolean> otherWasAsked = new CompletableFuture<>();
+        cdn.script = ask -> {
+            if (ask.name().endsWith("-501.m4s")) {
+                if (hung.compareAndSet(null, ask.name())) {
+                    // Well within the publisher's own timeout, after which it would go on anyway.
+                    otherWasAsked
+                            .completeOnTimeout(false, 300, TimeUnit.MILLISECONDS)
+                            .join();
+                } else if (!ask.name().equals(hung.get())) {
+                    otherWasAsked.complete(true);
+                }
+            }
+            return ask.name().equals("m.mpd") ? ok(mpd.apply(nowMs / 2000)) : segment(ask);
+        };
+        start("/m.mpd");
+        run(4);
+
+        assertThat(otherWasAsked.get(10, TimeUnit.SECONDS))
+                .as("the other is fetched while one hangs")
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -183,6 +223,18 @@ class LiveFieldTest extends CdnStage {
     }
 
     @Test
+    @ExpectedToFail(value = "only the playlist that restarts counts the restart", withExceptions = AssertionError.class)
+    void aBackupWhoseEncoderRestartsKeepsThePrimarysDiscontinuityNumber() throws Exception {
+        cdn.script = ask -> ask.path().equals("/b/v.m3u8") && nowMs >= 1_010_000
+                ? ok(list(nowMs / 2000, 505, ""))
+                : ladder(ask, "a", "b");
+        start("/top.m3u8");
+        run(40);
+
+        assertThat(discontinuitySequence("b/v.m3u8")).isEqualTo(discontinuitySequence("a/v.m3u8"));
+    }
+
+    @Test
     void aRungThatWasOutOfReachRejoinsTheOthersWithoutADiscontinuity() throws Exception {
         AtomicBoolean isAway = new AtomicBoolean();
         cdn.script = ask -> isAway.get() && ask.path().equals("/b/v.m3u8") ? status(404) : ladder(ask, "a", "b");
@@ -250,6 +302,15 @@ class LiveFieldTest extends CdnStage {
         start("/top.m3u8");
 
         assertThat(cluster.titles.get("tv").tracks().get(2).lower()).isEqualTo(linked ? 3 : Track.NONE);
+    }
+
+    private String discontinuitySequence(String path) throws Exception {
+        String tag = "#EXT-X-DISCONTINUITY-SEQUENCE:";
+        return playlist(path)
+                .lines()
+                .filter(line -> line.startsWith(tag))
+                .findFirst()
+                .orElse(tag + 0);
     }
 
     private Reply ladder(Ask ask, String... rungs) {

@@ -26,6 +26,8 @@ import hearthcast.protocol.auth.Mac;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster.Follower;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +44,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class ControlServerTest {
@@ -219,6 +222,17 @@ class ControlServerTest {
         ClusterSpec afterAStop = withOriginElsewhere();
         control.apply(afterAStop);
         assertThat(control.listing().settings().spec()).isEqualTo(afterAStop);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a refused connection is taken for a stopped origin", withExceptions = AssertionError.class)
+    void anOriginBehindAFirewallThatResetsControlIsNotMoved() throws Exception {
+        ClusterSpec moved = withOriginElsewhere();
+        // As control sees such an origin: the port for homes is open, and the admin port refuses.
+        try (DatagramSocket _ =
+                new DatagramSocket(dir.spec().origins().getFirst().port(), InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> control.apply(moved)).hasMessageContaining("share of the cap");
+        }
     }
 
     private ClusterSpec withOriginElsewhere() {

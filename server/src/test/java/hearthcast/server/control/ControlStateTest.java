@@ -26,6 +26,7 @@ import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -313,6 +314,22 @@ class ControlStateTest {
         assertThat(second.nextTitle()).isGreaterThan(first.nextTitle() + 2_000);
         assertThat(second.nextSerial()).isGreaterThan(first.nextSerial() + 1_000_000);
         assertThat(second.version(0)).isGreaterThan(first.version(0) + 50_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "restores ten minutes apart start only about 6,000 ids apart",
+            withExceptions = AssertionError.class)
+    void aSecondRestoreStartsAboveALargeLibraryThatWasPublishedAfterTheFirst() {
+        long backedUpMs = 1_800_000_000_000L;
+        ControlState.Image backup = state.toBackup(backedUpMs);
+        Losses losses = ControlState.fromBackup(backup).losses();
+        Random random = new Random(1);
+        int published = 10_000;
+        Skips first = new Skips(backup, losses, backedUpMs + 3_600_000, random);
+        Skips second = new Skips(backup, losses, backedUpMs + 4_200_000, random);
+
+        assertThat(second.nextTitle()).isGreaterThanOrEqualTo(first.nextTitle() + published);
     }
 
     @Test

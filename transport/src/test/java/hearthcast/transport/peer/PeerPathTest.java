@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerPathTest {
     private static final int BYTES = 300_000;
@@ -100,6 +101,22 @@ class PeerPathTest {
         street.run(10 * SECOND);
 
         assertThat(street.proofs).containsExactly(Proof.NONE, new Proof(verified, 7));
+    }
+
+    @Test
+    @ExpectedToFail(value = "both homes forget a transfer 5 s after its end", withExceptions = AssertionError.class)
+    void aHolderWhoseLineIsOutForTenSecondsStillPaysForWhatItGot() {
+        Fetch fetch = viewer.fetch(5_000_000);
+        street.run(SECOND / 2);
+        street.loss = 1;
+        street.run(SECOND / 5);
+        int verified = fetch.transfer.verifiedBytes();
+        fetch.transfer.close(verified, 7);
+        street.run(10 * SECOND);
+        street.loss = 0;
+        street.run(30 * SECOND);
+
+        assertThat(street.proofs).contains(new Proof(verified, 7));
     }
 
     @Test
