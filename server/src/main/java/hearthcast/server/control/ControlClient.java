@@ -212,6 +212,11 @@ public final class ControlClient implements AutoCloseable {
                 Json.MAPPER.readValue(client.send(control, "POST", ControlServer.RESUME, new byte[0]), Long.class));
     }
 
+    /** Whether control has lost changes, and a server that it has yet to hear may know that this edition was purged. */
+    public boolean isInDoubt(int title) throws IOException {
+        return atLeader(control -> client.get(control, ControlServer.DOUBTED + "?title=" + title, Boolean.class));
+    }
+
     /** The content of a {@link ControlBackup}, with every change made before this call. */
     byte[] backup() throws IOException {
         return atLeader(

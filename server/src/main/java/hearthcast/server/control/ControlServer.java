@@ -7,6 +7,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
@@ -39,6 +40,7 @@ public final class ControlServer implements AutoCloseable {
     static final String COMMAND = "/control/command";
     static final String VERSION = "/control/version";
     static final String RESUME = "/control/resume";
+    static final String DOUBTED = "/control/doubted";
     static final String BACKUP = "/control/backup";
 
     /** A parameter of a command: the operator's word that the origins which it moves have stopped. */
@@ -159,6 +161,7 @@ public final class ControlServer implements AutoCloseable {
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
         admin.route("POST", DirectorySync.CONFIRM_SHARE, Access.SERVER, 0, this::confirmShare);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
+        admin.route("GET", DOUBTED, Access.ADMIN, 0, this::doubted);
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
         admin.route("POST", RESUME, Access.ADMIN, 0, _ -> resume());
         supply.serveServers(admin);
@@ -245,6 +248,15 @@ public final class ControlServer implements AutoCloseable {
     private AdminReply resume() throws IOException, InterruptedException {
         recall.waive(replica.isLeader() && state.restored() != null);
         return version();
+    }
+
+    private AdminReply doubted(AdminRequest request) throws IOException, InterruptedException {
+        int title = Math.clamp(request.number("title"), -1, Integer.MAX_VALUE);
+        long since = view().settings().gaps().stream()
+                .mapToLong(Gap::resumedIn)
+                .max()
+                .orElse(0);
+        return AdminReply.json(log.read(() -> state.losses().mayHavePurged(title, since)));
     }
 
     private AdminReply backup() throws IOException, InterruptedException {

@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * @param recoveries the replica group's count when control last took note of it
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
- * @param changedIn the version in which each fallback, ladder, purge or revocation was last made meanwhile, which they must not overrule
+ * @param changedIn the version in which each fallback, ladder, edition, purge or revocation was last made meanwhile, which they must not overrule
  */
 record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, Long> changedIn) {
     static final Losses NONE = new Losses(0, 0, List.of(), Map.of());
@@ -41,6 +41,7 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
                 urls.keySet().stream().map(Losses::fallback).toList();
             case Command.Publish publish
             when publish.title().live() -> List.of(ladder(publish.title().name()));
+            case Command.Publish publish -> List.of(edition(publish.title().id()));
             case Command.Revoke(long home, boolean _) -> List.of(revocation(home));
             case Command.Purge(String name) -> List.of(purge(name));
             default -> List.of();
@@ -83,6 +84,11 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
         return List.copyOf(names.keySet());
     }
 
+    /** Whether a server that is still to be heard may know of this edition's purge, since it is older than that version. */
+    boolean mayHavePurged(int title, long since) {
+        return !unheard.isEmpty() && changedIn.getOrDefault(edition(title), 0L) < since;
+    }
+
     /** No notes are kept once every server has been heard, so a disk that turns up after that overrules nothing. */
     private boolean isChanged(String what, long since) {
         return since != Gaps.NEVER && (unheard.isEmpty() || changedIn.getOrDefault(what, 0L) >= since);
@@ -94,6 +100,10 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
 
     private static String revocation(long home) {
         return "revocation " + home;
+    }
+
+    private static String edition(int title) {
+        return "edition " + title;
     }
 
     private static String purge(String name) {

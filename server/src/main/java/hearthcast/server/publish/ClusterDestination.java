@@ -90,6 +90,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public boolean isInDoubt(int title) throws IOException {
+        return !listing().settings().gaps().isEmpty() && control.isInDoubt(title);
+    }
+
+    @Override
     public int beginTakeover(String name) throws IOException {
         return control.begin(name, TAKEOVER + UUID.randomUUID(), false);
     }

@@ -36,6 +36,11 @@ public interface Destination {
         return current(name);
     }
 
+    /** Whether this published edition may yet turn out to have been purged, so that only a new one is sure to last. */
+    default boolean isInDoubt(int title) throws IOException {
+        return false;
+    }
+
     /** An id for an edition in which a standby carries a channel on. */
     int beginTakeover(String name) throws IOException;
 

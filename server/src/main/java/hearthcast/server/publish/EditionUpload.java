@@ -131,10 +131,10 @@ public final class EditionUpload {
         return results;
     }
 
-    /** Whether the origins are known to hold every segment of the edition under this id. It reads none of them. */
+    /** Whether the origins are sure to keep every segment of the edition under this id. It reads none of them. */
     public boolean isStored(Edition edition, int id) throws InterruptedIOException {
         try {
-            Set<Long> stock = outage == null ? destination.stock(id) : Set.of();
+            Set<Long> stock = outage == null && !destination.isInDoubt(id) ? destination.stock(id) : Set.of();
             return edition.parts().stream().allMatch(part -> stock.contains(key(id, part)));
         } catch (InterruptedIOException e) {
             throw e;
@@ -223,7 +223,8 @@ public final class EditionUpload {
         private boolean isSameAs(Title current) throws IOException, InterruptedException {
             if (current.live()
                     || !current.tracks().equals(edition.tracks())
-                    || destination.isInPlace(current.id()) != inPlace) {
+                    || destination.isInPlace(current.id()) != inPlace
+                    || destination.isInDoubt(current.id())) {
                 return false;
             }
             int id = current.id();

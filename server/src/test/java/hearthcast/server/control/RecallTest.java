@@ -28,6 +28,7 @@ import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.TestCaches;
+import hearthcast.server.publish.ClusterDestination;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -309,6 +310,35 @@ class RecallTest {
         assertThat(server.listing().settings().leftOutPpm()).isZero();
         assertThat(server.get().isRevoked(home)).isFalse();
         rotate(1);
+    }
+
+    @Test
+    void aLateServerUndoesNeitherAPublishOfTheSameBytesNorTheEndOfADrain() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        Server scheduler =
+                cluster.dir().spec().regions().getFirst().schedulers().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.drain(scheduler, true);
+            long version = control.purge("film");
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume();
+        control.drain(scheduler, false);
+        int again = control.allocateTitles(1);
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir(), control)) {
+            assertThat(destination.isInDoubt(0)).isTrue();
+            control.commit(TestCluster.title(again, "film"));
+            assertThat(destination.isInDoubt(again)).isFalse();
+        }
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.titleNamed("film") != null);
+        assertThat(back.titleNamed("film").id()).isEqualTo(again);
+        assertThat(back.listing().settings().drained()).isEmpty();
     }
 
     @Test
