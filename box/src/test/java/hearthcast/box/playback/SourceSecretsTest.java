@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No token of the publisher's, and no key that it guards, reaches a home unless the operator says so. */
 class SourceSecretsTest extends PackageStage {
@@ -67,6 +68,15 @@ class SourceSecretsTest extends PackageStage {
                 .hasMessageContainingAll("k.key needs", "--copy-keys");
         publish(new Edition(new Input(top, access, Keys.ALL, false)));
         assertThat(cluster.text("show/k.key")).isEqualTo(KEY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "tokens are looked for only in known tags", withExceptions = AssertionError.class)
+    void aTokenInAnUnknownTagIsHidden() throws Exception {
+        serve(playlist("#EXT-X-VENDOR-BEACON:/beacon?t=s3cret", "a.ts?t=s3cret"));
+        publish(edition("/film/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("s3cret");
     }
 
     @Test
