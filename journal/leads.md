@@ -1,0 +1,97 @@
+# Leads
+
+Suspicions that model testers had no time to show on real processes. Each is from reading, unless it says that it was seen.
+The ones on a full disk and on a proof after a key change were confirmed by a second reading. A lead that is shown moves to [`bugs/`](bugs).
+
+## The core under faults, at 32fec20
+
+- **Seen once:** when 5 of 18 boxes came back, central carried 70 to 100% of a live channel for 10 s. The count crossed 16, where `Channels.parts` changes to stripes; but five JVMs were starting on a full machine. `scheduler_relays` also stayed above the number of boxes (26 for 9).
+- **A `RunCopy` that is told "missing" three times never asks an origin again** (`Download.mayTryOrigin`). In a box without shelves it is never dropped either (`Copies.tidy`), so a root copy made during an origin's restart may stay empty.
+- **`Census.isOutage` lasts 10 minutes** after a third of a shard's boxes go without a word, which a box that is stopped seems to do too. Meanwhile a warm shard orders no fills or copies, even to idle boxes, and `--preheat` should stand still.
+- **A home never leaves an origin that is merely full** (`Download.onOriginEnd`, `Central.pick`), so it can be refused as `NO_CAPACITY` while another origin's share is idle.
+- **A server or box whose disk hangs on writes stops following the directory,** since `CachedDirectory.adopt` writes under its lock. A box whose reads hang goes on taking leases, and its `/health` looks only at writes.
+- **An origin that was paused, or cannot hear one shard, reports healthy shards as down** (`Origin.onPoll`), and homes then pass them over for 32 s.
+- **More than 16 tickets at once under one pass** can reach an origin's threads out of order, and are turned away as stale (`ReplayGuard.WINDOW`). The library allows 64 open requests.
+
+## Clients and publishing, at 32fec20
+
+- **A live DASH channel never ends in real players.** After ffmpeg's end and "The stream has ended", neither Shaka 5.3.8 nor dash.js 5.3.0 reached `ended` within 35 s (4 of 4); all six HLS players did. No control straight from the source, so it may be the players' own. Look at `LiveDash.render`, `Mpd.makeStatic`.
+- **dash.js stuttered for the remaining 45 s after a plain `--live` restart** on the same encoder, where Shaka went on. Once, under load. The manual says that a DASH player may have to reload.
+- **`discard` can erase a replaced or unpublished edition** (`control/CatalogRules.isDiscardable` spares only the listed one). Two overlapping publishes of one package share a draft. If one commits and is replaced, Ctrl-C on the other deletes an edition under its viewers (O24). An earlier Ctrl-C fails the other publish.
+- **A replaced live event gets a pause of 5 minutes, whatever its length** (`control/Leftovers.pause`: a live track has 0 segments), against O24.
+- **Live DASH never reads an initialisation segment again within a period** (`LiveDash.take`). A packager with a fixed start time that restarts with other settings leaves new viewers with the old one.
+- **At a publisher's start, one 503 makes a gap with no retry** (`LiveTrack.look`: the first listing is never "young"), against O14.
+- **HLS and DASH of one fetched title can swap rungs** if segments differ only by query and the manifests list them in other orders. `DashPackage.ofSlots` makes its paths without `WebFolder.named`.
+- **The top URL's token goes to another host's mirror** (`Mirrors.first` keeps the query that `WebFolder.with` added for the top's own site).
+- **`/NAME/?hearthcast-edition=N` redirects to the newest edition** (`box/.../OpenTitles.find` drops the parameter).
+- **`Range: bytes=0-` on an empty file is 416** (`box/.../FileSender.send`). ffmpeg sends that header for every segment.
+- **A spliced window loses unknown header tags,** such as `EXT-X-IMAGES-ONLY`, once its first segment slides out (`LiveWindow.Reading.add`).
+- **A 307's `hearthcast-waited-ms` may stay in a live player's reload URL,** and shorten its patience for good (`box/.../Target.again`).
+- **`--library` refuses `film.m3u8` beside its own folder `film/`** as two titles of one name (`Library.addFolders`).
+
+## The operator's tools, at 32fec20
+
+- **An emptied origin counts nothing of a live or ended title as lacking** (`Repair.count`). `status` should pass before an event's recording is copied.
+- **A repeated `close` does not finish one that the first build left half done** (span 0, `Payouts.unclosed`). The period's export then leaves out a group.
+- **Restoring an older backup and then a newer one** starts the second run of home ids below the first, and enrolments reach it in the end (`ControlState.resume`).
+- **A title begun with the old key during the last pass of `--manifest-key --retire` is not seen**: the pass lists editions at its start, and takes long in a large library.
+- **The runbook contradicts itself for a replica whose host is gone:** "restart neither of the other two", and for a move "first restart the other two".
+- **docs/origins.md gives a week** to bytes that a restore undid. A later edition of a name that the backup has gets 3 hours (`Leftovers.of`).
+
+## The fixes to the ledger and control
+
+- **One restored group, auto-reconciled from a stale folder,** silently ignores `--paid NAME` for a period that group 0 knows. The next close then closes NAME again in that group, with credit earned since, which is never paid.
+- **A control backup lacks `Losses.changedIn`,** so after a second restore a server that missed both overrules fallbacks and revocations undone between them.
+- **Ledger commands now need the replicas to have a directory** (`inForce <= number`). After all disks are lost, `export` and `reconcile` wait for control's restore.
+- **`Replica.makePrivate` fails for a user who is not the folder's owner,** as on a group-writable volume. A folder that 32fec20 ran from would not open.
+- **A damaged last entry whose checksum ends in a zero byte** passes for torn (`LogRepair.endsBy`), 1 time in 256.
+- **A backup taken between two groups' closes:** restore takes `latest.backup` only for the group that had not closed, and drops the other's later credit though that file has it.
+- **`close` waits without limit** for `payouts/.lock`, if another close is paused.
+
+## The fixes to publishing
+
+- `PackageKeys.SCRIPT` also matches folders. A local key written with its whole path under `tv.example.pl/` or `x.do/` would be refused.
+- `WebFolder.givesStrangers` catches only `Refused`. A source that gives strangers a login page with 200 would be retried, and end with the wrong message.
+- `HttpSource.toItsEnd` asks twice for an unframed answer, which fails where a URL works only once.
+- `LiveSeams`: ffmpeg writes no DISCONTINUITY-SEQUENCE. Once its tag slides out, a playlist that joins is spliced with a count, while the others go out as written, without.
+- `OriginAddresses`: a detour that is not up at the publisher's start is dropped for good.
+- A key that first appears in mid-stream and is refused should freeze a channel as in `ad_link_freezes_channel`.
+
+## The fixes to the home
+
+- **`Fetcher.wasRevoked` outlives `revoke --undo`.** Until the viewer has played something from the network, a scheduler outage is reported as `REVOKED` (V7).
+- **A disk filled by other files stops a box's lending for good,** since `receipts` cannot be rewritten, with no slots nothing is written to the cache, and so `CacheRoom.onFull` never makes room (X8).
+- **A proof that reaches a box after its key change** goes to the stopped core's `Outbox`: it is stored, but the new outbox has already loaded the store, so it waits for the next start (L15). Proofs may now come 5 s after a lease, and the core is replaced 4.2 s after its notice.
+- **A URL with `hearthcast-edition` that the home does not know is 404 without a poll** (`OpenTitles.title`). A box that restarts on an older directory, as it now can on a full disk, tells a player that its edition has gone.
+- **A request that is moved to a new core at a key change** loses what it had fetched and keeps its deadline, so on a slow line it should be refused.
+- **Seen once:** after two boxes were restarted twice just after a publish, one or both had under 5 MB cached 120 s later. It may be `Census.isOutage`. Not traced.
+
+## The fixes to restores
+
+- `Gaps` treats `drained` and `spec` each as one setting: draining scheduler B after a restore drops a late server's drain of A, and any `apply` drops a late server's `apply`.
+- A fallback that was turned off, on a title that was then unpublished, is back after a restore: `Recall.refresh` skips names that the servers no longer list.
+- `AdmissionKeys.mergedWith` takes the later epoch whole. `--retire --stolen` after a restore is not held up by unheard servers, so a late one with a forced later epoch brings the stolen key back.
+- `MovedOrigins` trusts `directory_controls_answering`, which is some seconds old. With a one-way cut (control reaches the origin, not the reverse) just before `apply`, the move is accepted.
+- `Rejoin.waive` takes a floor from a peer of another lineage, which `onAnswers` now refuses to do.
+- `LogRepair.hasHole`: an entry that starts on a sector's last byte, with that one byte zeroed, passes for torn, however much sound log follows.
+- `recover` while control is half upgraded: a new leader cannot commit `SetBack`, and the old replica cannot restart to upgrade while the third is gone, so it takes a second `recover`.
+- A former id's receipts: not run. Those of a box that enrolled again under 32fec20 stay in `receipts` for good, and so do a revoked id's.
+
+## From the reading behind the fixes
+
+- Two ladders that share a lowest rung, relayed by one box, can remove each other's cached parts.
+- `Playback.guides` keeps the guide of a former top track.
+- `Repair` does not compare hashes between origins, so an origin on a disk from the middle of an upload keeps what it has.
+- Uploads wait out their 25 s on an origin whose disk hangs.
+- `Leftovers.pause` is too short for a film of several periods.
+- Files that DASH's `SegmentTemplate@index` and `@bitstreamSwitching` name are not published.
+- A source that keeps every size and key but changes its manifest, before any segment is read, goes unnoticed.
+- A live top playlist that hangs still holds up its round.
+- The library's `findTitle` still gives null when no scheduler answers; `lookUpTitle` throws.
+- A passing read error still costs a limited box its month's allowance, and its cache.
+
+## Clients' records
+
+`history_run.py` ran on seeds 101 and 201 at 32fec20, and on 6601 and 6602 at 925cc68b, at loads of 75 to 310 on 32 cores. The later two broke one rule, which the earlier broke too:
+6 of 8,372 fetches ended up to 0.17 s late. Those printed had deadlines under 175 ms, and most were a process's first. Untrue reasons for refusals, seen before, were gone.
+No key was changed in those runs, and revocation had nothing to judge.
