@@ -73,7 +73,7 @@ class SourceSecretsTest extends PackageStage {
     @Test
     @ExpectedToFail(value = "tokens are looked for only in known tags", withExceptions = AssertionError.class)
     void aTokenInAnUnknownTagIsHidden() throws Exception {
-        serve(playlist("#EXT-X-VENDOR-BEACON:/beacon?t=s3cret", "a.ts?t=s3cret"));
+        serve(playlist("#EXT-X-VENDOR-BEACON:/beacon?t=s3cret\n", "a.ts?t=s3cret"));
         publish(edition("/film/v.m3u8"));
 
         assertThat(cluster.text("show/v.m3u8")).doesNotContain("s3cret");
