@@ -253,7 +253,9 @@ class DashTest {
 
     private void playsInDashJs() throws Exception {
         try (Browser browser = new Browser(scratch, cluster.url("show/show.mpd?token=t"), "{}", NpmTools.dashJs())) {
-            assertThat(browser.await("the end", State::ended).frames()).isGreaterThan(25);
+            State end = browser.await("the end", State::ended);
+            assertThat(end.frames()).isGreaterThan(25);
+            assertThat(end.timeS()).isGreaterThan(2.9);
         }
     }
 }
