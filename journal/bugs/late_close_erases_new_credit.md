@@ -10,6 +10,6 @@ unreconciled groups, to keep leaps from adding up. But a reconciled group can st
 
 **Fix.** It leaps for as long as it takes notes, as it did before.
 
-**What is left.** From reading: the leap is the same after every restore. If a forgotten close itself followed a leap, a box that has also lost its disk can still start below it.
+The leap was the same after every restore, and [blind starts have replaced it](second_restore_erases_new_credit.md).
 
 **Test.** `RunCreditTest.aBoxThatStartsAfreshUnderARestoredLedgerIsNotTakenForAReplay`, now also for a reconciled group.

@@ -1,19 +1,20 @@
-# After a second restore of one backup, an ordinary reconcile erases new credit
+# After a second restore of one backup, an ordinary reconcile erased new credit
 
-**Found by** a model tester of the fixes to restores. **Open:** no fix has been tried.
+**Found by** a model tester of the fixes to restores.
 
-**Kind:** acknowledged credit is lost.
+**How it showed.** A backup was restored and reconciled, a box restarted and earned, and a period was closed. The same backup was restored again with `--index`, and the
+box started from an old disk and earned 12 receipts. After `reconcile --paid` they were in no period and not in the balance.
 
-**Promise:** B4, L20, and docs/ledger.md: "Credit given since the restore is kept".
+**Cause.** A restored group told a starting box its highest term plus a leap, which was the same after every restore. The forgotten close remembered terms from after two
+leaps, so adopting it took the box's new leases for paid ones.
 
-**Trigger:** a backup is restored and reconciled; a box restarts and earns; a period is closed. The same backup is restored again with `--index`. The box starts from an old disk and earns. `reconcile --paid 2027-01`, with `latest.backup` in place and no `--accept-*`.
+**Fix.** The leap is gone. While a group takes notes it cannot know how high the terms went, and says so by answering with a blind id. The box then makes a blind start.
+The ledger remembers those as a set, so no height matters. The box asks again every half hour to an hour, and its next term after the notes end is an ordinary one.
+A box of an earlier release counts up from the answer, which is a blind start too; the leader's calendar keeps its starts apart. No format changed.
 
-**Seen:** 12 receipts (1,100,785 bytes) were acknowledged and exported. After the reconcile they are in no period and not in the balance. Broke in its one run, with no time to repeat it. The control, in which the box keeps its disk, held.
+A leap sized by the calendar was the other idea. It would have lost the same credit under a calendar that was set back.
 
-**Cause** (read): `Accounts.apply` answers a recall with the backup's highest term plus `RESTORE_LEAP`, which is the same after every restore. The close remembers terms from after two leaps, so the box's new term lies below them, and `Reconciler.adopt` takes its leases for paid ones. It is under "What is left" in the journal's late_close_erases_new_credit, there from reading only.
+**Cost.** A box that starts while the group takes notes gets a record of blind starts, 200 bytes, and the ledger remembers only 27 of its open grants, so it ends old grants
+sooner. One of an earlier release stays so until it restarts.
 
-**Brought in by the changes?** Not shown. 347c42c2 leaves it open and, by reading, widens it: a reconciled group now leaps at every start of a box, so the close's terms stand whole leaps higher. Not run on 32fec20.
-
-**A fix might** size the leap by the calendar or the backup's age, or make starts blind while the group takes notes.
-
-**Test.** `tools/known-issues/cases/second_restore_erases_new_credit.py`, which is expected to fail.
+**Tests.** `RunCreditTest.creditGivenAfterASecondRestoreOutlastsTheCloseThatFollowedTheFirst`, written first and seen to fail, and the two after it.

@@ -82,6 +82,11 @@ public final class Account {
         return new Credited(records, record, CREDITED, CREDITED_TOPS, false);
     }
 
+    /** For a record of {@link BlindStarts}. */
+    long floorOfStarts() {
+        return BlindStarts.floor(records, record);
+    }
+
     /** A cheap check that reads every cache line that a credit or a copy touches. */
     boolean isSound(long box) {
         return box() == box

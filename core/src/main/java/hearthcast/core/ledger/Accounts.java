@@ -101,10 +101,7 @@ public final class Accounts {
         }
         ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
         for (int recall = 0; recall < entry.recalls; recall++) {
-            int slot = table.find(entry.recalled[recall]);
-            long highest =
-                    slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm();
-            highestTerms.putLong(highest + (doubt.takesNotes() ? TermIds.RESTORE_LEAP : 0));
+            highestTerms.putLong(termToOutrank(entry.recalled[recall]));
         }
         if (!reconciler.recallsRestore()) {
             doubt = Doubt.none();
@@ -194,6 +191,17 @@ public final class Accounts {
         Account account = table.at(toChange(credit.box()));
         Earned open = account.in(periods.open()).less(credit);
         set(account, account.total().less(open), open);
+    }
+
+    /** A close that is adopted later may remember any ordinary term, and would take the leases below it for paid. */
+    private long termToOutrank(long box) {
+        if (doubt.takesNotes()) {
+            int slot = table.find(BlindStarts.key(box));
+            return TermIds.firstOf(
+                    slot == AccountTable.ABSENT ? 0 : table.at(slot).floorOfStarts());
+        }
+        int slot = table.find(box);
+        return slot == AccountTable.ABSENT ? 0 : table.at(slot).credited().highestTerm();
     }
 
     private void obey(Order order) {

@@ -32,13 +32,18 @@ final class BlindStarts {
         return ~box;
     }
 
+    /** No start up to this one is new. */
+    static long floor(Records records, int record) {
+        return records.words[record * Account.WORDS + ENDED];
+    }
+
     static Outcome remember(Records records, int record, long term, int number, boolean ofRun, boolean keepsGaps) {
         long[] words = records.words;
         int at = record * Account.WORDS;
         long start = TermIds.start(term);
         int live = start(records, record, PREVIOUS) == start ? PREVIOUS : LATEST;
         if (start(records, record, live) != start) {
-            if (start <= words[at + ENDED]
+            if (start <= floor(records, record)
                     || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0
                     || Arrays.binarySearch(records.endedStarts[record], start) >= 0) {
                 return Outcome.TOO_OLD;

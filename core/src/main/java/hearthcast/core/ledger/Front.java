@@ -280,7 +280,11 @@ public final class Front implements Node {
         }
         ByteBuffer highestTerms = ByteBuffer.wrap(result).position(claim);
         for (Waiting.Batch request : waiting.recalls) {
-            outbound.begin(recalled).batch(request.id()).term(highestTerms.getLong());
+            long term = highestTerms.getLong();
+            // A box of an earlier release counts up from any answer, so each of its starts needs another.
+            outbound.begin(recalled)
+                    .batch(request.id())
+                    .term(TermIds.isBlind(term) ? Math.max(term, TermIds.blindAt(env.wallMs())) : term);
             if (mac.useHomeKey(keyring, request.epoch(), request.box())) {
                 outbound.send(env, request.from(), recalled, request.box(), request.epoch(), mac);
                 counters.increment(FrontCounter.RECALLED);

@@ -47,6 +47,9 @@ public final class Outbox {
     /** Leaves time to try every replica before the box first lends. */
     private static final long RECALL_SPREAD_US = 3_000_000;
 
+    /** While a restored ledger cannot tell the highest term. */
+    private static final long RECALL_AGAIN_US = 3_600_000_000L;
+
     private final Env env;
     private final Credentials me;
     private final Directory directory;
@@ -199,6 +202,9 @@ public final class Outbox {
         if (recall.awaits(recalled.batch())) {
             recall.finish();
             terms.onRecalled(recalled.term());
+            if (TermIds.isBlind(recalled.term())) {
+                recall.startBy(env.nowUs() + env.random().nextLong(RECALL_AGAIN_US / 2, RECALL_AGAIN_US));
+            }
         }
     }
 

@@ -11,6 +11,9 @@ import hearthcast.protocol.Times;
  * a range of its own, which the ledger remembers apart (see {@link BlindStarts}). A calendar picks that range, but
  * decides only which start the ledger forgets first, after thousands.
  *
+ * <p>A restored ledger cannot give that word while it may yet adopt a close that it forgot, with terms of any height. It
+ * answers with a blind id, and the box makes a blind start above that.
+ *
  * <p>So a term's id may be lower than the one before. Compare ids only for equality.
  */
 public final class TermIds {
@@ -25,15 +28,18 @@ public final class TermIds {
     /** A start's first ordinary id leaps two or three of these, to clear ids that are still on their way to the ledger. */
     private static final long LEAP = 1L << 32;
 
-    /** A restored ledger answers so much higher, to clear the thousands of starts that it may have forgotten. */
-    static final long RESTORE_LEAP = LEAP << 12;
+    private enum Answer {
+        NONE,
+        HIGHEST,
+        CANNOT_TELL
+    }
 
     private final Env env;
     private long highest;
     private long highestBlind;
     private long last;
     private long expiredStart;
-    private boolean recalled;
+    private Answer answer = Answer.NONE;
 
     public TermIds(Env env, long highestOnDisk) {
         this.env = env;
@@ -54,23 +60,36 @@ public final class TermIds {
         return start(term) << COUNT_BITS;
     }
 
+    /** The lowest id of a blind start. */
+    static long firstOf(long start) {
+        return BLIND | start << COUNT_BITS;
+    }
+
+    /** Where blind starts begin when a calendar reads this. */
+    static long blindAt(long calendarMs) {
+        return firstOf(Math.clamp(calendarMs, 0, Times.LATEST_CALENDAR_MS));
+    }
+
     /** The id of a term that opens now, at a shard whose calendar reads {@code shardMs}. */
     public long next(long shardMs) {
-        if (recalled) {
+        if (answer == Answer.HIGHEST) {
             highest += highest == last && last != 0 ? 1 : env.random().nextLong(2 * LEAP, 3 * LEAP);
             last = highest;
-        } else if (last == 0) {
-            long calendar = BLIND | Math.clamp(shardMs, 0, Times.LATEST_CALENDAR_MS) << COUNT_BITS;
-            last = (start(Math.max(calendar, highestBlind)) + env.random().nextLong(1, START_SPREAD_MS)) << COUNT_BITS;
+        } else if (!isBlind(last) || isOutranked()) {
+            long above = start(Math.max(blindAt(shardMs), highestBlind));
+            last = firstOf(above + env.random().nextLong(1, START_SPREAD_MS));
+            highestBlind = last;
         } else {
             last++;
         }
         return last;
     }
 
-    /** Whether the latest term should end: the ledger has turned out to know a higher one, or to take its start for an old one. */
+    /** Whether the latest term should end: the ledger has turned out to know a higher one, to be unsure of that, or to take its start for an old one. */
     public boolean isOutranked() {
-        return highest > last || (recalled && isBlind(last) && start(last) == expiredStart);
+        return isBlind(last)
+                ? answer != Answer.NONE && start(last) == expiredStart
+                : highest > last || answer == Answer.CANNOT_TELL;
     }
 
     void onExpired(long term) {
@@ -88,7 +107,7 @@ public final class TermIds {
     }
 
     void onRecalled(long highestInLedger) {
-        recalled = true;
-        highest = Math.max(highest, highestInLedger);
+        answer = isBlind(highestInLedger) ? Answer.CANNOT_TELL : Answer.HIGHEST;
+        onDisk(highestInLedger);
     }
 }

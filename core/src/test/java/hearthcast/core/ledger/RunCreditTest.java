@@ -172,6 +172,56 @@ class RunCreditTest {
                 .isOne();
     }
 
+    @Property(tries = 20, seed = "3")
+    void creditGivenAfterASecondRestoreOutlastsTheCloseThatFollowedTheFirst(@ForAll long seed) {
+        LedgerWorld first = new LedgerWorld(seed);
+        LedgerWorld second = new LedgerWorld(~seed);
+        lendAfterARestore(first, 3);
+        lendAfterARestore(second, 2);
+        Records closed = first.accounts.scan().next();
+        second.accounts.apply(ByteBuffer.wrap(LedgerEntry.adopting(closed, 0)));
+        assertThat(second.accounts.balance(10).receipts()).isEqualTo(5);
+    }
+
+    /** Each start has an empty disk, and the calendars of all restores read the same. */
+    private static void lendAfterARestore(LedgerWorld restored, int starts) {
+        restored.accounts.doubted(false, false);
+        for (int start = 0; start < starts; start++) {
+            Box empty = restored.new Box(10);
+            restored.run(12 * SECOND);
+            empty.lend(0);
+            restored.run(40 * SECOND);
+        }
+    }
+
+    @Test
+    void aBoxReturnsToOrdinaryTermsOnceARestoredLedgerHasClosedAPeriod() {
+        world.accounts.doubted(false, false);
+        world.run(12 * SECOND);
+        assertThat(TermIds.isBlind(box.outbox.terms().next(0))).isTrue();
+        Settlement word = new Settlement(List.of(), Ancestry.EMPTY, List.of(), Doubt.Carried.UNKNOWN, false);
+        world.accounts.apply(ByteBuffer.wrap(LedgerEntry.settling(word)));
+        world.accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed("next", 0, 1), 0)));
+        world.run(3_600 * SECOND);
+        assertThat(TermIds.isBlind(box.outbox.terms().next(0))).isFalse();
+    }
+
+    @Test
+    void anOrdinaryTermThatARestoredLedgerTakesForAnOldOneGivesWayToABlindStart() {
+        world.run(12 * SECOND);
+        long term = box.outbox.terms().next(0);
+        box.outbox.add(ofRun(term + 1, 0, 0, 1, false));
+        world.run(40 * SECOND);
+        world.accounts.doubted(false, false);
+        box.earn(term, 0);
+        world.run(40 * SECOND);
+        assertThat(box.outbox.terms().isOutranked()).isTrue();
+        box.lend(0);
+        world.run(40 * SECOND);
+        assertThat(box.outbox.terms().isOutranked()).isFalse();
+        assertThat(world.accounts.receipts()).isEqualTo(2);
+    }
+
     @Test
     void aReceiptOfALaterFormWaitsOnTheBox() {
         box.outbox.add(proven(1, 0, 123, 1_000, Receipt.OF_RUN + 1));
