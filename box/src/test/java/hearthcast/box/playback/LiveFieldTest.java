@@ -58,7 +58,6 @@ class LiveFieldTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "an MPD's representations are taken in turn", withExceptions = AssertionError.class)
     void aRepresentationWhoseSegmentHangsHoldsUpNoOther() throws Exception {
         LongFunction<String> mpd = last -> """
                 <MPD type="dynamic" availabilityStartTime="1970-01-01T00:00:00Z"><Period id="p">

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Ladder(Map<Integer, Grade> grades) {
     /** Rungs of different frame rates round their cuts differently, by up to a frame or two. */
-    private static final int ALIGNMENT_MS = 100;
+    static final int ALIGNMENT_MS = 100;
 
     /** Lowest first. */
     List<Rung> rungs() {

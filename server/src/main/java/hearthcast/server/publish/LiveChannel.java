@@ -79,6 +79,7 @@ public final class LiveChannel {
     private final Input input;
     private final long endAfterMs;
     private final boolean standby;
+    private final LiveEnv env;
     private final Consumer<String> notices;
 
     private volatile @Nullable Title title;
@@ -124,6 +125,18 @@ public final class LiveChannel {
             long endAfterMs,
             boolean standby,
             Consumer<String> notices) {
+        this(destination, name, input, endAfterMs, standby, LiveEnv.SYSTEM, notices);
+    }
+
+    public LiveChannel(
+            Destination destination,
+            String name,
+            Input input,
+            long endAfterMs,
+            boolean standby,
+            LiveEnv env,
+            Consumer<String> notices) {
+        this.env = env;
         this.destination = destination;
         this.name = name;
         this.input = input;
@@ -480,7 +493,7 @@ public final class LiveChannel {
     }
 
     private LiveStream newStream() {
-        return new LiveStream(input, endAfterMs, notices);
+        return new LiveStream(input, endAfterMs, env, notices);
     }
 
     private static int idOf(@Nullable Title title) {

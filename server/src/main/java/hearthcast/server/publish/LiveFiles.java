@@ -99,6 +99,18 @@ final class LiveFiles {
             return size() == other.size() && Arrays.equals(sha256, other.sha256);
         }
 
+        /** The same, but of another publisher's older segments only the index's checksum is known. */
+        boolean seemsToBegin(byte[] content) {
+            return sha256.length > 0
+                    ? begins(content)
+                    : first().checksum() != Piece.UNCHECKED && first().matches(content);
+        }
+
+        /** False, too, if its bytes are not known. */
+        boolean differsFrom(byte[] content) {
+            return sha256.length > 0 && !is(content);
+        }
+
         boolean is(byte[] content) {
             return content.length == size() && begins(content);
         }

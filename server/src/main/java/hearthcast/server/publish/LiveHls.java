@@ -28,7 +28,7 @@ final class LiveHls implements LiveManifest {
     private static final int SILENT_SEGMENTS = 3;
 
     private final LiveTitle title;
-    private final LiveRounds rounds = new LiveRounds();
+    private final LiveRounds<LivePlaylist, Boolean> rounds = new LiveRounds<>();
     private final Variants variants = new Variants();
     private final Watched top;
     private final boolean sharesTracks;
@@ -66,8 +66,12 @@ final class LiveHls implements LiveManifest {
         Predicate<LivePlaylist> refresh =
                 one -> (!joins || earlier.contains(one)) && one.refresh(imports, takes, nowMs);
         boolean isLocal = due.stream().noneMatch(LivePlaylist::isFetched);
-        boolean changed = isLocal ? due.stream().filter(refresh).count() > 0 : rounds.run(due, refresh, nowMs);
-        return changed || relisted;
+        if (isLocal) {
+            return due.stream().filter(refresh).count() > 0 || relisted;
+        }
+        rounds.retain(due);
+        due.forEach(one -> rounds.start(one, () -> refresh.test(one)));
+        return rounds.await(due.size() == 1, nowMs).contains(true) || relisted;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Keeps a live title's tracks in the catalogue true. It commits on a thread of its own, so segments never wait for control. */
@@ -20,13 +21,15 @@ final class LiveListing {
     private static final long CHECK_EVERY_MS = 250;
     private static final long RETRY_MS = 5000;
 
+    private final Executor background;
     private final Consumer<String> notices;
     private volatile Title title;
     private volatile boolean committing;
     private volatile long nextCheckMs = Long.MIN_VALUE;
     private long agreedAtMs = Long.MAX_VALUE;
 
-    LiveListing(Title title, Consumer<String> notices) {
+    LiveListing(Title title, Executor background, Consumer<String> notices) {
+        this.background = background;
         this.title = title;
         this.notices = notices;
     }
@@ -95,7 +98,7 @@ final class LiveListing {
         agreedAtMs = agrees ? nowMs : Math.min(agreedAtMs, nowMs);
         if (count > listed.tracks().size() || nowMs - agreedAtMs > (long) STEADY_SEGMENTS * segmentMs) {
             committing = true;
-            Thread.startVirtualThread(
+            background.execute(
                     () -> commit(destination, new Title(listed.id(), listed.name(), tracks, true, 0, 0), nowMs));
         }
     }

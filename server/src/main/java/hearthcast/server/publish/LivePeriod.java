@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.client.hls.MpdEvents;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.Representation.Slot;
 import java.util.ArrayDeque;
@@ -8,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
@@ -19,24 +21,36 @@ import org.w3c.dom.Element;
 final class LivePeriod {
     private static final String FOLDER = "hearthcast-live/";
 
-    /** A representation that has none when another has this many is not waited for. */
-    private static final int PATIENCE_SEGMENTS = 3;
+    /** The schemes whose value is the id of the period that an adaptation set goes on from. */
+    private static final String FOLLOWS = "urn:mpeg:dash:period[-_](continuity|connectivity):.*";
 
     record Cut(long time, long duration, Placed placed) {}
 
-    /** One representation's segments. */
+    /** One representation's segments, of which it has one at least. */
     static final class Series {
-        final LiveTrack track;
+        final LiveLane lane;
+        final int track;
         final long timescale;
         final long timeOffset;
         final Deque<Cut> cuts = new ArrayDeque<>();
-        private final @Nullable Placed initialization;
+        final @Nullable Placed initialization;
+        private final boolean isPlayed;
+        private final String extension;
 
-        private Series(LiveTrack track, long timescale, long timeOffset, @Nullable Placed initialization) {
+        private Series(
+                Representation one,
+                LiveLane lane,
+                int track,
+                long timeOffset,
+                @Nullable Placed initialization,
+                String extension) {
+            this.lane = lane;
             this.track = track;
-            this.timescale = timescale;
+            this.timescale = one.timescale();
             this.timeOffset = timeOffset;
             this.initialization = initialization;
+            this.isPlayed = one.isPlayed();
+            this.extension = extension;
         }
 
         long millis(long time) {
@@ -44,7 +58,7 @@ final class LivePeriod {
         }
 
         long endMs() {
-            return cuts.isEmpty() ? 0 : millis(cuts.getLast().time + cuts.getLast().duration);
+            return millis(cuts.getLast().time + cuts.getLast().duration);
         }
     }
 
@@ -54,18 +68,19 @@ final class LivePeriod {
     /** By the representation's key. */
     final Map<String, Series> series = new HashMap<>();
 
-    /** The packager's period that this one carries, or null if that has gone. */
-    @Nullable
-    String sourceKey;
-
-    /** How far into that period this one starts. */
+    /** How far into the packager's period this one starts. */
     long cutMs;
+
+    /** Whether it is the first of a later run. */
+    boolean isSpliced;
+
+    /** Whether players have been given it. */
+    boolean isOffered;
 
     private final LiveFiles files;
     private final String mpdPath;
     private Element described;
     private List<String> keys = List.of();
-    private boolean offered;
 
     LivePeriod(LiveFiles files, String mpdPath, int id, long startMs, List<Representation> representations) {
         this.files = files;
@@ -80,13 +95,14 @@ final class LivePeriod {
     void describe(List<Representation> representations) {
         described = representations.getFirst().period().element();
         keys = representations.stream()
-                .map(one -> one.isOneFile() ? "" : one.key())
+                .map(one -> one.isOneFile() && one.index() == null ? "" : one.key())
                 .toList();
     }
 
-    Series open(Representation one, LiveTrack track, @Nullable Placed initialization) {
+    /** @param extension of its segments' names, by which the gateway tells their type */
+    Series open(Representation one, LiveLane lane, int track, @Nullable Placed initialization, String extension) {
         long timeOffset = one.timeOffset() + Math.round((double) cutMs * (double) one.timescale() / 1000);
-        Series opened = new Series(track, one.timescale(), timeOffset, initialization);
+        Series opened = new Series(one, lane, track, Math.max(0, timeOffset), initialization, extension);
         series.put(one.key(), opened);
         if (initialization != null) {
             files.alias(folder(opened) + "init.mp4", initialization);
@@ -96,29 +112,40 @@ final class LivePeriod {
 
     void add(Series to, Slot slot, Placed placed) {
         to.cuts.add(new Cut(slot.time(), slot.duration(), placed));
-        files.alias(folder(to) + slot.time() + ".m4s", placed);
+        files.alias(folder(to) + slot.time() + to.extension, placed);
     }
 
-    /** Where its shortest series ends, on the players' timeline. */
-    long endMs() {
-        return startMs
-                + series.values().stream()
-                        .filter(one -> !one.cuts.isEmpty())
-                        .mapToLong(Series::endMs)
-                        .min()
-                        .orElse(0);
+    /** How far all its sound and pictures go that are running, on the players' timeline. */
+    long endMs(int segmentMs) {
+        return startMs + LiveEdge.leastRunning(endsMs(), segmentMs);
     }
 
-    /** Players settle on a period's representations when they first see it. */
-    boolean isReady() {
-        offered |= series.values().stream().anyMatch(one -> one.cuts.size() >= PATIENCE_SEGMENTS)
-                || (!series.isEmpty() && keys.stream().allMatch(key -> key.isEmpty() || series.containsKey(key)));
-        return offered;
+    /** Where the last of them ends. */
+    long lastMs() {
+        return startMs + endsMs().stream().max(Long::compare).orElse(0L);
+    }
+
+    private List<Long> endsMs() {
+        boolean anyPlayed = series.values().stream().anyMatch(one -> one.isPlayed);
+        return series.values().stream()
+                .filter(one -> one.isPlayed || !anyPlayed)
+                .map(Series::endMs)
+                .toList();
+    }
+
+    /** The keys of its representations that have no segment yet. */
+    Stream<String> lacking() {
+        return keys.stream().filter(key -> !key.isEmpty() && !series.containsKey(key));
+    }
+
+    /** Whether a player would find anything in it. */
+    boolean hasAny(int listedTracks) {
+        return keys.stream().map(series::get).anyMatch(one -> one != null && one.track < listedTracks);
     }
 
     /** Forgets the segments that end before this time, and tells whether none is left. */
     boolean dropBefore(long timeMs) {
-        if (series.values().stream().allMatch(one -> startMs + one.endMs() < timeMs)) {
+        if (lastMs() < timeMs) {
             return true;
         }
         for (Series one : series.values()) {
@@ -130,20 +157,25 @@ final class LivePeriod {
         return false;
     }
 
-    /** Writes it into {@code root} before {@code next}, and keeps its files for {@code windowMs} more. */
-    void render(Element root, @Nullable Element next, int listedTracks, long windowMs) {
-        Element period = (Element) root.insertBefore(root.getOwnerDocument().importNode(described, true), next);
+    /** Writes it into {@code root} before {@code at}, between the periods that players get before and after it. */
+    void render(Element root, Element at, int listedTracks, @Nullable LivePeriod before, @Nullable LivePeriod after) {
+        Element period = (Element) root.insertBefore(root.getOwnerDocument().importNode(described, true), at);
         period.setAttribute("id", Integer.toString(id));
         period.setAttribute("start", Mpd.duration(startMs));
         period.removeAttribute("duration");
         clear(period);
-        int at = 0;
+        MpdEvents.startLater(period, cutMs);
+        if (after != null && after.isSpliced) {
+            MpdEvents.endAt(period, after.startMs - startMs);
+        }
+        int next = 0;
         for (Element set : Xml.children(period, "AdaptationSet")) {
             clear(set);
+            follow(set, isSpliced ? null : before);
             for (Element representation : Xml.children(set, "Representation")) {
                 clear(representation);
-                Series one = series.get(keys.get(at++));
-                if (one == null || one.cuts.isEmpty() || one.track.track() >= listedTracks) {
+                Series one = series.get(keys.get(next++));
+                if (one == null || one.track >= listedTracks) {
                     set.removeChild(representation);
                 } else {
                     address(representation, one);
@@ -153,9 +185,9 @@ final class LivePeriod {
                 period.removeChild(set);
             }
         }
-        keep(windowMs);
     }
 
+    /** Keeps its files for {@code windowMs} more. */
     void keep(long windowMs) {
         for (Series one : series.values()) {
             List<Placed> listed =
@@ -167,12 +199,25 @@ final class LivePeriod {
         }
     }
 
+    private static void follow(Element set, @Nullable LivePeriod before) {
+        for (Element property : Xml.children(set, "SupplementalProperty")) {
+            if (!property.getAttribute("schemeIdUri").matches(FOLLOWS)) {
+                continue;
+            }
+            if (before != null && property.getAttribute("value").equals(before.described.getAttribute("id"))) {
+                property.setAttribute("value", Integer.toString(before.id));
+            } else {
+                set.removeChild(property);
+            }
+        }
+    }
+
     private void address(Element representation, Series one) {
         Element template = Xml.add(representation, "SegmentTemplate");
         String folder = Locator.uriOf(mpdPath, folder(one));
         template.setAttribute("timescale", Long.toString(one.timescale));
         template.setAttribute("presentationTimeOffset", Long.toString(one.timeOffset));
-        template.setAttribute("media", folder + "$Time$.m4s");
+        template.setAttribute("media", folder + "$Time$" + one.extension);
         if (one.initialization != null) {
             template.setAttribute("initialization", folder + "init.mp4");
         }
@@ -197,7 +242,7 @@ final class LivePeriod {
     }
 
     private String folder(Series one) {
-        return FOLDER + id + "/" + one.track.track() + "/";
+        return FOLDER + id + "/" + one.track + "/";
     }
 
     private static void clear(Element level) {

@@ -274,13 +274,13 @@ final class LivePlaylist {
                 : LiveBacklog.stale(listed.subList((int) (from - first), listed.size()), restarted || next < 0);
         from += stale;
         restarted |= stale > 0 && next >= 0;
-        List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), 0, nowMs);
+        List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), nowMs);
         boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
         }
         Map<Integer, Listed> tags = window.placeTags(source, restarted, paused, from, from + ready.size());
-        List<Taken> taken = track.take(ready, restarted);
+        List<Taken> taken = track.take(ready, restarted, null);
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
         Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
         window.update(source, tags, taken, restarted, next, added);

@@ -45,6 +45,7 @@ public final class LiveStream {
     /** Enough that a gateway which has just heard of an index can still fetch it. */
     private static final int INDEXES_KEPT = 64;
 
+    private final LiveEnv env;
     private final LiveTitle live;
     private final LiveSource source;
     private final Deque<List<Part>> unsent = new ArrayDeque<>();
@@ -82,7 +83,12 @@ public final class LiveStream {
      * @param notices hears of restarts, gaps and files that could not be read, from any thread
      */
     public LiveStream(Input input, long endAfterMs, Consumer<String> notices) {
-        this.live = new LiveTitle(input, untold::add);
+        this(input, endAfterMs, LiveEnv.SYSTEM, notices);
+    }
+
+    public LiveStream(Input input, long endAfterMs, LiveEnv env, Consumer<String> notices) {
+        this.env = env;
+        this.live = new LiveTitle(input, env.calendar(), untold::add);
         this.notices = notices;
         this.source = new LiveSource(live);
         this.endAfterMs = endAfterMs;
@@ -95,7 +101,7 @@ public final class LiveStream {
 
     /** A fresh view of the same source, to look at and never to take from. Its folder need not be there just now. */
     LiveSource newLookout() {
-        return new LiveSource(new LiveTitle(live.source, _ -> {}));
+        return new LiveSource(new LiveTitle(live.source, live.calendar, _ -> {}));
     }
 
     LiveSource source() {
@@ -154,7 +160,7 @@ public final class LiveStream {
             }
             int id = destination.newTitleId(name);
             List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
-            listing = new LiveListing(new Title(id, name, tracks, true, 0, 0), live.notices);
+            listing = new LiveListing(new Title(id, name, tracks, true, 0, 0), env.background(), live.notices);
             changedAtMs = nowMs;
             trimmedAtMs = nowMs;
             sentAtMs = nowMs;
@@ -191,7 +197,7 @@ public final class LiveStream {
                 adoptNewest(destination, key);
             }
         }
-        listing = new LiveListing(title, live.notices);
+        listing = new LiveListing(title, env.background(), live.notices);
         source.adopt(index);
         offeredIndexes = indexes;
         changedAtMs = nowMs;
@@ -219,7 +225,8 @@ public final class LiveStream {
         dirty = true;
         ended = false;
         isListed = false;
-        listing = new LiveListing(new Title(edition, earlier.name(), earlier.tracks(), true, 0, 0), live.notices);
+        listing = new LiveListing(
+                new Title(edition, earlier.name(), earlier.tracks(), true, 0, 0), env.background(), live.notices);
         return listing.title();
     }
 

@@ -1,74 +1,76 @@
 package hearthcast.server.publish;
 
+import hearthcast.server.publish.LiveEdge.End;
 import hearthcast.server.publish.LivePeriod.Series;
+import hearthcast.server.publish.Mpd.Period;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Representation.Slot;
-import java.util.ArrayList;
-import java.util.Collection;
+import hearthcast.server.publish.SourcePeriod.Mark;
+import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lays a live MPD's timeline over the players'. They keep one timeline, which starts when the first encoder's did. An encoder that restarts has a
- * timeline of its own, which is shifted onto theirs as a new period.
+ * Lays a live MPD's timeline over the players', and tells which of its segments are yet to be taken. Players keep one
+ * timeline, which starts when the first encoder's did. An encoder that restarts begins a <em>run</em> with a timeline of
+ * its own, which is shifted onto theirs as a new period.
  */
 final class LiveTimeline {
     /** Packagers that work the start time out afresh for each update get it this close. */
     private static final long SAME_START_MS = 1000;
 
     private static final long ROUNDING_MS = 2;
-    private static final String START = "availabilityStartTime";
+    private static final long NO_TIME = Long.MIN_VALUE / 2;
 
     /** How far back segments are looked for if only the clock numbers them and the manifest names no depth. */
     private static final long BACKLOG_MS = 3_600_000;
 
-    final List<LivePeriod> periods = new ArrayList<>();
+    private final PlayersMpd players;
+    private final InstantSource calendar;
+    private final LiveEdge edge;
 
-    private final LiveFiles files;
+    /** Those of this run that are listed, by key. */
+    private final Map<String, SourcePeriod> sources = new HashMap<>();
 
-    /** By representation: where its last segment of this run ends, on the encoder's timeline. */
-    private final Map<String, Long> takenUntilMs = new HashMap<>();
+    private int run;
 
-    private long playersStartMs = Mpd.UNKNOWN;
-    private long encoderStartMs = Mpd.UNKNOWN;
-
-    /** What turns a time on the encoder's timeline into one on the players'. */
+    /** What turns a time on the encoder's timeline into one on the players'. The times below are on theirs. */
     private long shiftMs;
 
-    /** Players have seen the encoder's timeline up to here, from an earlier run. */
-    private long seenUntilMs = Long.MIN_VALUE / 2;
+    /** Where the run before this one ended. */
+    private long splicedMs = NO_TIME;
 
-    private int segmentMs;
+    /** The floor of a period that is listed from now on. */
+    private long floorMs = NO_TIME;
+
+    /** Where this run's newest sound or picture ends. */
+    private long reachedMs = NO_TIME;
+
+    private boolean isSplicing;
     private boolean continuesAdopted;
 
-    /** Where the newest listed segment ends, on the encoder's timeline. */
-    private long lastListedMs;
-
-    private long listedForAllMs = Mpd.UNKNOWN;
-
-    LiveTimeline(LiveFiles files) {
-        this.files = files;
+    LiveTimeline(PlayersMpd players, InstantSource calendar) {
+        this.players = players;
+        this.calendar = calendar;
+        this.edge = new LiveEdge(calendar);
     }
 
-    long playersStartMs() {
-        return playersStartMs;
+    LiveEdge edge() {
+        return edge;
     }
 
-    long encoderStartMs() {
-        return encoderStartMs;
+    int run() {
+        return run;
     }
 
-    /** The longest that a segment has lasted. */
-    int segmentMs() {
-        return segmentMs;
-    }
-
-    long lastListedMs() {
-        return lastListedMs;
+    SourcePeriod sourceOf(Period period) {
+        return sources.computeIfAbsent(period.key(), _ -> new SourcePeriod(run, floorMs));
     }
 
     /** Whether this encoder wrote the last segments that players got from another publisher. */
@@ -76,59 +78,153 @@ final class LiveTimeline {
         return continuesAdopted;
     }
 
-    /** How far on the players' timeline every rendition is listed, or {@link Mpd#UNKNOWN} if only the clock says. */
-    long listedForAllMs() {
-        return listedForAllMs;
-    }
-
-    /** Takes on the start of the MPD that another publisher gave players. */
-    void adopt(Mpd published) {
-        playersStartMs = published.instantMs(START);
-    }
-
     /** Takes the encoder's first manifest. */
-    void start(Mpd mpd) {
-        encoderStartMs = mpd.instantMs(START);
-        continuesAdopted = !periods.isEmpty() && findAdopted(mpd);
-        if (!continuesAdopted) {
-            startRun(mpd, encoderStartMs);
+    void start(Mpd mpd, long nowMs) {
+        edge.restart(mpd.startMs());
+        continuesAdopted = findAdopted(mpd);
+        if (continuesAdopted) {
+            onListed(mpd, nowMs);
+        } else {
+            startRun(mpd, nowMs);
         }
-        onListed(mpd);
     }
 
     /** Takes a later one. False if the encoder has started over. */
-    boolean carryOn(Mpd mpd) {
-        boolean sameRun = keepsTimeline(mpd, mpd.instantMs(START)) && !isRewound(mpd);
-        if (!sameRun) {
-            startRun(mpd, mpd.instantMs(START));
+    boolean carryOn(Mpd mpd, long nowMs) {
+        if (keepsTimeline(mpd)) {
+            onListed(mpd, nowMs);
+            if (!isRewound(mpd) && (mpd.isEnded() || !edge.hasJumped(players.segmentMs(), nowMs))) {
+                return true;
+            }
         }
-        onListed(mpd);
-        return sameRun;
+        startRun(mpd, nowMs);
+        return false;
     }
 
-    /** Whether the representation has had a segment in this run. */
-    boolean hasTaken(Representation one) {
-        return takenUntilMs.containsKey(one.key());
+    /** What the manifest lists beyond the end of the players' timeline will be a new period. */
+    void startRun(Mpd mpd, long nowMs) {
+        run++;
+        sources.clear();
+        reachedMs = NO_TIME;
+        edge.restart(mpd.startMs() != Mpd.UNKNOWN ? mpd.startMs() : calendar.millis() - lengthMs(mpd));
+        onListed(mpd, nowMs);
+        isSplicing = !players.periods().isEmpty();
+        if (!isSplicing) {
+            players.startAt(edge.startMs());
+            shiftMs = 0;
+            floorMs = NO_TIME;
+        } else {
+            long edgeMs = edge.listedMs(nowMs);
+            splicedMs = players.endMs();
+            shiftMs = edge.startMs() - players.startMs();
+            long freshMs = Math.max(splicedMs + players.segmentMs(), calendar.millis() - players.startMs());
+            boolean isAstray =
+                    edgeMs + shiftMs < splicedMs - players.segmentMs() || edgeMs + shiftMs > freshMs + LiveEdge.FAR_MS;
+            if (edgeMs != Mpd.UNKNOWN && !edge.isClocked() && isAstray) {
+                // Its start time does not tell when its segments were made, so its newest is taken to be fresh.
+                shiftMs = freshMs - edgeMs;
+            }
+            floorMs = splicedMs;
+        }
+        sources.values().forEach(source -> source.floorMs = floorMs);
     }
 
-    void onTaken(Representation one, Slot slot) {
-        takenUntilMs.put(one.key(), endMs(one, slot));
-        noteDuration(one, slot);
+    /** Takes note of what a manifest of this run lists. */
+    void onListed(Mpd mpd, long nowMs) {
+        Map<String, List<Representation>> listed = mpd.byPeriod();
+        for (String key : Set.copyOf(sources.keySet())) {
+            if (!listed.containsKey(key)) {
+                // It may come back under another id.
+                Objects.requireNonNull(sources.remove(key))
+                        .marks
+                        .values()
+                        .forEach(mark -> floorMs = Math.max(floorMs, mark.middleMs()));
+            }
+        }
+        for (List<Representation> representations : listed.values()) {
+            LivePeriod carrier = sourceOf(representations.getFirst().period()).carrier;
+            if (carrier != null) {
+                carrier.describe(representations);
+            }
+        }
+        edge.onListed(mpd, this::sourceOf, players.segmentMs(), nowMs);
     }
 
-    private void onListed(Mpd mpd) {
-        Collection<Long> ends = listedUntilMs(mpd).values();
-        lastListedMs = ends.stream().max(Long::compare).orElse(0L);
-        // Renditions that have stopped, or are sparse, are not waited for.
-        listedForAllMs = ends.stream()
-                .filter(endMs -> endMs >= lastListedMs - 2L * segmentMs)
-                .map(endMs -> endMs + shiftMs)
-                .min(Long::compare)
-                .orElse(Mpd.UNKNOWN);
-        mpd.byPeriod()
-                .forEach((key, representations) -> periods.stream()
-                        .filter(period -> key.equals(period.sourceKey))
-                        .forEach(period -> period.describe(representations)));
+    /** The timeline that players get has a gap there, or starts after it. */
+    void skipBacklog(Mpd mpd, long nowMs) {
+        long edgeMs = shiftMs + (edge.isClocked() ? edge.elapsedMs() : edge.listedMs(nowMs));
+        long takenMs = Math.max(Math.max(reachedMs, floorMs), shiftMs);
+        if (!mpd.isEnded() && LiveBacklog.isTooLong(edgeMs - takenMs, reachedMs == NO_TIME)) {
+            floorMs = edgeMs - LiveBacklog.KEPT_MS;
+            sources.values().forEach(source -> source.floorMs = floorMs);
+        }
+    }
+
+    /** Its segments that are in their period, have not been taken, and whose time has come. */
+    List<Slot> untaken(Mpd mpd, Representation one, long nowMs) {
+        SourcePeriod source = sourceOf(one.period());
+        Period period = one.period();
+        Mark mark = source.marks.get(one.key());
+        boolean clocked = one.isOpenEnded() && (mpd.isDynamic() || period.durationMs() == Mpd.UNKNOWN);
+        long elapsedMs = edge.elapsedMs() - period.startMs();
+        long lengthMs = period.durationMs() == Mpd.UNKNOWN ? Long.MAX_VALUE : period.durationMs();
+        long fromMs = Math.max(source.floorMs - shiftMs - period.startMs(), NO_TIME);
+        fromMs = mark == null ? fromMs : Math.max(fromMs, one.millisInPeriod(mark.until()));
+        fromMs = clocked
+                ? Math.max(fromMs, elapsedMs - mpd.millis(mpd.root(), "timeShiftBufferDepth", BACKLOG_MS))
+                : fromMs;
+        List<Slot> slots = one.liveSlots(fromMs, clocked ? Math.min(elapsedMs, lengthMs) : period.durationMs());
+        // Timestamps that have wrapped may all lie before their period's start.
+        boolean reachesStart =
+                !slots.isEmpty() && one.millisInPeriod(slots.getLast().end()) > 0;
+        return slots.stream()
+                .filter(slot -> mark == null || slot.time() + slot.duration() / 2 >= mark.until())
+                .filter(slot -> !reachesStart || one.millisInPeriod(slot.end()) > 0)
+                .filter(slot -> middleMs(one, slot) > source.floorMs && one.startMs(slot) < period.endMs())
+                .takeWhile(slot -> clocked
+                        ? one.endMs(slot) <= edge.elapsedMs()
+                        : mpd.isEnded() || isDue(source, one, slot, nowMs))
+                .toList();
+    }
+
+    /** An announced period's segments come one by one, as if they were being made, and after those of the period before. */
+    private boolean isDue(SourcePeriod source, Representation one, Slot slot, long nowMs) {
+        if (!source.isAnnounced) {
+            return !edge.isFar(one.startMs(slot), nowMs);
+        }
+        long startMs = one.period().startMs();
+        long presentMs = edge.presentMs(nowMs);
+        boolean followsUnfinished = edge.ends().stream()
+                .anyMatch(end -> end.one().period().endMs() == startMs && end.ms() < startMs - Ladder.ALIGNMENT_MS);
+        return presentMs >= one.startMs(slot) + Math.min(one.durationMs(slot), players.segmentMs()) / 2
+                && (!followsUnfinished || presentMs >= startMs + (long) LiveEdge.LAG_SEGMENTS * players.segmentMs());
+    }
+
+    void onTaken(SourcePeriod source, Representation one, Slot slot) {
+        source.marks.put(one.key(), new Mark(slot.end(), middleMs(one, slot), one.endMs(slot) + shiftMs));
+        reachedMs = one.isPlayed() ? Math.max(reachedMs, one.endMs(slot) + shiftMs) : reachedMs;
+    }
+
+    /** Where players start to play the segment. */
+    long startMs(Representation one, Slot slot) {
+        return one.startMs(slot) + shiftMs;
+    }
+
+    /** The players' period for the source's. One that follows an earlier run, or a skip, starts where its segments do. */
+    LivePeriod carrierOf(SourcePeriod source, Representation one, Slot first) {
+        LivePeriod carrier = source.carrier;
+        if (carrier == null) {
+            long ownMs = one.period().startMs() + shiftMs;
+            boolean isCut =
+                    isSplicing || (source.floorMs > ownMs && !players.periods().isEmpty());
+            long startMs = Math.max(isCut ? startMs(one, first) : ownMs, splicedMs);
+            carrier = players.open(startMs, one.siblings());
+            carrier.cutMs = startMs - ownMs;
+            carrier.isSpliced = isSplicing;
+            source.carrier = carrier;
+            isSplicing = false;
+        }
+        return carrier;
     }
 
     /**
@@ -136,29 +232,41 @@ final class LiveTimeline {
      * times. Then its timeline is laid over the players' anew. A restart, too, brings the same media times again, but
      * later by as long as the run has lasted.
      */
-    private boolean keepsTimeline(Mpd mpd, long startMs) {
-        long laterMs = startMs == Mpd.UNKNOWN ? 0 : startMs - encoderStartMs;
-        LivePeriod last = periods.isEmpty() ? null : periods.getLast();
-        if (last == null || last.sourceKey == null) {
+    private boolean keepsTimeline(Mpd mpd) {
+        long laterMs = mpd.startMs() == Mpd.UNKNOWN ? 0 : mpd.startMs() - edge.startMs();
+        LivePeriod last = players.periods().isEmpty() ? null : players.periods().getLast();
+        String key = sources.entrySet().stream()
+                .filter(one -> last != null && one.getValue().carrier == last)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+        if (last == null || key == null) {
             return Math.abs(laterMs) <= SAME_START_MS;
         }
-        boolean sameKey = mpd.byPeriod().containsKey(last.sourceKey);
+        boolean sameKey = mpd.byPeriod().containsKey(key);
         for (Representation one : mpd.timed()) {
             Series series = last.series.get(one.key());
-            Slot slot = series == null || (sameKey && !one.period().key().equals(last.sourceKey))
-                    ? null
-                    : newestIn(one, series);
+            boolean mayBeIt = sameKey
+                    ? one.period().key().equals(key)
+                    : !sources.containsKey(one.period().key());
+            if (series != null && sameKey && mayBeIt && series.timescale != one.timescale()) {
+                return false;
+            }
+            Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
             if (series == null || slot == null) {
                 continue;
             }
             long movedMs = startOf(one, series) + shiftMs - last.startMs;
             if (sameKey && Math.abs(movedMs) <= ROUNDING_MS && Math.abs(laterMs) <= SAME_START_MS) {
+                last.cutMs = one.millisInPeriod(series.timeOffset);
                 return true;
             }
             if (Math.abs(laterMs + movedMs) < (Math.max(0, last.cutMs) + series.endMs()) / 2
                     || (sameKey && !one.isOpenEnded() && isNewest(one, slot, series))) {
-                encoderStartMs += laterMs;
-                anchor(last, one, series);
+                sources.put(one.period().key(), Objects.requireNonNull(sources.remove(key)));
+                last.cutMs = one.millisInPeriod(series.timeOffset);
+                shiftMs -= movedMs;
+                edge.move(laterMs, movedMs);
                 return true;
             }
             return false;
@@ -166,71 +274,81 @@ final class LiveTimeline {
         return Math.abs(laterMs) <= SAME_START_MS;
     }
 
-    private void startRun(Mpd mpd, long startMs) {
-        long nowMs = System.currentTimeMillis();
-        Representation last = mpd.timed().getLast();
-        List<Slot> slots = last.isOpenEnded() ? List.of() : last.slots(Integer.MIN_VALUE, 0);
-        long edgeMs = slots.isEmpty() ? Mpd.UNKNOWN : endMs(last, slots.getLast());
-        encoderStartMs = startMs != Mpd.UNKNOWN
-                ? startMs
-                : nowMs - Math.max(edgeMs, mpd.millis(mpd.root(), "mediaPresentationDuration", 0));
-        takenUntilMs.clear();
-        periods.forEach(period -> period.sourceKey = null);
-        if (periods.isEmpty()) {
-            playersStartMs = encoderStartMs;
-            return;
-        }
-        long endMs = periods.getLast().endMs();
-        shiftMs = encoderStartMs - playersStartMs;
-        if (edgeMs != Mpd.UNKNOWN && edgeMs + shiftMs < endMs - segmentMs) {
-            // Its start time does not tell when its segments were made, so its newest is taken to be fresh.
-            shiftMs = Math.max(endMs + segmentMs, nowMs - playersStartMs) - edgeMs;
-        }
-        seenUntilMs = endMs - shiftMs;
-    }
-
+    /** Only the last period tells, since an ad may be cut short. */
     private boolean isRewound(Mpd mpd) {
-        return listedUntilMs(mpd).entrySet().stream()
-                .anyMatch(one -> one.getValue() + segmentMs / 2 < takenUntilMs.getOrDefault(one.getKey(), 0L));
+        Period last = mpd.representations().getLast().period();
+        long listedMs = edge.ends().stream().mapToLong(End::ms).reduce(last.startMs(), Math::max);
+        boolean listsLess = !edge.isClocked()
+                && !edge.ends().isEmpty()
+                && listedMs + shiftMs + (long) LiveEdge.LAG_SEGMENTS * players.segmentMs() < reachedMs;
+        return listsLess
+                || edge.ends().stream().anyMatch(end -> {
+                    Mark mark = end.source().marks.get(end.one().key());
+                    return mark != null
+                            && (end.one().period().equals(last) || end.one().stepsBack())
+                            && end.ms() + shiftMs + players.segmentMs() / 2 < mark.endMs();
+                });
     }
 
-    /** By representation, for those whose segments it lists one by one. */
-    private static Map<String, Long> listedUntilMs(Mpd mpd) {
-        Map<String, Long> untilMs = new HashMap<>();
-        for (Representation one : mpd.timed()) {
-            List<Slot> slots = one.isOpenEnded() ? List.of() : one.slots(Integer.MIN_VALUE, 0);
-            if (!slots.isEmpty()) {
-                untilMs.merge(one.key(), endMs(one, slots.getLast()), Math::max);
-            }
-        }
-        return untilMs;
-    }
-
-    /** If this encoder wrote the last segments that players got, their period carries on. */
+    /**
+     * If this encoder wrote the last segments that players got, their period carries on. So does an earlier one that a
+     * representation had yet to finish.
+     */
     private boolean findAdopted(Mpd read) {
-        LivePeriod last = periods.getLast();
-        for (Representation one : read.timed()) {
-            Series series = last.series.get(one.key());
-            Slot slot = series == null ? null : newestIn(one, series);
-            if (series != null && slot != null && isNewest(one, slot, series)) {
-                anchor(last, one, series);
-                last.series.forEach((key, each) -> takenUntilMs.put(key, last.startMs + each.endMs() - shiftMs));
-                return true;
+        for (LivePeriod period : players.periods().reversed()) {
+            boolean isLast = period == players.periods().getLast();
+            // An ad may be in the window twice.
+            long expectedMs = period.startMs + players.startMs() - edge.startMs();
+            for (Representation one : read.timed().stream()
+                    .sorted(Comparator.comparingLong(
+                            one -> Math.abs(one.period().startMs() - expectedMs)))
+                    .toList()) {
+                Series series = period.series.get(one.key());
+                boolean mayBeIt = series != null
+                        && !sources.containsKey(one.period().key())
+                        && (isLast || Math.abs(startOf(one, series) + shiftMs - period.startMs) <= ROUNDING_MS);
+                Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
+                if (series != null && slot != null && isNewest(one, slot, series)) {
+                    shiftMs = isLast ? period.startMs - startOf(one, series) : shiftMs;
+                    floorMs = Math.max(floorMs, period.startMs);
+                    resume(period, one, series);
+                    break;
+                }
+            }
+            if (sources.isEmpty()) {
+                break;
             }
         }
-        return false;
+        return !sources.isEmpty();
     }
 
-    /** Makes the representation's period the source of {@code last}, with each media time where players have it. */
-    private void anchor(LivePeriod last, Representation one, Series series) {
-        long movedMs = startOf(one, series) + shiftMs - last.startMs;
-        periods.forEach(
-                period -> period.sourceKey = one.period().key().equals(period.sourceKey) ? null : period.sourceKey);
-        last.sourceKey = one.period().key();
-        last.cutMs = one.millisInPeriod(series.timeOffset);
-        shiftMs -= movedMs;
-        seenUntilMs += movedMs;
-        takenUntilMs.replaceAll((_, untilMs) -> untilMs + movedMs);
+    private void resume(LivePeriod period, Representation one, Series found) {
+        SourcePeriod source = sourceOf(one.period());
+        source.carrier = period;
+        source.floorMs = period.startMs;
+        period.cutMs = one.millisInPeriod(found.timeOffset);
+        period.series.forEach((key, series) -> {
+            LivePeriod.Cut cut = series.cuts.getLast();
+            long middleMs = period.startMs + series.millis(cut.time() + cut.duration() / 2);
+            long endMs = Math.min(period.startMs + series.endMs(), one.period().endMs() + shiftMs);
+            source.marks.put(key, new Mark(cut.time() + cut.duration(), middleMs, endMs));
+            source.lanes.put(key, series.lane);
+        });
+        reachedMs = Math.max(reachedMs, period.endMs(players.segmentMs()));
+    }
+
+    /** Of the part of the segment that lies in its period, on the players' timeline. */
+    private long middleMs(Representation one, Slot slot) {
+        return (one.startMs(slot) + one.endMs(slot)) / 2 + shiftMs;
+    }
+
+    /** For a manifest that names no start time. */
+    private static long lengthMs(Mpd mpd) {
+        Representation last = mpd.timed().getLast();
+        List<Slot> slots = last.isOpenEnded() ? List.of() : last.liveSlots(Long.MIN_VALUE, 0);
+        return Math.max(
+                slots.isEmpty() ? 0 : last.endMs(slots.getLast()),
+                mpd.millis(mpd.root(), "mediaPresentationDuration", 0));
     }
 
     /** Where the series' period starts on the encoder's timeline. */
@@ -240,97 +358,16 @@ final class LiveTimeline {
 
     /** Its segment with the media time of the newest that players have. */
     private static @Nullable Slot newestIn(Representation one, Series series) {
-        if (series.cuts.isEmpty()) {
-            return null;
-        }
         long time = series.cuts.getLast().time();
         long atMs = one.millisInPeriod(time);
-        return one.slots(atMs, atMs + 1).stream()
+        return one.liveSlots(atMs, atMs + 1).stream()
                 .filter(slot -> slot.time() == time)
                 .findFirst()
                 .orElse(null);
     }
 
     private static boolean isNewest(Representation one, Slot slot, Series series) {
-        Content content = series.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT));
-        return content != null && series.cuts.getLast().placed().begins(content.bytes());
-    }
-
-    /** The timeline that players get has a gap there, or starts after it. */
-    void skipBacklog(Mpd mpd) {
-        long edgeMs = mpd.timed().stream().anyMatch(Representation::isOpenEnded)
-                ? System.currentTimeMillis() - encoderStartMs
-                : lastListedMs;
-        long reachedMs = takenUntilMs.values().stream().max(Long::compare).orElse(Math.max(0, seenUntilMs));
-        if (!mpd.isEnded() && LiveBacklog.isTooLong(edgeMs - reachedMs, takenUntilMs.isEmpty())) {
-            seenUntilMs = edgeMs - LiveBacklog.KEPT_MS;
-            takenUntilMs.clear();
-        }
-    }
-
-    /** Those whose middle is later than what has been taken. If only the clock lists them, they have ended by now. */
-    List<Slot> untaken(Mpd mpd, Representation one) {
-        long periodMs = one.period().startMs();
-        long lengthMs = one.period().durationMs() == Mpd.UNKNOWN
-                ? Long.MAX_VALUE
-                : one.period().durationMs();
-        boolean clocked = one.isOpenEnded() && (mpd.isDynamic() || lengthMs == Long.MAX_VALUE);
-        long elapsedMs = System.currentTimeMillis() - encoderStartMs - periodMs;
-        long takenMs = takenUntilMs.getOrDefault(one.key(), seenUntilMs) - periodMs;
-        long backlogMs = mpd.millis(mpd.root(), "timeShiftBufferDepth", BACKLOG_MS);
-        long fromMs = Math.max(takenMs, clocked ? elapsedMs - backlogMs : Integer.MIN_VALUE);
-        return one
-                .slots(
-                        fromMs,
-                        clocked ? Math.min(elapsedMs, lengthMs) : one.period().durationMs())
-                .stream()
-                .filter(slot -> one.millisInPeriod(slot.time() + slot.duration() / 2) > takenMs)
-                .filter(slot -> !clocked || one.millisInPeriod(slot.end()) <= elapsedMs)
-                .toList();
-    }
-
-    @Nullable
-    LivePeriod periodOf(Representation one) {
-        return periods.stream()
-                .filter(period -> one.period().key().equals(period.sourceKey))
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** The first period of a later run starts where its segments do, which may be far into the encoder's. */
-    LivePeriod openPeriod(Mpd mpd, Representation one, long firstSegmentMs) {
-        boolean splices = !periods.isEmpty() && periods.getLast().sourceKey == null;
-        long startMs = splices
-                ? Math.max(one.period().startMs(), Math.max(firstSegmentMs, seenUntilMs))
-                : one.period().startMs();
-        LivePeriod period = new LivePeriod(
-                files,
-                mpd.path(),
-                periods.isEmpty() ? 0 : periods.getLast().id + 1,
-                startMs + shiftMs,
-                Objects.requireNonNull(mpd.byPeriod().get(one.period().key())));
-        period.sourceKey = one.period().key();
-        period.cutMs = startMs - one.period().startMs();
-        periods.add(period);
-        return period;
-    }
-
-    /** Learns the pace of a manifest from which nothing is taken. */
-    void noteDurations(Mpd mpd) {
-        for (Representation one : mpd.timed()) {
-            one.slots(one.isOpenEnded() ? 0 : Integer.MIN_VALUE, one.isOpenEnded() ? 1 : 0).stream()
-                    .limit(1)
-                    .forEach(slot -> noteDuration(one, slot));
-        }
-    }
-
-    void noteDuration(Representation one, Slot slot) {
-        if (one.grade() != null) {
-            segmentMs = Math.max(segmentMs, (int) (one.millisInPeriod(slot.end()) - one.millisInPeriod(slot.time())));
-        }
-    }
-
-    private static long endMs(Representation one, Slot slot) {
-        return one.period().startMs() + one.millisInPeriod(slot.end());
+        Content content = series.lane.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT));
+        return content != null && series.cuts.getLast().placed().seemsToBegin(content.bytes());
     }
 }

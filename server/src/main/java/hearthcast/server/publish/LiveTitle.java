@@ -5,6 +5,7 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.Reference.Kind;
 import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,17 +27,19 @@ final class LiveTitle {
     final LiveFiles files = new LiveFiles();
     final LiveSeams seams = new LiveSeams();
     final Consumer<String> notices;
+    final InstantSource calendar;
 
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
 
-    LiveTitle(Input input, Consumer<String> notices) {
-        this(new PackageFiles(input, true), notices);
+    LiveTitle(Input input, InstantSource calendar, Consumer<String> notices) {
+        this(new PackageFiles(input, true), calendar, notices);
         this.source.tellTo(this.notices);
     }
 
-    LiveTitle(PackageFiles source, Consumer<String> notices) {
+    LiveTitle(PackageFiles source, InstantSource calendar, Consumer<String> notices) {
+        this.calendar = calendar;
         this.source = source;
         this.notices = notices;
     }
@@ -58,6 +61,14 @@ final class LiveTitle {
                 last = e;
                 return null;
             }
+        }
+
+        /** The same for a step that leads up to the attempt, and whose success ends no trouble. */
+        <T> @Nullable T check(Supplier<@Nullable T> step) {
+            RuntimeException before = last;
+            T result = attempt(step);
+            last = result == null ? last : before;
+            return result;
         }
 
         /** Why the last attempt failed, if it did. */

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +37,17 @@ final class LiveTrack {
     /** After a look that led to nothing being taken, unless it only found that a file is not there yet. */
     private static final long RETRY_MS = 100;
 
-    /** A file system's clock is coarser than the manifest's, and HTTP's counts whole seconds. */
-    private static final long DATE_ERROR_MS = 1000;
+    /** The most fillers that coming back into step is worth. */
+    private static final int MOST_FILLERS = 1024;
 
     /** A fetched file costs a request to look at again, and only the newest few may have been listed unfinished. */
     private static final int RECHECKED = 3;
 
     /** A listed segment and its content, or null for a gap. */
     record Ready(long number, Segment segment, @Nullable Content content) {}
+
+    /** Where a segment lies on each rung of its ladder. */
+    record Step(long number, int sequence) {}
 
     /** A segment on the track. {@code number} is the encoder's. */
     static final class Taken {
@@ -95,6 +99,9 @@ final class LiveTrack {
     private long recheckedCount;
     private long newestListed = -1;
     private long newestListedMs;
+
+    /** Since when no segment could be read. */
+    private long failingMs = Long.MAX_VALUE;
 
     /** @param isBeside whether a track is that of another rendition of the same manifest, which cannot share it */
     LiveTrack(LiveTitle title, String name, IntPredicate isBeside) {
@@ -157,14 +164,24 @@ final class LiveTrack {
      * Reads as many as are ready of the listed segments that have not been taken.
      *
      * @param first the number of the first of them
-     * @param sinceMs a file from before this time is left over from an earlier run
      */
-    List<Ready> look(long first, List<Segment> listed, long sinceMs, long nowMs) {
+    List<Ready> look(long first, List<Segment> listed, long nowMs) {
+        return look(first, listed, false, (_, _) -> false, nowMs);
+    }
+
+    /**
+     * The same for an MPD's.
+     *
+     * @param isClocked whether only the clock lists them
+     * @param isLeftOver whether a segment's file is that of an earlier run
+     */
+    List<Ready> look(
+            long first, List<Segment> listed, boolean isClocked, BiPredicate<Segment, Stat> isLeftOver, long nowMs) {
         if (!listed.isEmpty() && first + listed.size() - 1 != newestListed) {
             // How long those of the first listing have been there is unknown.
             newestListedMs = nowMs - (newestListed < 0 ? listed.getLast().durationMs() : 0);
             newestListed = first + listed.size() - 1;
-            requests = sinceMs == 0 ? new Pace() : requests;
+            requests = isClocked ? requests : new Pace();
         }
         boolean fetched = listed.stream()
                 .limit(1)
@@ -181,20 +198,21 @@ final class LiveTrack {
             if (newest && nowMs - newestListedMs < settleMs) {
                 break;
             }
-            Content content = segment.optional() && !isThere(segment, sinceMs)
+            Content content = segment.optional() && !isThere(segment, isLeftOver)
                     ? null
-                    : read(segment, sinceMs, newest && isYoung(segment, nowMs));
+                    : read(segment, isLeftOver, newest && isYoung(segment, nowMs));
+            failingMs = content != null ? Long.MAX_VALUE : mayPass() ? Math.min(failingMs, nowMs) : failingMs;
             if (content != null && content.bytes().length == 0 && newest && isYoung(segment, nowMs)) {
                 break;
             }
             if (content == null && !segment.optional()) {
-                if (fetched && sinceMs != 0 && !ready.isEmpty() && listed.size() - i <= LOOK_AHEAD) {
+                if (fetched && isClocked && !ready.isEmpty() && listed.size() - i <= LOOK_AHEAD) {
                     break;
                 }
-                there = there > i ? there : laterOne(listed, i, sinceMs);
+                there = there > i ? there : laterOne(listed, i, isLeftOver);
+                int patienceMs = segment.durationMs() / 2;
                 if (there < 0
-                        || ((trouble.last() instanceof UncheckedIOException || isDenied())
-                                && isYoung(segment, nowMs + segment.durationMs() / 2))) {
+                        || (mayPass() && (isYoung(segment, nowMs + patienceMs) || nowMs - failingMs < patienceMs))) {
                     break;
                 }
             }
@@ -204,7 +222,7 @@ final class LiveTrack {
         if (!ready.isEmpty()) {
             retryMs = nowMs + RETRY_MS;
             // Where only the clock lists them, each is asked for when the last one's lateness says.
-            if (sinceMs != 0 && listed.size() - ready.size() <= LOOK_AHEAD) {
+            if (isClocked && listed.size() - ready.size() <= LOOK_AHEAD) {
                 requests.onNews(ready.getLast().segment.durationMs());
             } else {
                 requests.hurry();
@@ -218,8 +236,22 @@ final class LiveTrack {
         return PackageFiles.isDenial(trouble.last());
     }
 
-    /** @param newRun whether the encoder's numbering starts afresh with these */
-    List<Taken> take(List<Ready> ready, boolean newRun) {
+    /** Whether the last segment that was asked for could not be read. */
+    boolean isFailing() {
+        return trouble.last() != null;
+    }
+
+    private boolean mayPass() {
+        return trouble.last() instanceof UncheckedIOException || isDenied();
+    }
+
+    /**
+     * Puts segments on the track.
+     *
+     * @param newRun whether the encoder's numbering starts afresh with these
+     * @param step where the ladder's other rungs have the first of them, if that is known
+     */
+    List<Taken> take(List<Ready> ready, boolean newRun, @Nullable Step step) {
         if (ready.isEmpty()) {
             return List.of();
         }
@@ -231,6 +263,9 @@ final class LiveTrack {
         NavigableMap<Long, Taken> next = newRun ? new TreeMap<>() : new TreeMap<>(run);
         if (shared != null && shared.first().track() == track && shared.first().sequence() > sequence) {
             sequence = shared.first().sequence() - 1;
+        } else if (step != null && own.size() == ready.size() && canReach(step)) {
+            sequence = step.sequence - 1;
+            title.onSequence(track, ladder, step.number, step.sequence);
         } else if (newRun || sequence < 0) {
             sequence = title.startRun(track, ladder, own.getFirst().number) - 1;
         } else if (run.isEmpty()) {
@@ -244,6 +279,11 @@ final class LiveTrack {
         run = next;
         hasHadSegments = true;
         return taken;
+    }
+
+    private boolean canReach(Step step) {
+        int next = title.files.nextSequence(track);
+        return next == 0 || (step.sequence >= next && step.sequence - next <= MOST_FILLERS);
     }
 
     /**
@@ -393,7 +433,7 @@ final class LiveTrack {
     }
 
     /** @param due whether its file may well be on its way, which is then not worth a notice */
-    private @Nullable Content read(Segment segment, long sinceMs, boolean due) {
+    private @Nullable Content read(Segment segment, BiPredicate<Segment, Stat> isLeftOver, boolean due) {
         Reference file = Objects.requireNonNull(segment.reference());
         Content content = trouble.attempt(() -> {
             title.files.checkKind(file);
@@ -406,32 +446,28 @@ final class LiveTrack {
                 throw e;
             }
         });
-        return content == null || isLeftOver(content.stat(), sinceMs) ? null : content;
+        return content == null || isLeftOver.test(segment, content.stat()) ? null : content;
     }
 
     /** The place of a later segment whose file is there, among the next few and the newest few, or -1. */
-    private int laterOne(List<Segment> listed, int after, long sinceMs) {
+    private int laterOne(List<Segment> listed, int after, BiPredicate<Segment, Stat> isLeftOver) {
         return IntStream.range(after + 1, listed.size())
                 .filter(i -> i <= after + LOOK_AHEAD || i >= listed.size() - LOOK_AHEAD)
-                .filter(i -> isThere(listed.get(i), sinceMs))
+                .filter(i -> isThere(listed.get(i), isLeftOver))
                 .findFirst()
                 .orElse(-1);
     }
 
-    private boolean isThere(Segment segment, long sinceMs) {
+    private boolean isThere(Segment segment, BiPredicate<Segment, Stat> isLeftOver) {
         Reference file = segment.reference();
         Stat stat = file == null ? null : tryStat(file);
         return file != null
                 && stat != null
-                && !isLeftOver(stat, sinceMs)
+                && !isLeftOver.test(segment, stat)
                 && file.offset() + file.length() <= stat.size();
     }
 
     private boolean isYoung(Segment segment, long nowMs) {
         return nowMs - newestListedMs < segment.durationMs();
-    }
-
-    private static boolean isLeftOver(Stat stat, long sinceMs) {
-        return stat.modifiedMs() != 0 && stat.modifiedMs() + DATE_ERROR_MS < sinceMs;
     }
 }

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.GregorianCalendar;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.w3c.dom.Element;
 /** A DASH manifest (ISO/IEC 23009-1), read as far as is needed to list its segments. Not thread-safe. */
 final class Mpd {
     static final long UNKNOWN = -1;
+    static final long ENDLESS = Long.MAX_VALUE / 2;
     private static final DatatypeFactory TYPES = DatatypeFactory.newDefaultInstance();
 
     /**
@@ -36,8 +38,9 @@ final class Mpd {
      *
      * @param key the same in every update of a live manifest
      * @param durationMs or {@link #UNKNOWN}
+     * @param endMs where another period takes over from it, or {@link #ENDLESS}
      */
-    record Period(Element element, String key, long startMs, long durationMs) {}
+    record Period(Element element, String key, long startMs, long durationMs, long endMs, boolean isFirst) {}
 
     private final String path;
     private final Element root;
@@ -80,10 +83,12 @@ final class Mpd {
             endMs = i + 1 < periods.size()
                     ? millis(periods.get(i + 1), "start", UNKNOWN)
                     : millis(root, "mediaPresentationDuration", UNKNOWN);
+            long nextMs = endMs < startMs ? ENDLESS : endMs;
             long durationMs = millis(element, "duration", endMs < startMs ? UNKNOWN : endMs - startMs);
             endMs = durationMs == UNKNOWN ? UNKNOWN : startMs + durationMs;
             String key = element.hasAttribute("id") ? element.getAttribute("id") : "@" + startMs;
-            addRepresentations(new Period(element, key, startMs, durationMs));
+            long cutOffMs = i + 1 == periods.size() ? ENDLESS : Math.min(nextMs, endMs == UNKNOWN ? ENDLESS : endMs);
+            addRepresentations(new Period(element, key, startMs, durationMs, cutOffMs, i == 0));
         }
         if (locator.url() != null) {
             representations.forEach(one -> one.levels().forEach(UrlQueries::remove));
@@ -143,7 +148,35 @@ final class Mpd {
         return representations;
     }
 
-    /** Without those that are one whole file, which have no place in a live stream. */
+    /** Gives a representation that is one file a list of the segments in its index. */
+    void list(Representation one, SegmentIndexBox.Index index) {
+        representations.set(representations.indexOf(one), one.listed(index));
+    }
+
+    /** Takes on where the lists of an earlier update of this live manifest began. */
+    void placeLists(@Nullable Mpd earlier) {
+        Map<List<Object>, Representation> before = new HashMap<>();
+        Stream.ofNullable(earlier)
+                .flatMap(mpd -> mpd.representations.stream())
+                .forEach(one ->
+                        before.put(List.of(one.period().key(), one.period().startMs(), one.key()), one));
+        representations.forEach(one -> one.placeList(
+                before.get(List.of(one.period().key(), one.period().startMs(), one.key()))));
+    }
+
+    /** Those of {@link #timed} by which a live stream moves on: sound and pictures, if it has any. */
+    List<Representation> paced() {
+        List<Representation> played =
+                timed().stream().filter(Representation::isPlayed).toList();
+        return played.isEmpty() ? timed() : played;
+    }
+
+    /** The date at which its timeline starts, or {@link #UNKNOWN}. */
+    long startMs() {
+        return instantMs("availabilityStartTime");
+    }
+
+    /** Without those that are one whole file. */
     List<Representation> timed() {
         return representations.stream().filter(one -> !one.isOneFile()).toList();
     }

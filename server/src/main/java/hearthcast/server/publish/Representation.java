@@ -51,6 +51,9 @@ final class Representation {
      */
     record Address(String uri, String range) {}
 
+    /** The number of a live list's segment with which its period starts, and that moment's media time. */
+    private record Origin(long number, long time) {}
+
     private final Mpd mpd;
     private final Period period;
 
@@ -65,6 +68,7 @@ final class Representation {
 
     private final String base;
     private final String query;
+    private @Nullable Origin origin;
 
     Representation(Mpd mpd, Period period, List<Element> described, int set, String id) {
         this.mpd = mpd;
@@ -82,6 +86,17 @@ final class Representation {
         base = bases.size() == 1 ? bases.getFirst() : mpd.locator().chooseMirror(bases);
         URI url = mpd.locator().url();
         query = url == null ? "" : UrlQueries.of(levels(), url);
+    }
+
+    private Representation(Representation whole, Element list) {
+        mpd = whole.mpd;
+        period = whole.period;
+        described = whole.described;
+        set = whole.set;
+        id = whole.id;
+        addressing = List.of(list);
+        base = whole.base;
+        query = whole.query;
     }
 
     boolean hasOtherHosts() {
@@ -131,6 +146,35 @@ final class Representation {
         return Objects.requireNonNullElse(Xml.attribute(described, "contentType"), mimeType.split("/", 2)[0]);
     }
 
+    /** Whether it is sound or pictures, and not subtitles or thumbnails. */
+    boolean isPlayed() {
+        return type().matches("video|audio|");
+    }
+
+    /** For its segments' names, by which the gateway tells their type. */
+    String extension() {
+        return switch (Objects.requireNonNullElse(Xml.attribute(described, "mimeType"), "")) {
+            case "image/jpeg" -> ".jpg";
+            case "image/png" -> ".png";
+            case "text/vtt" -> ".vtt";
+            case "video/webm" -> ".webm";
+            case "audio/webm" -> ".weba";
+            case "video/mp2t" -> ".ts";
+            default -> ".m4s";
+        };
+    }
+
+    long bandwidth() {
+        return number(described, "bandwidth", 0);
+    }
+
+    /** All those of its period, itself among them. */
+    List<Representation> siblings() {
+        return mpd.representations().stream()
+                .filter(one -> one.period.equals(period))
+                .toList();
+    }
+
     /** Null unless it is what players adapt: a picture at normal speed or, where there is none, sound. */
     @Nullable
     Grade grade() {
@@ -139,9 +183,7 @@ final class Representation {
         if (!type().equals(hasVideo ? "video" : "audio") || Xml.attribute(described, "maxPlayoutRate") != null) {
             return null;
         }
-        return Grade.of(
-                number(described, "bandwidth", 0),
-                "set " + set + " " + Ladder.codecFamilies(Xml.attribute(described, "codecs")));
+        return Grade.of(bandwidth(), "set " + set + " " + Ladder.codecFamilies(Xml.attribute(described, "codecs")));
     }
 
     long timescale() {
@@ -150,7 +192,71 @@ final class Representation {
 
     /** The media time at which the period starts. */
     long timeOffset() {
-        return number(addressing, "presentationTimeOffset", 0);
+        return origin != null ? origin.time : number(addressing, "presentationTimeOffset", 0);
+    }
+
+    /** Where the part of the segment that is in its period starts on the manifest's timeline. */
+    long startMs(Slot slot) {
+        long startMs = millisInPeriod(slot.time);
+        return period.startMs() + (millisInPeriod(slot.end()) > 0 ? Math.max(0, startMs) : startMs);
+    }
+
+    /** Where that part ends. */
+    long endMs(Slot slot) {
+        return Math.min(period.startMs() + millisInPeriod(slot.end()), period.endMs());
+    }
+
+    int durationMs(Slot slot) {
+        return Math.clamp(millisInPeriod(slot.end()) - millisInPeriod(slot.time), 0, Integer.MAX_VALUE);
+    }
+
+    /**
+     * A live list without a timeline slides by raising startNumber. Some packagers leave the period's start where it is,
+     * but ffmpeg raises that too, and names no media time. A period that follows another has not slid yet.
+     *
+     * @param earlier itself in the last update, if its period had the same start
+     */
+    void placeList(@Nullable Representation earlier) {
+        long duration = number(addressing, "duration", 0);
+        if (inherited("SegmentURL").isEmpty() || !inherited("SegmentTimeline").isEmpty() || duration <= 0) {
+            return;
+        }
+        long number = number(addressing, "startNumber", 1);
+        long slid = Math.max(0, number - 1) * duration;
+        if (earlier != null) {
+            origin = earlier.origin;
+        } else if (!period.isFirst()) {
+            origin = new Origin(number, timeOffset());
+        } else if (period.startMs() > 0 && ticks(period.startMs()) - timeOffset() > slid / 2) {
+            origin = new Origin(number, number(addressing, "presentationTimeOffset", slid));
+        }
+    }
+
+    /** Itself with a list of the segments in the index of its one file. */
+    Representation listed(SegmentIndexBox.Index index) {
+        Element list = Xml.add(element(), "SegmentList");
+        double scale = (double) index.timescale() / (double) timescale();
+        list.setAttribute("timescale", Long.toString(index.timescale()));
+        list.setAttribute("presentationTimeOffset", Long.toString(Math.round((double) timeOffset() * scale)));
+        Matcher indexRange = RANGE.matcher(Objects.requireNonNull(index()).range);
+        if (!inherited("Initialization").isEmpty()) {
+            list.appendChild(inherited("Initialization").getFirst().cloneNode(true));
+        } else if (indexRange.matches() && Long.parseLong(indexRange.group(1)) > 0) {
+            Xml.add(list, "Initialization").setAttribute("range", "0-" + (Long.parseLong(indexRange.group(1)) - 1));
+        }
+        Element timeline = Xml.add(list, "SegmentTimeline");
+        long time = index.time();
+        for (int i = 0; i < index.segments().size(); i++) {
+            Reference bytes = Objects.requireNonNull(index.segments().get(i).reference());
+            Element run = Xml.add(timeline, "S");
+            run.setAttribute("t", Long.toString(time));
+            run.setAttribute("d", Long.toString(Math.max(1, index.durations().get(i))));
+            time += index.durations().get(i);
+            Xml.add(list, "SegmentURL")
+                    .setAttribute("mediaRange", bytes.offset() + "-" + (bytes.offset() + bytes.length() - 1));
+        }
+        Xml.remove(element(), "SegmentBase");
+        return new Representation(this, list);
     }
 
     /** How far into the period this media time is. */
@@ -229,10 +335,23 @@ final class Representation {
      * @param untilMs where it is open-ended, so are those that start later
      */
     List<Slot> slots(long fromMs, long untilMs) {
+        return slots(fromMs, untilMs, false);
+    }
+
+    /** The same, but only those since its timeline last stepped back, as it does when timestamps wrap. */
+    List<Slot> liveSlots(long fromMs, long untilMs) {
+        return slots(fromMs, untilMs, true);
+    }
+
+    boolean stepsBack() {
+        return slots(Long.MIN_VALUE, 0).size() != liveSlots(Long.MIN_VALUE, 0).size();
+    }
+
+    private List<Slot> slots(long fromMs, long untilMs, boolean sinceStepBack) {
         List<Element> urls = inherited("SegmentURL");
         List<Element> runs = runs();
         long number = number(addressing, "startNumber", 1);
-        Listing listing = new Listing(urls, number, ticks(fromMs));
+        Listing listing = new Listing(urls, number, Math.max(Long.MIN_VALUE / 2, ticks(fromMs)));
         if (inherited("SegmentTimeline").isEmpty()) {
             long duration = number(addressing, "duration", 0);
             if (duration <= 0 && urls.size() != 1 && varies(template())) {
@@ -241,8 +360,8 @@ final class Representation {
                 }
                 throw bad("it has neither a duration nor a SegmentTimeline");
             }
-            // ffmpeg slides a live list by raising startNumber.
-            long first = timeOffset() + (urls.isEmpty() ? 0 : Math.max(0, number - 1) * duration);
+            long slid = urls.isEmpty() ? 0 : Math.max(0, number - (origin == null ? 1 : origin.number));
+            long first = timeOffset() + slid * duration;
             long count =
                     !urls.isEmpty() ? urls.size() : duration <= 0 ? 1 : Math.ceilDiv(ticks(untilMs) - first, duration);
             long last = number(addressing, "endNumber", Long.MAX_VALUE);
@@ -251,6 +370,7 @@ final class Representation {
             return listing.slots;
         }
         long time = 0;
+        long lastStart = Long.MIN_VALUE;
         for (int i = 0; i < runs.size(); i++) {
             List<Element> run = runs.subList(i, i + 1);
             time = number(run, "t", time);
@@ -260,8 +380,12 @@ final class Representation {
             }
             long until = number(runs.subList(i + 1, Math.min(runs.size(), i + 2)), "t", ticks(untilMs));
             long count = repeats(runs.get(i)) < 0 ? Math.ceilDiv(until - time, duration) : repeats(runs.get(i)) + 1;
+            if (sinceStepBack && time < lastStart) {
+                listing.slots.clear();
+            }
             listing.add(time, duration, count);
             time += Math.max(0, count) * duration;
+            lastStart = time - duration;
         }
         return listing.slots;
     }
@@ -273,7 +397,7 @@ final class Representation {
                         switch (found.group(1)) {
                             case null -> "$";
                             case "RepresentationID" -> element().getAttribute("id");
-                            case "Bandwidth" -> padded(number(described, "bandwidth", 0), found.group(2));
+                            case "Bandwidth" -> padded(bandwidth(), found.group(2));
                             case "Number" -> padded(number, found.group(2));
                             default -> padded(time, found.group(2));
                         }));

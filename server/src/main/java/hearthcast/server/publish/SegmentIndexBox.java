@@ -14,10 +14,16 @@ final class SegmentIndexBox {
     /** Room for the 65,535 references that one box can hold. */
     private static final int MAX_BYTES = 1 << 20;
 
+    /** A file's segments, each with its length in the timescale, and the media time at which the first starts. */
+    record Index(List<Segment> segments, List<Long> durations, long timescale, long time) {}
+
     private final PackageFiles files;
     private final long fileSize;
     private final List<Segment> segments = new ArrayList<>();
+    private final List<Long> durations = new ArrayList<>();
     private long startMs;
+    private long topTimescale = 1;
+    private long topTime;
 
     private SegmentIndexBox(PackageFiles files, long fileSize, long startMs) {
         this.startMs = startMs;
@@ -27,6 +33,10 @@ final class SegmentIndexBox {
 
     /** Empty if the range holds no such box, as in WebM. {@code startMs} is where the file begins on the timeline. */
     static List<Segment> read(PackageFiles files, Reference range, long startMs) {
+        return index(files, range, startMs).segments;
+    }
+
+    static Index index(PackageFiles files, Reference range, long startMs) {
         long size = files.stat(range).size();
         PackageFiles.end(range, size);
         SegmentIndexBox index = new SegmentIndexBox(files, size, startMs);
@@ -35,7 +45,7 @@ final class SegmentIndexBox {
         } catch (BufferUnderflowException e) {
             throw PackageFiles.bad(range.where(), "the index of " + range.path() + " is cut short", e);
         }
-        return index.segments;
+        return new Index(index.segments, index.durations, index.topTimescale, index.topTime);
     }
 
     /** A box may point to further boxes, which point only to segments. Deeper indexes are left as larger segments. */
@@ -56,11 +66,14 @@ final class SegmentIndexBox {
         boolean wide = in.getInt() >>> 24 != 0;
         in.getInt(); // The track's id.
         long timescale = Math.max(1, Integer.toUnsignedLong(in.getInt()));
-        long _ = wide ? in.getLong() : in.getInt(); // The earliest presentation time.
+        long time = wide ? in.getLong() : Integer.toUnsignedLong(in.getInt());
+        topTimescale = top ? timescale : topTimescale;
+        topTime = top ? time : topTime;
         long offset = boxEnd + Math.clamp(wide ? in.getLong() : Integer.toUnsignedLong(in.getInt()), 0, fileSize);
         for (int left = in.getInt() & 0xffff; left > 0; left--) {
             int typeAndSize = in.getInt();
-            long durationMs = Math.round(Integer.toUnsignedLong(in.getInt()) * 1000.0 / (double) timescale);
+            long duration = Integer.toUnsignedLong(in.getInt());
+            long durationMs = Math.round((double) duration * 1000 / (double) timescale);
             in.getInt(); // Where decoding can start.
             Reference bytes = range.narrow(offset, typeAndSize & Integer.MAX_VALUE, range.where());
             offset = PackageFiles.end(bytes, fileSize);
@@ -68,6 +81,7 @@ final class SegmentIndexBox {
                 add(bytes, false);
             } else {
                 segments.add(new Segment(bytes, startMs, Math.clamp(durationMs, 0, Integer.MAX_VALUE), false));
+                durations.add(Math.round((double) duration * (double) topTimescale / (double) timescale));
                 startMs += durationMs;
             }
         }

@@ -1,0 +1,392 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.media;
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.box.playback.SeenMpd.Listed;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveEnv;
+import hearthcast.server.source.Cdn;
+import hearthcast.server.source.Cdn.Ask;
+import hearthcast.server.source.Cdn.Reply;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.w3c.dom.Element;
+
+/** Where a live MPD's segments and events lie on the players' timeline. It begins in 1970, and each file holds its path. */
+class LiveTimelineTest {
+    private static final int WINDOW = 5;
+
+    @AutoClose
+    final MemoryCluster cluster = new MemoryCluster();
+
+    @AutoClose
+    final Cdn cdn = new Cdn();
+
+    private final List<String> notices = new ArrayList<>();
+    private final List<LiveChannel> running = new ArrayList<>();
+    private volatile long nowMs = 100_000_700;
+    private volatile Function<Ask, Reply> files = ask -> ok(media(ask.path()));
+
+    LiveTimelineTest() throws IOException {}
+
+    /** The sound's jump comes one segment after the picture's. */
+    @ParameterizedTest
+    @ValueSource(longs = {-95_000, 95_000})
+    void timestampsThatJumpWithinATimelineStayNearThePresent(long byS) throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set("video", timeline(s -> s < 100_010 ? s : s + byS))
+                        + set("audio", timeline(s -> s < 100_012 ? s : s + byS)))));
+        start("a", false);
+        for (int second = 0; second < 40; second++) {
+            pass(1);
+            assertThat(seen().segments()).allMatch(one -> one.endMs() < nowMs + 3000 && one.startMs() > nowMs - 22_000);
+        }
+
+        assertThat(played("video")).endsWith("/a/video-" + (100_038 + byS) + ".m4s");
+        assertThat(played("audio")).endsWith("/a/audio-" + (100_038 + byS) + ".m4s");
+        assertThat(notices)
+                .filteredOn(notice -> notice.contains("started over"))
+                .hasSize(1);
+    }
+
+    @Test
+    void oneWildTimestampIsSoonForgotten() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s == 100_004 ? 9_000_000 : s)))));
+        start("a", false);
+        pass(30);
+
+        assertThat(seen().segments().getLast().endMs()).isBetween(nowMs - 3000, nowMs + 1000);
+        assertThat(played("video")).endsWith("/a/video-100026.m4s", "/a/video-100028.m4s");
+    }
+
+    /** ffmpeg raises the period's start with the number. The publisher also misses a whole window. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aListThatHasSlidLiesAtItsTime(boolean startSlides) throws Exception {
+        serve(() -> {
+            long first = nowMs / 2000 - WINDOW;
+            String list = LongStream.range(first, first + WINDOW)
+                    .mapToObj(n -> "<SegmentURL media='video-" + 2 * n + ".m4s'/>")
+                    .collect(Collectors.joining(
+                            "", "<SegmentList duration='2' startNumber='" + (first + 1) + "'>", "</SegmentList>"));
+            return mpd(period("p", set("video", list)).replace("PT0S", "PT" + (startSlides ? 2 * first : 0) + "S"));
+        });
+        start("a", false);
+        pass(6);
+        nowMs += 14_000;
+        pass(6);
+
+        assertThat(seen().periods()).hasSize(1);
+        for (Listed one : seen().segments()) {
+            assertThat(cluster.text("tv/" + one.uri())).isEqualTo(media("/a/video-" + one.startMs() / 1000 + ".m4s"));
+            assertThat(one.uri()).endsWith("/" + one.startMs() / 1000 + ".m4s");
+        }
+        assertThat(seen().segments().getLast().endMs()).isEqualTo(100_026_000);
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void aStreamWhoseSoundStopsSlidesOnAndEndsWithItsPicture() throws Exception {
+        String sound = set("audio", runs(99_990, 100_000, s -> s));
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)) + sound)));
+        start("a", false);
+        pass(39);
+        assertThat(played("video")).hasSizeLessThan(10);
+
+        serve(() -> mpd(period("p", set("video", runs(100_030, 100_040, s -> s)) + sound))
+                .replace("dynamic", "static"));
+        pass(6);
+        assertThat(SeenMpd.millis(seen().root(), "mediaPresentationDuration")).isEqualTo(100_040_000);
+    }
+
+    @Test
+    void cuesStayWithTheirPicturesWhenAnotherEncoderTakesOver() throws Exception {
+        String cues = """
+                <EventStream timescale='10' presentationTimeOffset='70'>
+                  <Event id='past' presentationTime='1000090' duration='10'/><Event id='due' presentationTime='1000670'/>
+                </EventStream>""";
+        serve(() -> mpd(period("p", cues + set("video", timeline(s -> s)))));
+        start("a", false);
+        start("b", true);
+        pass(6);
+        running.removeFirst();
+        pass(6);
+
+        assertThat(played("video")).containsSequence("/a/video-100004.m4s", "/b/video-100006.m4s");
+        assertThat(seen().periods())
+                .map(LiveTimelineTest::cues)
+                .containsExactly(List.of("past 100002000"), List.of("due 100060000"));
+    }
+
+    @Test
+    void cuesStayWithTheirPicturesWhenThePackagerMovesItsPeriodsStart() throws Exception {
+        serve(() -> {
+            long startS = 2 * (nowMs / 2000 - WINDOW);
+            String cue = "<EventStream><Event id='due' presentationTime='" + (100_060 - startS) + "'/></EventStream>";
+            return mpd(period("p", cue + set("video", timeline(s -> s)))
+                    .replace("PT0S", "PT" + startS + "S")
+                    .replace("<SegmentTemplate", "<SegmentTemplate presentationTimeOffset='" + startS + "'"));
+        });
+        start("a", false);
+        pass(10);
+
+        assertThat(seen().periods()).map(LiveTimelineTest::cues).containsExactly(List.of("due 100060000"));
+    }
+
+    @Test
+    void aPeriodThatGoesOnFromAnotherNamesItAsPlayersKnowIt() throws Exception {
+        String follows = "<SupplementalProperty schemeIdUri='urn:mpeg:dash:period-continuity:2015' value='one'/>";
+        serve(() -> mpd(period("one", set("video", runs(99_990, 99_996, s -> s)))
+                + period("two", set("video", runs(0, 4, s -> s)))
+                        .replace("PT0S", "PT99996S")
+                        .replace("<Representation ", follows + "<Representation ")));
+        start("a", false);
+
+        assertThat(SeenMpd.all(seen().root(), "SupplementalProperty"))
+                .map(one -> one.getAttribute("value"))
+                .containsExactly(seen().periods().getFirst().getAttribute("id"));
+    }
+
+    /** As a new session at an ad server has. */
+    @Test
+    void periodsThatComeBackUnderOtherIdsAreNotTakenAgain() throws Exception {
+        serve(() -> {
+            String session = nowMs < 100_005_000 ? "x" : "y";
+            return mpd(period(session + 1, set("video", runs(99_990, 99_996, s -> s)))
+                    + period(session + 2, set("video", runs(0, nowMs / 2000 * 2 - 99_996, s -> s)))
+                            .replace("PT0S", "PT99996S"));
+        });
+        start("a", false);
+        pass(6);
+
+        assertThat(seen().segments()).map(Listed::startMs).isSorted().doesNotHaveDuplicates();
+        assertThat(seen().periods()).hasSize(2);
+    }
+
+    @Test
+    void anEncoderThatRestartsOnTheSameTimelineWithOtherSettingsGetsANewPeriod() throws Exception {
+        files = ask -> ok(media(ask.name().equals("init.mp4") ? "init " + (nowMs > 100_006_000) : ask.path()));
+        serve(() -> mpd(period(
+                "p",
+                set(
+                        "video",
+                        nowMs > 100_005_000 && nowMs < 100_010_000
+                                ? runs(99_994, 100_004, s -> s)
+                                : timeline(s -> s)))));
+        start("a", false);
+        pass(12);
+
+        for (Listed one : seen().segments()) {
+            assertThat(cluster.text("tv/" + one.initialization()))
+                    .isEqualTo(media("init " + (one.startMs() >= 100_004_000)));
+        }
+        assertThat(played("video")).containsSequence("/a/video-100002.m4s", "/a/video-100004.m4s");
+    }
+
+    @Test
+    void oneFailedRequestAtTheStartLeavesNoGap() throws Exception {
+        files = ask -> ask.name().equals("video-99994.m4s") && cdn.count(ask.name()) == 1
+                ? status(503)
+                : ok(media(ask.path()));
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        start("a", false);
+        pass(1);
+
+        assertThat(played("video")).hasSize(WINDOW).contains("/a/video-99994.m4s");
+    }
+
+    @Test
+    void aFileOfTheEncodersLastRunIsNotTakenForTheOneThatTheClockLists() throws Exception {
+        serve(() -> mpd(period("p", set("video", "<SegmentTemplate duration='2' media='video-$Number$.m4s'/>")))
+                .replace("00:00:00Z", "00:00:10Z"));
+        nowMs += 10_000;
+        files = ask -> {
+            boolean isOld = ask.name().equals("video-50002.m4s") && nowMs < 100_015_000;
+            return ok(
+                    media(isOld ? "old" : ask.path()),
+                    "Last-Modified: Thu, 01 Jan 1970 00:00:" + (isOld ? "01" : "59") + " GMT");
+        };
+        start("a", false);
+        pass(8);
+
+        assertThat(played("video")).endsWith("/a/video-50002.m4s", "/a/video-50003.m4s", "/a/video-50004.m4s");
+    }
+
+    @Test
+    void oneLongSegmentDoesNotSetTheDelayForGood() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s).replace("t='99990' d='2'", "t='99962' d='30'")))));
+        start("a", false);
+        assertThat(SeenMpd.millis(seen().root(), "suggestedPresentationDelay")).isEqualTo(90_000);
+
+        pass(250);
+        assertThat(SeenMpd.millis(seen().root(), "suggestedPresentationDelay")).isEqualTo(6000);
+    }
+
+    @Test
+    void thumbnailsKeepTheirTypeAndAFileWithoutSegmentsIsNamed() throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set("video", timeline(s -> s))
+                        + set("image", timeline(s -> s)).replace("image/mp4", "image/jpeg")
+                        + set("text", "<BaseURL>all.vtt</BaseURL>"))));
+        start("a", false);
+
+        assertThat(cluster.get("tv/" + seen().segments().getLast().uri())
+                        .headers()
+                        .firstValue("Content-Type"))
+                .hasValue("image/jpeg");
+        assertThat(notices).singleElement().asString().contains("Representation text", "left out");
+    }
+
+    /** Release 32fec20 gave each id a track, offered a period before its tracks were listed, and could list an ad twice. */
+    @Test
+    void anEarlierReleasesIndexIsAdopted() throws Exception {
+        String old = """
+                <Period id="%d" start="PT%dS"><AdaptationSet mimeType="video/mp4"><Representation bandwidth="9000" id="%s">
+                <SegmentTemplate media="hearthcast-live/%1$d/%d/$Time$.m4s" presentationTimeOffset="0" timescale="1">
+                <SegmentTimeline><S d="2" t="0"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period>""";
+        String text = mpd(old.formatted(0, 99_996, "ad", 3) + old.formatted(1, 99_998, "video", 2)
+                + old.formatted(2, 99_996, "ad", 3) + "<Period id='3' start='PT99990S'/>");
+        byte[] ad = media("/a/ad-0.m4s").getBytes(UTF_8);
+        byte[] show = media("/a/video-0.m4s").getBytes(UTF_8);
+        Map<String, List<Piece>> pieces = Map.of(
+                "hearthcast-live/0/3/0.m4s", List.of(Piece.of(0, ad, 3, 0, false)),
+                "hearthcast-live/1/2/0.m4s", List.of(Piece.of(0, show, 2, 0, false)),
+                "hearthcast-live/2/3/0.m4s", List.of(Piece.of(0, ad, 3, 1, false)));
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        start("a", false);
+        running.clear();
+        Title title = cluster.titles.get("tv");
+        List<Track> tracks = Stream.of(0, 1, 2, 2).map(title.tracks()::get).toList();
+        cluster.list(new Title(0, "tv", tracks, true, 0, 0));
+        cluster.stored.clear();
+        cluster.stored.putAll(Map.of(
+                SegmentKey.of(0, 0, 0), new TitleIndex("m.mpd", Map.of("m.mpd", text), pieces, List.of()).toBytes(),
+                SegmentKey.of(0, 2, 0), show,
+                SegmentKey.of(0, 3, 0), ad,
+                SegmentKey.of(0, 3, 1), ad));
+        serve(() -> mpd(period("ad", set("video", runs(0, 2, s -> s)).replace("id='video'", "id='ad'"))
+                        .replace("PT0S", "PT99996S")
+                + period("on", set("video", runs(0, 6, s -> s))).replace("PT0S", "PT99998S")
+                + (nowMs < 100_006_000
+                        ? ""
+                        : period("next", set("video", runs(0, 2, s -> s))).replace("PT0S", "PT100004S"))));
+        start("a", true);
+        pass(8);
+
+        assertThat(seen().segments())
+                .map(one -> one.period() + " " + one.startMs() / 1000 + " " + one.id())
+                .containsExactly("0 99996 ad", "1 99998 video", "1 100000 video", "1 100002 video", "4 100004 video");
+        assertThat(played("ad")).containsExactly("/a/ad-0.m4s");
+        assertThat(played("video")).startsWith("/a/video-0.m4s", "/a/video-2.m4s");
+    }
+
+    private void serve(Supplier<String> mpd) {
+        cdn.script = ask -> ask.name().equals("m.mpd") ? ok(mpd.get()) : files.apply(ask);
+    }
+
+    private void start(String encoder, boolean standby) throws IOException {
+        Input input = new Input(List.of(cdn.url("/" + encoder + "/m.mpd").toString()), cdn.access());
+        LiveEnv env = new LiveEnv(() -> Instant.ofEpochMilli(nowMs), Runnable::run);
+        running.add(new LiveChannel(cluster, "tv", input, 1000, standby, env, notices::add));
+        poll();
+    }
+
+    private void pass(int seconds) throws IOException {
+        for (int step = 0; step < 10 * seconds; step++) {
+            nowMs += 100;
+            poll();
+        }
+    }
+
+    private void poll() throws IOException {
+        for (LiveChannel channel : running) {
+            channel.check(() -> cluster.current("tv"));
+            channel.poll(nowMs);
+        }
+    }
+
+    private SeenMpd seen() throws Exception {
+        int id = cluster.titles.get("tv").id();
+        byte[] index = cluster.stored
+                .lowerEntry(SegmentKey.of(id, TrackLayout.INDEX_TRACK + 1, 0))
+                .getValue();
+        return SeenMpd.of(TitleIndex.fromBytes(index).playlists().get("m.mpd"));
+    }
+
+    private List<String> played(String id) throws Exception {
+        List<String> played = new ArrayList<>();
+        for (Listed one : seen().segments()) {
+            if (one.id().equals(id)) {
+                played.add(cluster.text("tv/" + one.uri()).substring(1));
+            }
+        }
+        return played;
+    }
+
+    /** Each with its time on the MPD's timeline. */
+    private static List<String> cues(Element period) {
+        Element stream = SeenMpd.all(period, "EventStream").getFirst();
+        return SeenMpd.all(stream, "Event").stream()
+                .map(event -> event.getAttribute("id") + " "
+                        + (SeenMpd.millis(period, "start")
+                                + (SeenMpd.number(event, "presentationTime")
+                                                - SeenMpd.number(stream, "presentationTimeOffset"))
+                                        * 1000
+                                        / Math.max(1, SeenMpd.number(stream, "timescale"))))
+                .toList();
+    }
+
+    private static String mpd(String periods) {
+        return "<MPD type='dynamic' availabilityStartTime='1970-01-01T00:00:00Z' timeShiftBufferDepth='PT10S'>"
+                + periods + "</MPD>";
+    }
+
+    private static String period(String id, String body) {
+        return "<Period id='" + id + "' start='PT0S'>" + body + "</Period>";
+    }
+
+    private static String set(String type, String addressing) {
+        return "<AdaptationSet mimeType='%s/mp4'><Representation id='%s' bandwidth='9000'>%s</Representation></AdaptationSet>"
+                .formatted(type, type, addressing);
+    }
+
+    /** The newest segments, each at the media time that {@code stamp} gives its second. */
+    private String timeline(LongUnaryOperator stamp) {
+        return runs(2 * (nowMs / 2000 - WINDOW), 2 * (nowMs / 2000), stamp);
+    }
+
+    private static String runs(long fromS, long untilS, LongUnaryOperator stamp) {
+        return LongStream.iterate(fromS, second -> second < untilS, second -> second + 2)
+                .mapToObj(second -> "<S t='" + stamp.applyAsLong(second) + "' d='2'/>")
+                .collect(Collectors.joining(
+                        "",
+                        "<SegmentTemplate initialization='init.mp4' media='$RepresentationID$-$Time$.m4s'><SegmentTimeline>",
+                        "</SegmentTimeline></SegmentTemplate>"));
+    }
+}
