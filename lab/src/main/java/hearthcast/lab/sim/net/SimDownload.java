@@ -110,9 +110,6 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
      * only when the holder's repeated pull reaches it. The origin's kernel repeats it unasked.
      */
     long drawLastWordLateUs(Lane on) {
-        if (transfers.world.scenario().network().loss() == 0) {
-            return 0;
-        }
         Network network = transfers.network;
         boolean fromHome = source.kind.isHome();
         long lateUs = 0;
