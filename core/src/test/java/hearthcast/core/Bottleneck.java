@@ -21,6 +21,9 @@ final class Bottleneck implements Transport {
     /** In packets. A piece is one with its acknowledgement. */
     private static final int PIECE_COST = 2;
 
+    /** As much as a handshake would take. The real path needs fewer. */
+    private static final int OPENING_COST = 8;
+
     private static final long RETRY_US = 200_000;
 
     double packetsPerS = Double.MAX_VALUE;
@@ -70,7 +73,7 @@ final class Bottleneck implements Transport {
         return true;
     }
 
-    /** An opening packet, a window, and retransmission with backoff. Unlike the real path, it never slows down. */
+    /** An opening, a window, and retransmission with backoff. Unlike the real path, it never slows down. */
     private final class Connection implements Transfer {
         private final Ticket ticket;
         private final int first;
@@ -91,7 +94,7 @@ final class Bottleneck implements Transport {
             this.listener = listener;
             chunkBytes = stage.catalog.track(ticket.segment()).segmentBytes() / Chunks.COUNT;
             pieces = Math.ceilDiv((end - first) * chunkBytes, PIECE_BYTES);
-            reliably(1, RETRY_US, this::open);
+            reliably(OPENING_COST, RETRY_US, this::open);
         }
 
         @Override

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.Stage.Datagram;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.viewer.Fetcher;
 import hearthcast.protocol.HomeCounter;
@@ -25,6 +27,7 @@ import hearthcast.protocol.wire.ServerLink;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,21 +164,22 @@ class HomeTest {
     @Test
     void aViewerDoesNotBlameOthersForItsOwnLateness() {
         stage.shard(SHARD_A);
-        stage.box(1, 1);
+        // A box that claims this speed is asked for the whole segment at once.
+        stage.box(1, new Offer(1, 2 * Stage.UPLINK_BYTES_PER_S, 1L << 40), MemoryCache.full(stage.catalog));
         stage.runMs(13_000);
         stage.lateUs.put(Stage.address(50), 300_000L);
         Home viewer = stage.viewer(50);
         Ending ending = Ending.request(viewer);
         stage.runUntil(() -> !stage.leases.isEmpty(), 1_000);
         for (int turn = 0; turn < 3; turn++) {
-            stage.transport.transfers.getFirst().chunks += 6;
+            stage.transport.transfers.getFirst().chunks += 10;
             stage.runMs(500);
         }
         assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isZero();
-        stage.transport.script = Scripted::flow;
         stage.transport.transfers.getFirst().complete();
-        stage.runMs(1_000);
+        stage.runMs(301);
         assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(stage.transport.transfers).hasSize(1);
     }
 
     @Test
@@ -301,5 +305,27 @@ class HomeTest {
             assertThat(Ending.request(viewer).ends).isEmpty();
         }
         assertThat(Ending.request(viewer).ends).containsExactly("OVER_LIMIT");
+    }
+
+    @Test
+    void copiesLeaveRoomForTheHouseholdsOwnRequests() {
+        stage.catalog = Stage.film(Fetcher.MAX_OPEN * Shelf.RUN);
+        stage.shard(SHARD_A);
+        stage.origin(50_000_000);
+        Home box = stage.box(1, new Offer(1, Stage.UPLINK_BYTES_PER_S, 1L << 40), new MemoryCache());
+        stage.runMs(13_000);
+        stage.transport.script = transfer -> transfer.flow(50_000);
+        for (int run = 0; run < Fetcher.MAX_OPEN; run++) {
+            stage.order(1, SEGMENT + (long) run * Shelf.RUN);
+        }
+        stage.runUntil(() -> stage.transport.transfers.stream().anyMatch(Scripted::isOpen), 10_000);
+
+        stage.transport.script = Scripted::flow;
+        List<Ending> endings = Stream.generate(() -> Ending.request(box))
+                .limit(Fetcher.MAX_OPEN)
+                .toList();
+        assertThat(endings).allMatch(ending -> ending.ends.isEmpty());
+        stage.runMs(4_000);
+        assertThat(endings.getFirst().ends).containsExactly("PLAYED");
     }
 }

@@ -29,6 +29,7 @@ import hearthcast.protocol.transfer.Transfer;
 import hearthcast.protocol.wire.Sizes;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeasesTest {
     private final Stage stage = new Stage(SHARD_A);
@@ -140,6 +141,42 @@ class LeasesTest {
 
     @Test
     void oneHomeCannotHoardSlots() {
+        hoard();
+        Home other = stage.viewer(51);
+        Ending.request(other);
+        stage.runMs(LEASE_MS);
+        // A box that it finds full costs one more round trip.
+        for (int full = 0; full < other.counters().get(HomeCounter.SOURCES_TURNED_AWAY); full++) {
+            stage.runMs(LEASE_MS / 3);
+        }
+        assertThat(other.counters().get(HomeCounter.SOURCES_TURNED_AWAY)).isLessThanOrEqualTo(3);
+        assertThat(stage.leases).extracting(Ticket::holder).contains(Stage.id(51));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a first lease takes three round trips, not one", withExceptions = AssertionError.class)
+    void aRequestHasItsLeaseWithinTenMilliseconds() {
+        stage.runMs(13_000);
+        Ending.request(viewer);
+        stage.runMs(10);
+        assertThat(stage.leases).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shard names boxes that it does not know to be full",
+            withExceptions = AssertionError.class)
+    void aHoarderDelaysNoOtherHomesLease() {
+        hoard();
+        for (int serial = 60; serial < 68; serial++) {
+            Ending.request(stage.viewer(serial));
+            stage.runMs(LEASE_MS);
+            assertThat(stage.leases).extracting(Ticket::holder).contains(Stage.id(serial));
+        }
+    }
+
+    /** The viewer asks for far more than it may hold. */
+    private void hoard() {
         for (int serial = 2; serial <= 40; serial++) {
             stage.box(serial, 1);
         }
@@ -155,15 +192,6 @@ class LeasesTest {
                     stage.transport.transfers.stream().filter(Scripted::isOpen).count());
         }
         assertThat(most).isEqualTo(12);
-        Home other = stage.viewer(51);
-        Ending.request(other);
-        stage.runMs(LEASE_MS);
-        // A box that it finds full costs one more round trip.
-        for (int full = 0; full < other.counters().get(HomeCounter.SOURCES_TURNED_AWAY); full++) {
-            stage.runMs(LEASE_MS / 3);
-        }
-        assertThat(other.counters().get(HomeCounter.SOURCES_TURNED_AWAY)).isLessThanOrEqualTo(3);
-        assertThat(stage.leases).extracting(Ticket::holder).contains(Stage.id(51));
     }
 
     @Test

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard among enrolled homes that send well-formed lies. */
 class LiarsTest {
@@ -122,8 +123,7 @@ class LiarsTest {
             liar.review(granted, Outcome.DELIVERED, 1);
         }
         stage.runMs(60_000);
-        Ending.request(stage.viewer(501));
-        stage.runMs(LEASE_MS);
+        assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
         assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(501));
         assertThat(stage.leases.getLast().chunks()).isEqualTo(32);
     }
@@ -165,11 +165,18 @@ class LiarsTest {
         assertThat(slotsUnderAllGrants()).isBetween(20L, 30L);
     }
 
+    @Test
+    @ExpectedToFail(value = "any of a home's 30 open grants can hold a slot", withExceptions = AssertionError.class)
+    void aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve() {
+        lend(200);
+        assertThat(hoard(60, Claim.PLAY)).hasSizeLessThanOrEqualTo(12);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"PLAY", "URGENT"})
     void givingGrantsUpWhileUsingThemDoesNotLiftTheLimit(Claim claim) {
         lend(200);
-        hoard(150, claim);
+        hoard(300, claim);
         assertThat(liar.grants.size()).isLessThanOrEqualTo(176);
         assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
     }

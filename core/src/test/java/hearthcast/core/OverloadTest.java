@@ -2,8 +2,10 @@ package hearthcast.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A town whose shared link shrinks for a minute, behind a short queue that drops and behind long ones that delay. */
 class OverloadTest {
@@ -22,10 +24,29 @@ class OverloadTest {
         squeezeAndRelease(new Evening(queueMs * 1_000L, false), overload);
     }
 
-    private static Evening.Period squeezeAndRelease(Evening evening, double overload) {
+    @Test
+    @ExpectedToFail(
+            value = "homes notice a jam only once it has cost them requests",
+            withExceptions = AssertionError.class)
+    void theFirstSecondsOfASqueezeRefuseNoMoreThanTheExcess() {
+        Evening evening = new Evening(2_000_000, true);
+        double packetsPerS = settle(evening).packetsPerS / 2;
+        Evening.Period onset = evening.run(12, packetsPerS);
+        evening.run(4, packetsPerS);
+
+        assertThat(onset.refusedShare()).isLessThan(0.5);
+    }
+
+    /** Returns a usual period. */
+    private static Evening.Period settle(Evening evening) {
         evening.run(8, UNLIMITED);
         Evening.Period usual = evening.run(8, UNLIMITED);
         evening.run(4, UNLIMITED);
+        return usual;
+    }
+
+    private static Evening.Period squeezeAndRelease(Evening evening, double overload) {
+        Evening.Period usual = settle(evening);
         Evening.Period onset = evening.run(12, usual.packetsPerS / overload);
         Evening.Period squeezed = evening.run(40, usual.packetsPerS / overload);
         double roomy = 1.4 * usual.packetsPerS;
@@ -36,6 +57,8 @@ class OverloadTest {
 
         assertThat(usual.refused + usual.downgraded).isZero();
         assertThat(squeezed.refusedShare()).isLessThan(1 - 1 / overload);
+        assertThat((double) (onset.refused + squeezed.refused) / (onset.requests + squeezed.requests))
+                .isLessThan(1 - 1 / overload);
         assertThat(squeezed.packetsPerS).isLessThan(usual.packetsPerS);
         assertThat(relieved.refusedShare()).isLessThan(0.01);
         assertThat(recovered.refused).isZero();
