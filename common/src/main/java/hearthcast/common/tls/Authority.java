@@ -35,7 +35,7 @@ public final class Authority {
     private static final String CURVE = "secp256r1";
 
     /** Nothing renews certificates by itself, so expiry could only cause an outage. The end is RFC 5280's "no expiry". */
-    private static final Instant VALID_FROM = Instant.parse("2020-01-01T00:00:00Z");
+    static final Instant VALID_FROM = Instant.parse("2020-01-01T00:00:00Z");
 
     private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
 

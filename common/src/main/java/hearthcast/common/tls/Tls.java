@@ -9,13 +9,16 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Collections;
+import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -126,7 +129,11 @@ public final class Tls {
             trusted.setCertificateEntry("authority " + trusted.size(), certificate(authority));
         }
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(trusted);
+        PKIXBuilderParameters rules = new PKIXBuilderParameters(trusted, null);
+        rules.setRevocationEnabled(false);
+        // Certificates never expire, so a date could only shut out a box that has no clock battery.
+        rules.setDate(Date.from(Authority.VALID_FROM));
+        trust.init(new CertPathTrustManagerParameters(rules));
         return new Tls(shown.getKeyManagers()[0], new AnyAddress((X509TrustManager) trust.getTrustManagers()[0]));
     }
 
