@@ -186,11 +186,13 @@ groups:
           runbook: docs/origins.md#when-a-source-fails
 
       - alert: HearthcastDirectoryStale
-        expr: hearthcast_directory_unchecked_seconds{job="hearthcast"} > 120
+        expr: |
+          hearthcast_directory_unchecked_seconds{job="hearthcast"} > 120
+          and on () max(hearthcast_replica_leader{role="control"}) == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach other servers, and misses new titles, revocations and caps."
+          summary: "{{ $labels.instance }} is cut off from control, and misses new titles, revocations and caps."
           runbook: docs/operations.md#a-server-is-cut-off
 
   - name: hearthcast-replicas

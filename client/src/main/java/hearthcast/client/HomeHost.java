@@ -125,7 +125,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         renewal = new KeyRenewal(
                 enrolled.epoch(),
                 directory,
-                () -> Enrolment.rekey(join, dataDir),
+                () -> Enrolment.rekey(join, directory.listing().head().controls(), dataDir),
                 renewed -> loop.execute(() -> retireFor(renewed)));
     }
 

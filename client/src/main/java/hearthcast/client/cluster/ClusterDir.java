@@ -208,7 +208,7 @@ public final class ClusterDir {
                     keys.make(id, KeyKind.DIRECTORY, 0, secrets),
                     keys.make(id, KeyKind.MANIFEST, 0, secrets),
                     hex.formatHex(secrets.apply("enrolment")),
-                    JoinFile.uris("https", spec.controls()),
+                    JoinFile.controls(spec),
                     JoinFile.directories(spec),
                     spec.regionNames(),
                     List.of());

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -93,10 +94,20 @@ public record JoinFile(
                 .toList();
     }
 
-    static List<URI> uris(String scheme, List<Server> servers) {
+    /** The addresses at which control's replicas serve homes. */
+    public static List<URI> controls(ClusterSpec spec) {
+        return uris("https", spec.controls());
+    }
+
+    private static List<URI> uris(String scheme, List<Server> servers) {
         return servers.stream()
                 .flatMap(server -> server.hosts().stream().map(host -> Hosts.uri(scheme, host, server.port())))
                 .toList();
+    }
+
+    /** Those that a directory lists, and then this file's own, since either may be the older. */
+    public List<URI> controlsAnd(List<URI> listed) {
+        return Stream.concat(listed.stream(), controls.stream()).distinct().toList();
     }
 
     public Trust trust() {
@@ -139,7 +150,7 @@ public record JoinFile(
                 directoryPublicKey,
                 manifestPublicKey,
                 token,
-                uris("https", spec.controls()),
+                controls(spec),
                 directories(spec),
                 spec.regionNames(),
                 rotations);

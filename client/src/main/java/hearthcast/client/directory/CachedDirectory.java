@@ -25,6 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +51,8 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
     private volatile @Nullable Listing listing;
     private volatile long appliedVersion;
     private volatile long storedVersion;
-    private volatile long heardAtNs = System.nanoTime();
+    private final long startedMs = nowMs();
+    private final AtomicLong confirmedMs = new AtomicLong(startedMs - DirectoryOffer.MAX_UNCHECKED_MS);
     private volatile @Nullable String storeProblem;
     private volatile String lastFailure = "no answer yet";
 
@@ -126,8 +128,8 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
         metrics.gauge("directory_version", "The version of the directory in use.", () -> (double) appliedVersion);
         metrics.gauge(
                 "directory_unchecked_seconds",
-                "Time since another node last answered about the directory.",
-                () -> (double) (System.nanoTime() - heardAtNs) / 1e9);
+                "Time since control confirmed the directory, itself or through others.",
+                () -> (double) Math.min(uncheckedMs(), nowMs() - startedMs) / 1e3);
         metrics.counter("directory_rejected", "Forged or altered directories refused.", rejected::sum);
     }
 
@@ -165,12 +167,20 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
         return storeProblem;
     }
 
+    /** See {@link DirectoryOffer#uncheckedMs}. */
+    protected final long uncheckedMs() {
+        return nowMs() - confirmedMs.get();
+    }
+
     /** Takes whatever the source has that is newer. Returns null if it failed, or its answer. */
     protected final @Nullable DirectoryOffer pull(URI source, long waitMs) {
         try {
+            long askedMs = nowMs();
             DirectoryOffer offer = fetcher.poll(source, listing, versionToOutrank(), waitMs);
+            // Never later than it can have been, or two servers would keep each other fresh.
+            long answeredMs = Math.min(nowMs(), askedMs + waitMs);
             adopt(source, offer);
-            heardAtNs = System.nanoTime();
+            confirmedMs.accumulateAndGet(answeredMs - offer.uncheckedMs(), Math::max);
             return offer;
         } catch (IOException e) {
             if (e instanceof Rejected) {
@@ -207,6 +217,10 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("stopped while waiting for " + what);
         }
+    }
+
+    static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private synchronized void adopt(URI source, DirectoryOffer offer) throws IOException {

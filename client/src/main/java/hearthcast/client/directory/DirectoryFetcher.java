@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -32,6 +34,9 @@ public final class DirectoryFetcher {
 
     private volatile @Nullable Checked checked;
 
+    /** The parts from tries that failed further on. A home has its {@link PageFiles} for that. */
+    private final Map<String, byte[]> unused = new ConcurrentHashMap<>();
+
     public DirectoryFetcher(AdminClient client, TrustStore trust, boolean withSettings) {
         this.client = client;
         this.trust = trust;
@@ -41,6 +46,12 @@ public final class DirectoryFetcher {
     /** The newer of the source's directory and the one known. */
     public Listing newest(URI source, @Nullable Listing known) throws IOException {
         return complete(poll(source, known, 0, 0), parts(source), known);
+    }
+
+    /** The source's head alone. */
+    public Head head(URI source) throws IOException {
+        byte[] signed = poll(source, null, 0, 0).head();
+        return Head.verify(signed, trust.now());
     }
 
     /** From whichever of the servers has the newest, or null if none has any. */
@@ -89,7 +100,23 @@ public final class DirectoryFetcher {
         if (known != null && head.version() <= standingVersion(known)) {
             return known;
         }
-        return Listing.assemble(offer.head(), head, parts, withSettings, known);
+        if (!withSettings) {
+            return Listing.assemble(offer.head(), head, parts, false, known);
+        }
+        unused.keySet().retainAll(Set.copyOf(head.pages().values()));
+        Listing whole = Listing.assemble(offer.head(), head, hash -> fetchOnce(hash, parts), true, known);
+        unused.clear();
+        return whole;
+    }
+
+    private byte[] fetchOnce(String hash, Part.Source parts) throws IOException {
+        byte[] bytes = unused.get(hash);
+        if (bytes == null) {
+            bytes = parts.fetch(hash);
+            Part.check(hash, bytes);
+            unused.put(hash, bytes);
+        }
+        return bytes;
     }
 
     /** A directory whose key has been retired gives way to any other, since a thief may have signed a very high version. */

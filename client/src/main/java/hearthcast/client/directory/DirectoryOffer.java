@@ -12,6 +12,7 @@ import java.util.List;
  * @param head empty if the caller's version is as new
  * @param rotations all of them, or empty if the caller has as many
  * @param wantsHead the caller's version is later than any that this server has seen
+ * @param uncheckedMs how long ago control confirmed this server's version, itself or through other servers
  */
 public record DirectoryOffer(
         byte[] head,
@@ -20,7 +21,8 @@ public record DirectoryOffer(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Rotation> rotations,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wantsHead) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wantsHead,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long uncheckedMs) {
     public static final String HEAD = "/directory/head";
     public static final String LATER = "/directory/later";
     public static final String PART = "/directory/part";
@@ -28,4 +30,20 @@ public record DirectoryOffer(
     public static final long MAX_WAIT_MS = 5_000;
     public static final long MIN_POLL_MS = 500;
     public static final long MAX_POLL_MS = 300_000;
+
+    /** Also stands for never. */
+    static final long MAX_UNCHECKED_MS = 1L << 40;
+
+    /** Well over the time that control's word takes to arrive, even through another server. */
+    private static final long STALE_AFTER_MS = 20_000;
+
+    public DirectoryOffer {
+        pollAfterMs = Math.clamp(pollAfterMs, MIN_POLL_MS, MAX_POLL_MS);
+        uncheckedMs = Math.clamp(uncheckedMs, 0, MAX_UNCHECKED_MS);
+    }
+
+    /** Whether the server is cut off from control, or control is down. */
+    boolean mayBeOld() {
+        return uncheckedMs > STALE_AFTER_MS;
+    }
 }

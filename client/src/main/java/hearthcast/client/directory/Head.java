@@ -23,6 +23,7 @@ import tools.jackson.core.JacksonException;
  * @param settings the hash of the {@link ServerSettings}
  * @param leftOutPpm as in the settings
  * @param revoked the homes that were revoked last, which boxes are not to serve on the grants that they still have
+ * @param controls where homes enrol and change key; empty if an earlier release signed it
  */
 public record Head(
         int format,
@@ -36,7 +37,10 @@ public record Head(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Long> revoked) {
+        List<Long> revoked,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<URI> controls) {
     static final int FORMAT = 1;
 
     /** Every home fetches every head, so it has room for no more. */

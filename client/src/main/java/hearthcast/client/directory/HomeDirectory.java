@@ -13,9 +13,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -38,9 +37,7 @@ public final class HomeDirectory extends CachedDirectory {
     private static final Duration DOUBTS_APART = Duration.ofSeconds(30);
     private static final Duration PLAYING_POLLS_APART = BusyTitles.REMEMBERED.dividedBy(2);
     private static final long MAX_BACKOFF_MS = 60_000;
-    private static final int SOURCES_TRIED = 3;
 
-    private final JoinFile join;
     private final int region;
     private final Played played = new Played();
     private final Doubts doubts = new Doubts();
@@ -54,13 +51,13 @@ public final class HomeDirectory extends CachedDirectory {
             new AtomicReference<>(new CompletableFuture<>());
 
     // The polling thread owns these.
-    private @Nullable URI lastGood;
+    private final HomeSources sources;
     private final Backoff backoff = new Backoff(DirectoryOffer.MIN_POLL_MS * 3 / 2, MAX_BACKOFF_MS, 1.5);
     private long demandAllowedAtNs = System.nanoTime();
 
     private HomeDirectory(JoinFile join, TrustStore trust, int region, Path dataDir) {
         super(AdminClient.home(trust), trust, false, dataDir);
-        this.join = join;
+        sources = new HomeSources(join, region, new Random());
         this.region = region;
         revocation = new Revocation(dataDir);
     }
@@ -188,37 +185,37 @@ public final class HomeDirectory extends CachedDirectory {
         polledNs = System.nanoTime();
         demands.drainPermits();
         CompletableFuture<Boolean> refreshed = nextRefresh.getAndSet(new CompletableFuture<>());
-        long waitMs = refresh();
+        Listing known = current();
+        DirectoryOffer offer = sources.poll(known == null ? null : known.head(), nowMs(), this::ask);
+        if (offer != null) {
+            backoff.reset();
+        }
+        long waitMs = offer == null ? backoff.next(ThreadLocalRandom.current()) : offer.pollAfterMs();
         markReadyIfListed();
-        refreshed.complete(lastGood != null);
+        refreshed.complete(offer != null);
         if (demands.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
             TimeUnit.NANOSECONDS.sleep(demandAllowedAtNs - System.nanoTime());
             demandAllowedAtNs = System.nanoTime() + DEMANDS_APART.toNanos();
         }
     }
 
-    /** Returns how long to wait before the next one. */
-    private long refresh() {
-        for (URI source : sources()) {
-            for (URI address : Hosts.everyAddress(List.of(source))) {
-                DirectoryOffer offer = pull(address, 0);
-                if (offer != null) {
-                    if (offer.wantsHead()) {
-                        showHead(address);
-                    }
-                    Credentials current = me;
-                    if (current != null) {
-                        revocation.review(current.id(), listing(), client, address);
-                        played.tell(client, address, current, listing());
-                    }
-                    lastGood = source;
-                    backoff.reset();
-                    return Math.clamp(offer.pollAfterMs(), DirectoryOffer.MIN_POLL_MS, DirectoryOffer.MAX_POLL_MS);
+    /** Null if it does not answer. */
+    private @Nullable DirectoryOffer ask(URI source) {
+        for (URI address : Hosts.everyAddress(List.of(source))) {
+            DirectoryOffer offer = pull(address, 0);
+            if (offer != null) {
+                if (offer.wantsHead()) {
+                    showHead(address);
                 }
+                Credentials current = me;
+                if (current != null) {
+                    revocation.review(current.id(), listing(), client, address);
+                    played.tell(client, address, current, listing());
+                }
+                return offer;
             }
         }
-        lastGood = null;
-        return backoff.next(ThreadLocalRandom.current());
+        return null;
     }
 
     /** If every server has lost its disk, only homes can tell control which version it has to outrank. */
@@ -232,33 +229,5 @@ public final class HomeDirectory extends CachedDirectory {
         } catch (IOException | BadInput unheard) {
             // The next poll asks again.
         }
-    }
-
-    /** A few of the region's schedulers, then one from elsewhere, and control only for a home that has nothing yet. */
-    private List<URI> sources() {
-        Listing known = current();
-        List<List<URI>> regions = known == null ? join.regions() : known.head().sources();
-        List<URI> own = region < regions.size() ? regions.get(region) : List.of();
-        List<URI> sources = sample(own, SOURCES_TRIED);
-        if (lastGood != null && own.contains(lastGood)) {
-            sources.remove(lastGood);
-            sources.addFirst(lastGood);
-        }
-        sources.addAll(sample(
-                regions.stream()
-                        .flatMap(List::stream)
-                        .filter(uri -> !own.contains(uri))
-                        .toList(),
-                1));
-        if (known == null) {
-            sources.addAll(sample(join.controls(), SOURCES_TRIED));
-        }
-        return sources;
-    }
-
-    private static List<URI> sample(List<URI> all, int most) {
-        List<URI> shuffled = new ArrayList<>(all);
-        Collections.shuffle(shuffled);
-        return new ArrayList<>(shuffled.subList(0, Math.min(most, shuffled.size())));
     }
 }

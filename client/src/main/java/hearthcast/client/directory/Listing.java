@@ -66,7 +66,8 @@ public final class Listing implements Directory {
                 parts.hashes(),
                 secret.hash(),
                 settings.leftOutPpm(),
-                settings.keys().lastRevoked(Head.MOST_REVOKED));
+                settings.keys().lastRevoked(Head.MOST_REVOKED),
+                JoinFile.controls(settings.spec()));
         return new Listing(head.sign(key), head, parts, secret, previous);
     }
 

@@ -5,6 +5,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
+import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.common.process.Pause;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,7 @@ public final class Enrolment {
     private static final long FIRST_BACKOFF_MS = 200;
     private static final long QUIET_BACKOFF_MS = 2_000;
     private static final long MAX_BACKOFF_MS = 60_000;
+    private static final int SCHEDULERS_ASKED = 2;
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
     /** An empty region means the first. */
@@ -65,13 +68,18 @@ public final class Enrolment {
 
     /** Exchanges the stored key for the current epoch's, in one try. The old one works until it is retired. */
     public static Credentials rekey(JoinFile join, Path dataDir) throws IOException {
+        return rekey(join, List.of(), dataDir);
+    }
+
+    /** The same, also trying the replicas that the home's directory lists, since control may have moved. */
+    public static Credentials rekey(JoinFile join, List<URI> listed, Path dataDir) throws IOException {
         try (AdminClient client = client(join, dataDir)) {
-            return rekey(client, join, new IdentityFile(dataDir, join.cluster()));
+            return rekey(client, join.controlsAnd(listed), new IdentityFile(dataDir, join.cluster()));
         }
     }
 
-    private static Credentials rekey(AdminClient client, JoinFile join, IdentityFile file) throws IOException {
-        Credentials renewed = ask(client, join, REKEY, file.read().credentials());
+    private static Credentials rekey(AdminClient client, List<URI> controls, IdentityFile file) throws IOException {
+        Credentials renewed = ask(client, controls, REKEY, file.read().credentials());
         file.write(renewed);
         return renewed;
     }
@@ -83,7 +91,7 @@ public final class Enrolment {
             return stored.credentials();
         }
         try (AdminClient client = client(join, dataDir)) {
-            return rekey(client.withTimeout(CHECK_TIMEOUT), join, file);
+            return rekey(client.withTimeout(CHECK_TIMEOUT), join.controls(), file);
         } catch (IOException e) {
             LOG.warn("This box's key has no checksum yet, and will be checked at the next start: {}", e.getMessage());
             return stored.credentials();
@@ -91,27 +99,48 @@ public final class Enrolment {
     }
 
     private static Credentials enrol(JoinFile join, Path dataDir, Application application) throws IOException {
-        try (AdminClient client = client(join, dataDir)) {
+        TrustStore trust = new TrustStore(join).keepIn(dataDir);
+        try (AdminClient client = AdminClient.home(trust)) {
+            DirectoryFetcher directory = new DirectoryFetcher(client, trust, false);
+            List<URI> controls = join.controls();
             Backoff backoff = new Backoff(FIRST_BACKOFF_MS, MAX_BACKOFF_MS, 1.25);
             while (true) {
                 try {
-                    return ask(client, join, ENROL, application);
+                    return ask(client, controls, ENROL, application);
                 } catch (IOException e) {
                     if (backoff.pause() > QUIET_BACKOFF_MS) {
                         LOG.warn("Cannot enrol yet: {}", e.getMessage());
                     }
                     Pause.of(Duration.ofMillis(backoff.next(ThreadLocalRandom.current())));
+                    controls = join.controlsAnd(listedControls(directory, join));
                 }
             }
         }
+    }
+
+    /** Where control is now, by the word of any server in the join file. Only the leader enrols, and it may have moved. */
+    private static List<URI> listedControls(DirectoryFetcher directory, JoinFile join) {
+        List<URI> schedulers =
+                new ArrayList<>(join.regions().stream().flatMap(List::stream).toList());
+        Collections.shuffle(schedulers);
+        for (URI source : Hosts.everyAddress(
+                Stream.concat(join.controls().stream(), schedulers.stream().limit(SCHEDULERS_ASKED))
+                        .toList())) {
+            try {
+                return directory.head(source).controls();
+            } catch (IOException unanswered) {
+                // The next may do.
+            }
+        }
+        return List.of();
     }
 
     private static AdminClient client(JoinFile join, Path dataDir) {
         return AdminClient.home(new TrustStore(join).keepIn(dataDir));
     }
 
-    private static Credentials ask(AdminClient client, JoinFile join, String path, Object body) throws IOException {
-        List<URI> controls = new ArrayList<>(Hosts.everyAddress(join.controls()));
+    private static Credentials ask(AdminClient client, List<URI> known, String path, Object body) throws IOException {
+        List<URI> controls = new ArrayList<>(Hosts.everyAddress(known));
         Collections.shuffle(controls);
         while (true) {
             try {

@@ -11,12 +11,11 @@ import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a server's directory on: all of it to other servers, and its public parts to homes. */
@@ -27,26 +26,31 @@ public final class DirectorySupply {
     /** Versions stay exact as gauges, whatever the thief of a directory key shows. This is 35,000 years of milliseconds. */
     private static final long MAX_SHOWN_VERSION = 1L << 50;
 
-    /** The parts include the previous version's, for callers who are in the middle of fetching that. */
-    private record Stock(Listing listing, Map<String, byte[]> forServers, Map<String, byte[]> forHomes) {}
-
     private final TrustStore trust;
     private final BooleanSupplier isCurrent;
+    private final LongSupplier uncheckedMs;
+    private final PartStock forServers = new PartStock();
+    private final PartStock forHomes = new PartStock();
     private final AtomicLong newestAtCallers = new AtomicLong();
     private final AtomicLong newestAtHomes = new AtomicLong();
-    private volatile @Nullable Stock stock;
+    private volatile @Nullable Listing stock;
     private long lastPollSlotMs = Long.MIN_VALUE;
 
-    /** Callers are turned away while {@code isCurrent} is false. */
+    /** Control's own. Callers are turned away while {@code isCurrent} is false. */
     public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent) {
+        this(trust, isCurrent, () -> 0);
+    }
+
+    DirectorySupply(TrustStore trust, BooleanSupplier isCurrent, LongSupplier uncheckedMs) {
         this.trust = trust;
         this.isCurrent = isCurrent;
+        this.uncheckedMs = uncheckedMs;
     }
 
     public synchronized void publish(Listing listing) {
-        Stock old = stock;
-        Listing previous = old == null ? listing : old.listing;
-        stock = new Stock(listing, parts(previous, listing, true), parts(previous, listing, false));
+        forServers.stock(listing.parts(true));
+        forHomes.stock(listing.parts(false));
+        stock = listing;
         notifyAll();
     }
 
@@ -57,7 +61,7 @@ public final class DirectorySupply {
             awaitNewer(request.number("after"), Math.clamp(request.number("wait_ms"), 0, DirectoryOffer.MAX_WAIT_MS));
             return offer(request, 0);
         });
-        admin.route("GET", DirectoryOffer.PART, Access.SERVER, 0, request -> part(request, stock().forServers));
+        admin.route("GET", DirectoryOffer.PART, Access.SERVER, 0, request -> part(request, forServers));
     }
 
     /** The highest version that a server has said it holds since the last call. */
@@ -83,14 +87,14 @@ public final class DirectorySupply {
                 0,
                 _ -> AdminReply.json(trust.now().rotations()));
         listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, request -> offer(request, nextPollInMs()));
-        listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, request -> part(request, stock().forHomes));
+        listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, request -> part(request, forHomes));
         listener.route("GET", DirectoryOffer.REVOKED, Access.ANYONE, 0, this::isRevoked);
     }
 
     /** Waits for a version above this one, and says whether there is one. */
     public synchronized boolean awaitNewer(long version, long waitMs) throws InterruptedException {
         long untilMs = nowMs() + waitMs;
-        for (Stock now = stock; now == null || now.listing.version() <= version; now = stock) {
+        for (Listing now = stock; now == null || now.version() <= version; now = stock) {
             long leftMs = untilMs - nowMs();
             if (leftMs <= 0) {
                 return false;
@@ -101,7 +105,8 @@ public final class DirectorySupply {
     }
 
     private AdminReply offer(AdminRequest request, long pollAfterMs) throws IOException {
-        Listing listing = stock().listing;
+        long unchecked = uncheckedMs.getAsLong(); // First, so that it covers the version.
+        Listing listing = stock();
         boolean isNewer = listing.version() > request.number("after");
         List<Rotation> rotations = trust.now().rotations();
         boolean lacksSome = request.optional("rotations") != null && request.number("rotations") < rotations.size();
@@ -109,18 +114,20 @@ public final class DirectorySupply {
                 isNewer ? listing.signed() : new byte[0],
                 pollAfterMs,
                 lacksSome ? rotations : List.of(),
-                request.number("after") > Math.max(listing.version(), newestAtHomes.get())));
+                request.number("after") > Math.max(listing.version(), newestAtHomes.get()),
+                unchecked));
     }
 
     private AdminReply isRevoked(AdminRequest request) throws IOException {
-        Listing listing = stock().listing;
+        Listing listing = stock();
         if (listing.version() < request.number("version")) {
             throw new IOException("this server's directory is older than the caller's");
         }
         return AdminReply.json(listing.keyring().isRevoked(request.number("home")));
     }
 
-    private static AdminReply part(AdminRequest request, Map<String, byte[]> parts) throws IOException {
+    private AdminReply part(AdminRequest request, PartStock parts) throws IOException {
+        var _ = stock();
         byte[] bytes = parts.get(request.query("hash"));
         if (bytes == null) {
             throw new IOException("the directory has no such part now");
@@ -128,8 +135,8 @@ public final class DirectorySupply {
         return AdminReply.bytes(bytes);
     }
 
-    private Stock stock() throws IOException {
-        Stock now = stock;
+    private Listing stock() throws IOException {
+        Listing now = stock;
         if (now == null || !isCurrent.getAsBoolean()) {
             throw new IOException("this server has no current directory");
         }
@@ -143,12 +150,6 @@ public final class DirectorySupply {
                 nowMs + DirectoryOffer.MIN_POLL_MS,
                 nowMs + DirectoryOffer.MAX_POLL_MS);
         return lastPollSlotMs - nowMs;
-    }
-
-    private static Map<String, byte[]> parts(Listing previous, Listing next, boolean withSettings) {
-        Map<String, byte[]> parts = new HashMap<>(previous.parts(withSettings));
-        parts.putAll(next.parts(withSettings));
-        return parts;
     }
 
     private static long nowMs() {

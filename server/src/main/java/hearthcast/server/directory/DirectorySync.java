@@ -20,6 +20,7 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,12 +81,13 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private final @Nullable Listener homes;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
     private final CountDownLatch ready = new CountDownLatch(1);
+    private final CountDownLatch checked = new CountDownLatch(1);
 
     private DirectorySync(ClusterDir cluster, Server me, Path dataDir, @Nullable Listener homes) {
         super(AdminClient.server(cluster), cluster.trust(), true, dataDir);
         this.configured = cluster.spec();
         this.me = me;
-        this.supply = new DirectorySupply(trust, () -> true);
+        this.supply = new DirectorySupply(trust, () -> true, this::uncheckedMs);
         this.homes = homes;
         this.witnesses = new Witnesses(client, threads);
     }
@@ -102,6 +104,14 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         sync.follow();
         sync.awaitFirst(sync.ready, "a directory that lists " + me.name() + " (a new server needs `hearthcast apply`)");
         return sync;
+    }
+
+    /**
+     * Waits for the word of control, of a server that has heard control, or of most servers. Until then the disk may be
+     * from before a revocation or a retirement of keys.
+     */
+    public void awaitChecked() throws InterruptedIOException {
+        awaitFirst(checked, "control, or most other servers, to say that this server's directory is not old");
     }
 
     @Override
@@ -256,14 +266,14 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
             Thread.sleep(RETRY_AFTER);
         } else {
             heardControl = true;
-            isLevel = true;
+            markLevel();
             answeringControls.add(index);
             markReadyIfListed();
         }
     }
 
     private void askPeers() throws InterruptedException {
-        Thread.sleep(ready.getCount() == 0 ? ASK_PEERS_EVERY : RETRY_AFTER);
+        Thread.sleep(ready.getCount() + checked.getCount() == 0 ? ASK_PEERS_EVERY : RETRY_AFTER);
         if (!answeringControls.isEmpty()) {
             return;
         }
@@ -278,7 +288,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 .map(peer -> Executors.callable(() -> ask(peer)))
                 .toList());
         if (heardPeers.containsAll(peers)) {
-            isLevel = true;
+            markLevel();
+        } else if (2 * (peers.stream().filter(heardPeers::contains).count() + 1) > peers.size() + 1) {
+            checked.countDown();
         }
         if (isStarting
                 && current() != null
@@ -294,7 +306,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         if (pull(peer.adminUri(), 0) != null) {
             heardPeers.add(peer);
             if (vouches) {
-                isLevel = true;
+                markLevel();
                 if (me.role() != Role.ORIGIN) {
                     markReadyIfListed();
                 }
@@ -340,6 +352,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                                 && listed.hosts().equals(me.hosts())
                                 && listed.bind().equals(me.bind()))
                         .isEmpty();
+    }
+
+    private void markLevel() {
+        isLevel = true;
+        checked.countDown();
     }
 
     private void markReadyIfListed() {

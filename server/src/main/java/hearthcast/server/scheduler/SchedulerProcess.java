@@ -49,6 +49,7 @@ public final class SchedulerProcess implements AutoCloseable {
         });
         admin.route("GET", BusyTitles.PATH, Access.SERVER, _ -> playedTitles());
         DirectorySync directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
+        directory.awaitChecked();
         playedFromCaches = directory::playedFromCaches;
         int region = cluster.spec().regionIndex(me.region());
         for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
@@ -71,7 +72,7 @@ public final class SchedulerProcess implements AutoCloseable {
         LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
     }
 
-    /** Blocks until it has a directory. */
+    /** Blocks until it has a directory that others have checked. */
     public static SchedulerProcess start(ClusterDir cluster, Server me, Path dataDir, Wiring wiring)
             throws IOException {
         return Resources.opening(resources -> new SchedulerProcess(resources, cluster, me, dataDir, wiring));

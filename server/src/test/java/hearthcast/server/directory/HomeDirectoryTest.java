@@ -330,7 +330,8 @@ class HomeDirectoryTest {
         });
         source.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, _ -> {
             polls.incrementAndGet();
-            return AdminReply.json(new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false));
+            return AdminReply.json(
+                    new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false, 0));
         });
     }
 

@@ -1,0 +1,69 @@
+package hearthcast.client.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.cluster.JoinFile;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** What a fleet's homes may cost the servers in an outage, on a fake clock. */
+class SourceRationTest {
+    private static final List<URI> SCHEDULERS = List.of(URI.create("http://a"), URI.create("http://b"));
+    private static final URI CONTROL = URI.create("https://c");
+    private static final Head HEAD =
+            new Head(1, 1, null, List.of(SCHEDULERS), 0, 0, Map.of(), "", 0, List.of(), List.of(CONTROL));
+
+    private final JoinFile join =
+            new JoinFile(1, null, null, null, null, "", List.of(CONTROL), List.of(SCHEDULERS), List.of(), List.of());
+    private final HomeSources sources = new HomeSources(join, 0, new Random(1));
+    private final List<URI> asked = new ArrayList<>();
+
+    @Test
+    void aHomeKeepsToOneSchedulerThatHearsControl() {
+        pollEvery(500, 0, _ -> offer(500, 4_000));
+
+        assertThat(asked).hasSize(1_000).containsOnly(asked.getFirst());
+    }
+
+    @Test
+    void whileControlIsDownFewPollsGoFurther() {
+        pollEvery(500, 0, source -> source.equals(CONTROL) ? null : offer(500, 60_000));
+
+        assertThat(asked).hasSizeLessThan(1_100);
+    }
+
+    @Test
+    void whileEverySchedulerIsDownALargeFleetSeldomAsksControl() {
+        sources.poll(HEAD, 0, _ -> offer(DirectoryOffer.MAX_POLL_MS, 0));
+        pollEvery(60_000, 1, _ -> null);
+
+        assertThat(Collections.frequency(asked, CONTROL)).isBetween(1, 10);
+    }
+
+    @Test
+    void aHomeWhoseSchedulersAreAllCutOffHearsControl() {
+        pollEvery(500, 0, source -> offer(500, source.equals(CONTROL) ? 0 : 60_000));
+
+        assertThat(Collections.frequency(asked, CONTROL)).isBetween(5, 50);
+        assertThat(asked).hasSizeLessThan(1_100);
+    }
+
+    private void pollEvery(long apartMs, long fromMs, Function<URI, DirectoryOffer> servers) {
+        for (int poll = 0; poll < 1_000; poll++) {
+            sources.poll(HEAD, fromMs + poll * apartMs, source -> {
+                asked.add(source);
+                return servers.apply(source);
+            });
+        }
+    }
+
+    private static DirectoryOffer offer(long pollAfterMs, long uncheckedMs) {
+        return new DirectoryOffer(new byte[0], pollAfterMs, List.of(), false, uncheckedMs);
+    }
+}

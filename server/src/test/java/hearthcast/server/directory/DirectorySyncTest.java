@@ -1,0 +1,124 @@
+package hearthcast.server.directory;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.client.HomeHost;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.process.Resources;
+import hearthcast.server.control.TestCluster;
+import hearthcast.server.control.TestCluster.Follower;
+import hearthcast.server.scheduler.SchedulerProcess;
+import hearthcast.server.scheduler.Wiring;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectorySyncTest {
+    private final Resources running = new Resources();
+
+    @TempDir
+    Path temp;
+
+    private TestCluster cluster;
+    private ClusterDir dir;
+    private Server scheduler;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = running.add(new TestCluster(temp.resolve("cluster")));
+        dir = cluster.dir();
+        scheduler = dir.spec().regions().getFirst().schedulers().getFirst();
+    }
+
+    @AfterEach
+    void stop() {
+        running.close();
+    }
+
+    @Test
+    void serversThatHearOnlyEachOtherCountTheTimeSinceControl() throws Exception {
+        Follower one = running.add(cluster.follow(scheduler));
+        running.add(cluster.follow(dir.spec().origins().getFirst()));
+        cluster.stopControl();
+
+        eventually(
+                "several of their questions have passed",
+                () -> new ServerStatus(List.of(), one.admin().metrics().samples()).sum("directory_unchecked_seconds")
+                        > 7);
+    }
+
+    @Test
+    void aSchedulerWhoseDiskMayBeOldGivesNoGrantsUntilMostServersHaveAnswered() throws Exception {
+        cluster.follow(scheduler).close();
+        try (Resources before = new Resources()) {
+            for (Server ledger : dir.spec().ledgers()) {
+                before.add(cluster.follow(ledger));
+            }
+        }
+        cluster.stopControl();
+
+        FutureTask<SchedulerProcess> starting = new FutureTask<>(
+                () -> running.add(SchedulerProcess.start(dir, scheduler, dir.dataDir(scheduler), Wiring.DIRECT)));
+        Thread.startVirtualThread(starting);
+        running.add(cluster.follow(dir.spec().ledgers().get(0)));
+        running.add(cluster.follow(dir.spec().ledgers().get(1)));
+        assertThatThrownBy(() -> starting.get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+        running.add(cluster.follow(dir.spec().ledgers().get(2)));
+        assertThat(starting.get(60, TimeUnit.SECONDS)).isNotNull();
+    }
+
+    @Test
+    @Timeout(60)
+    void aBoxEnrolsFromAJoinFileWhoseControlReplicasHaveAllMoved() throws Exception {
+        running.add(cluster.follow(scheduler));
+
+        assertThat(Enrolment.credentials(beforeControlMoved(), null, temp.resolve("box"))
+                        .id())
+                .isPositive();
+    }
+
+    @Test
+    void aHomeChangesKeyAfterEveryControlReplicaHasMoved() throws Exception {
+        running.add(cluster.follow(scheduler));
+        Path box = temp.resolve("box");
+        Enrolment.credentials(dir.join(), null, box);
+        Loop loop = running.add(new Loop("home"));
+        DatagramSocket socket = running.add(DatagramSocket.bind(loop, Addresses.of(scheduler.socket(0))));
+        running.add(new HomeHost(loop, socket, beforeControlMoved(), null, box)).start(HomeHost.Extras.NONE);
+
+        cluster.control().prepareEpoch();
+        cluster.control().useEpoch(1, 0);
+
+        eventually(
+                "it has the new key",
+                () -> Enrolment.credentials(dir.join(), null, box).epoch() == 1);
+    }
+
+    private JoinFile beforeControlMoved() {
+        ClusterSpec now = dir.spec();
+        List<Server> controls = TestCluster.builder().build().controls();
+        return dir.join()
+                .with(
+                        new ClusterSpec(now.capBytesPerS(), now.regions(), now.origins(), now.ledgers(), controls),
+                        dir.join().enrolmentToken());
+    }
+}

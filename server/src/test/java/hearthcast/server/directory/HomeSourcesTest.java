@@ -1,0 +1,139 @@
+package hearthcast.server.directory;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static hearthcast.server.control.TestCluster.title;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.process.Resources;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.Listener;
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.control.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whom a home asks, when the servers that it knows have moved or are cut off from control. */
+class HomeSourcesTest {
+    private final ClusterSpec spec = TestCluster.builder().build();
+    private final ClusterSpec elsewhere = TestCluster.builder().build();
+    private final Resources running = new Resources();
+
+    @TempDir
+    Path temp;
+
+    private ClusterDir cluster;
+
+    @BeforeEach
+    void start() {
+        cluster = NewCluster.init(temp.resolve("cluster"), spec);
+    }
+
+    @AfterEach
+    void stop() {
+        running.close();
+    }
+
+    @Test
+    void aHomeLeavesASchedulerThatHasNotHeardControl() throws Exception {
+        Listener first = running.add(scheduler(spec, 0));
+        offer(first, signed(spec, 1, "old"), 0);
+        HomeDirectory home = running.add(home(cluster.join()));
+
+        offer(first, signed(spec, 1, "old"), 60_000);
+        offer(running.add(scheduler(spec, 1)), signed(spec, 2, "new"), 0);
+        home.refreshSoon();
+
+        eventually("it has the other's directory", () -> home.titleNamed("new") != null);
+    }
+
+    @Test
+    void aHomeTakesAnOldAnswerWhileControlIsDown() throws Exception {
+        offer(running.add(scheduler(spec, 0)), signed(spec, 1, "old"), 60_000);
+        HomeDirectory home = running.add(home(cluster.join()));
+
+        assertThat(home.titleNamed("old")).isNotNull();
+        assertThat(home.lookUpTitle("never")).isNull();
+    }
+
+    @Test
+    void aHomeThatWasOffWhileEverySchedulerMovedGoesByItsNewJoinFile() throws Exception {
+        cacheFirstDirectory();
+        offer(running.add(scheduler(elsewhere, 0)), signed(elsewhere, 2, "new"), 0);
+
+        HomeDirectory home = running.add(home(cluster.join().with(elsewhere, "")));
+
+        eventually("it has found them", () -> home.titleNamed("new") != null);
+    }
+
+    @Test
+    void withItsOldJoinFileItAsksControl() throws Exception {
+        cacheFirstDirectory();
+        Server control = spec.controls().getFirst();
+        Listener port = running.add(Listener.tls(control.socket(control.port()), cluster.tls(), null));
+        offer(port, signed(elsewhere, 2, "new"), 0);
+
+        HomeDirectory home = running.add(home(cluster.join()));
+
+        eventually("it has found them", () -> home.titleNamed("new") != null);
+    }
+
+    private void cacheFirstDirectory() throws IOException {
+        try (Listener first = scheduler(spec, 0)) {
+            offer(first, signed(spec, 1, "old"), 0);
+            home(cluster.join()).close();
+        }
+    }
+
+    private HomeDirectory home(JoinFile join) throws IOException {
+        return HomeDirectory.start(join, 0, temp.resolve("box"));
+    }
+
+    private static Listener scheduler(ClusterSpec in, int index) throws IOException {
+        Server scheduler = in.regions().getFirst().schedulers().get(index);
+        return Listener.plain(scheduler.socket(scheduler.port()));
+    }
+
+    private static void offer(Listener port, Listing listing, long uncheckedMs) {
+        port.route(
+                "GET",
+                DirectoryOffer.PART,
+                Access.ANYONE,
+                0,
+                request -> AdminReply.bytes(listing.parts(false).get(request.query("hash"))));
+        port.route(
+                "GET",
+                DirectoryOffer.HEAD,
+                Access.ANYONE,
+                0,
+                _ -> AdminReply.json(Map.of("head", listing.signed(), "pollAfterMs", 500, "uncheckedMs", uncheckedMs)));
+    }
+
+    private Listing signed(ClusterSpec servers, long version, String name) {
+        AdmissionKeys keys = new AdmissionKeys(Map.of(0, cluster.initialMasterKey()), 0, 0, Set.of(), "", List.of());
+        return Listing.sign(
+                version,
+                new ServerSettings(servers, true, Set.of(), CapSplit.NONE.change(1, 1, 1), keys),
+                Map.of(0, new CatalogPage(Map.of(0, title(0, name)), Map.of(), Set.of())),
+                cluster.directorySigningKey(),
+                null);
+    }
+}
