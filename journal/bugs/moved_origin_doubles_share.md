@@ -18,8 +18,6 @@ measure again.
 
 **Cost.** Moving an origin whose host is dead takes one more option.
 
-**Left.** A firewall that answers control with a reset, while homes still get through, looks like a stopped origin.
+A firewall that answers control with a reset looked like a stopped origin, so [every move now takes the word](moved_origin_restarts_with_share.md).
 
 **Test.** `ControlServerTest.anOriginThatMayStillBeServingIsMovedOnlyAtTheOperatorsWord`.
-
-`anOriginBehindAFirewallThatResetsControlIsNotMoved` shows what is left, and is expected to fail.

@@ -1,19 +1,27 @@
-# An origin that was moved while its host was off takes its old share back when the host boots
+# An origin that was moved while its host was off took its old share back when the host booted
 
-**Found by** a model tester of the fixes to restores. **Open:** no fix has been tried.
+**Found by** a model tester of the fixes to restores. This also covers two remainders of [an earlier fix](moved_origin_doubles_share.md): a firewall's reset, and a one-way cut.
 
-**Kind:** the cap is broken for as long as a cut lasts.
+**How it showed.** A site with an origin and most witnesses was cut off, and the origin's host was off. The operator moved the origin with a true `apply --stopped`. The old
+host booted, and three origins sent 26 to 29 Mbps under a cap of 20.
 
-**Promise:** B5, F1 and F15.
+**Cause.** An origin starts without control if most witnesses know nothing newer. That is safe for a lowered share, which stays held until most witnesses have it. A move
+passed the share on at once.
 
-**Trigger:** a site with one origin and most witnesses (here the ledger and one scheduler) is cut off from control, and the origin's host is off. The operator moves it with `apply --stopped`, which is true, and exits 0. The old host boots and starts its origin as usual.
+Control also guessed whether the old process had stopped. A refused connection counted as proof, though a firewall sends the same. So did the origin's own word that it
+followed control, which is some seconds old.
 
-**Seen:** the old origin starts, says `ok`, and sends its full share. Under a cap of 20 Mbps the three sent 26.3 for 20 s, and viewers verified 21.5. Broke in 2 of 2 runs; the second sent 29.1, and viewers verified 24.1. In that cluster, once the site had heard of the move, the old origin sent nothing under the same cut. The `control` argument itself was not run.
+**Fix.** A move now lowers the share to nothing and keeps it held. The new address confirms it like any lowered share, once most witnesses have that version. The entry is a
+new one, `ApplyMoving`, so stored logs replay as before. The guesses are gone: every move of an origin takes `--stopped`.
 
-**Cause** (read): an origin starts without control if most witnesses know nothing newer (`Witnesses.knowNothingNewer`). That is safe for a lowered share, which stays held until most witnesses have it. A move passes the share on at once and waits for no witness; `MovedOrigins` looks only at the old process at that moment.
+Probing the port for homes as well would have passed the firewall's test, but not a firewall that rejects everything from control.
 
-**Brought in by the changes?** No: c7792db8 leaves this way open, and its journal entry does not list it.
+**Cost.** Scripts that move an origin need the option. The new origin sends nothing for about 2 s, or for as long as most witnesses are away. A move is refused while a
+replica of control runs an earlier release.
 
-**A fix might** let the new address send only once most witnesses have the version that moved it.
+**What remains.** The witnesses are those of the new `cluster.toml`. If the operator also replaces most of them and leaves the old ones running, cut off, an old origin
+that boots among them is a cluster of its own, and nothing can reach it.
 
-**Test.** `tools/known-issues/cases/moved_origin_restarts_with_share.py`, which is expected to fail.
+**Tests.** In `ControlServerTest`, `aMovedOriginHasNoShareUntilMostWitnessesKnowOfTheMove`, `anOriginThatSaysItFollowsControlMayBeCutOffAllTheSame` and
+`anOriginBehindAFirewallThatResetsControlIsNotMoved` were seen to fail first. `anOriginThatMayStillBeServing...` no longer expects a refused connection to be enough,
+and `InForceTest.aServerThatIsNoLongerListedIsUnwellAndNamed` gives the word. So do adapted copies of `moved_origins_freeze_live` and of `moved_origin_doubles_cap`'s control.

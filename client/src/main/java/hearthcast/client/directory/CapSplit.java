@@ -1,5 +1,6 @@
 package hearthcast.client.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,8 +17,17 @@ public record CapSplit(long bytesPerS, List<Share> shares) {
      *
      * @param held the most that the origin may still believe it has been granted
      * @param loweredInVersion the directory that last lowered {@code granted}
+     * @param moving it is held for the origin's former address, and nothing is granted until the new one has confirmed
      */
-    public record Share(long granted, long held, long loweredInVersion) {}
+    public record Share(
+            long granted,
+            long held,
+            long loweredInVersion,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moving) {
+        Share(long granted, long held, long loweredInVersion) {
+            this(granted, held, loweredInVersion, false);
+        }
+    }
 
     public CapSplit {
         shares = List.copyOf(shares);
@@ -34,6 +44,14 @@ public record CapSplit(long bytesPerS, List<Share> shares) {
         return raise(capBytesPerS, next);
     }
 
+    /** The former address could start again on its share, for as long as most witnesses do not know of the move. */
+    public CapSplit move(int origin, long version) {
+        List<Share> next = new ArrayList<>(shares);
+        long held = shares.get(origin).held;
+        next.set(origin, new Share(0, held, version, held > 0));
+        return new CapSplit(bytesPerS, next);
+    }
+
     /** This split, given that origins may still be keeping to another. */
     public CapSplit alsoHeld(CapSplit other, long version) {
         List<Share> next = new ArrayList<>(shares);
@@ -45,7 +63,11 @@ public record CapSplit(long bytesPerS, List<Share> shares) {
             Share ours = next.get(origin);
             next.set(
                     origin,
-                    new Share(Math.min(ours.granted, theirs.granted), Math.max(ours.held, theirs.held), version));
+                    new Share(
+                            Math.min(ours.granted, theirs.granted),
+                            Math.max(ours.held, theirs.held),
+                            version,
+                            ours.moving || theirs.moving));
         }
         return new CapSplit(bytesPerS, next);
     }
@@ -72,7 +94,7 @@ public record CapSplit(long bytesPerS, List<Share> shares) {
         for (int origin = 0; origin < shares.size(); origin++) {
             Share share = shares.get(origin);
             long granted = Math.min(target, capBytesPerS - (held - share.held));
-            if (granted > share.granted) {
+            if (granted > share.granted && !share.moving) {
                 shares.set(origin, new Share(granted, Math.max(granted, share.held), share.loweredInVersion));
                 held += Math.max(0, granted - share.held);
             }

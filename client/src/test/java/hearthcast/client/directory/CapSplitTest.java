@@ -22,6 +22,17 @@ class CapSplitTest {
     }
 
     @Test
+    void aMovedShareIsGrantedToNobodyUntilItsNewAddressConfirms() {
+        CapSplit before = CapSplit.NONE.change(100, 2, 1);
+        CapSplit split = before.alsoHeld(before.move(0, 2), 3)
+                .change(120, 2, 4)
+                .confirm(1, 4)
+                .confirm(0, 2);
+        assertThat(split.shares()).map(CapSplit.Share::granted).containsExactly(0L, 60L);
+        assertThat(split.confirm(0, 3).shares()).map(CapSplit.Share::granted).containsExactly(60L, 60L);
+    }
+
+    @Test
     void aHigherCapNeedsNoConfirmation() {
         CapSplit split = CapSplit.NONE.change(100, 2, 1).change(300, 2, 2);
 

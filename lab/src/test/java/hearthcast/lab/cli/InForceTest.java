@@ -144,13 +144,13 @@ class InForceTest {
         assertThat(renamed).isNotEqualTo(before);
         Files.writeString(dir.specFile(), renamed);
         try {
-            Program outcome = run("apply");
+            Program outcome = run("apply --stopped");
             assertThat(outcome.status()).isOne();
             assertThat(outcome.err()).contains("origin-0, which needs a restart");
             assertThat(run("status").out()).containsPattern("origin-0 .* unhealthy .* no longer lists");
         } finally {
             Files.writeString(dir.specFile(), before);
-            run("apply");
+            run("apply --stopped");
         }
     }
 

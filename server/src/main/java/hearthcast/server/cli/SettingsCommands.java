@@ -69,7 +69,7 @@ public final class SettingsCommands {
     public static final class Apply extends OfCap {
         @Option(
                 names = "--stopped",
-                description = "Your word that the origins which this moves are off, though their old hosts are silent.")
+                description = "Your word that the origins which this moves have stopped at their old addresses.")
         boolean stopped;
 
         @Override

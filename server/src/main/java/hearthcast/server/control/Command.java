@@ -126,6 +126,9 @@ sealed interface Command {
 
     record Apply(ClusterSpec spec) implements OfSettings {}
 
+    /** What the leader makes of that if it moves origins, whose shares {@link Apply} would pass on at once. */
+    record ApplyMoving(ClusterSpec spec) implements OfSettings {}
+
     /** The addresses of the hosts that are names. The leader looks them up, since replicas might not agree. */
     record SetLookups(Map<String, List<String>> found) implements OfSettings {
         public SetLookups {

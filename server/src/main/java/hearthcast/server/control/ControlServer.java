@@ -9,6 +9,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
 import hearthcast.daemon.admin.Access;
@@ -180,19 +181,25 @@ public final class ControlServer implements AutoCloseable {
         }
         ControlState.View view = view();
         vet(command, view, request.optional(STOPPED) != null);
-        AdmissionKeys keys = view.settings().keys();
-        return AdminReply.json(log.commit(
-                request.number("request"),
-                command instanceof Command.PrepareEpoch(Key master)
-                                && keys.masters().containsKey(keys.nextEpoch())
-                        ? new Command.PrepareFreshEpoch(master)
-                        : command));
+        return AdminReply.json(log.commit(request.number("request"), toLog(command, view.settings())));
+    }
+
+    /** Where a command has come to mean more than it does in stored logs, another stands for it. */
+    private static Command toLog(Command command, ServerSettings settings) {
+        AdmissionKeys keys = settings.keys();
+        return switch (command) {
+            case Command.PrepareEpoch(Key master)
+            when keys.masters().containsKey(keys.nextEpoch()) -> new Command.PrepareFreshEpoch(master);
+            case Command.Apply(ClusterSpec spec)
+            when !SettingsRules.movedOrigins(settings.spec(), spec).isEmpty() -> new Command.ApplyMoving(spec);
+            default -> command;
+        };
     }
 
     /** These refusals come before the log, since entries that are in it already must replay as they first did. */
     private void vet(Command command, ControlState.View view, boolean movedAreStopped)
             throws IOException, InterruptedException {
-        if (command instanceof Command.OfRecall) {
+        if (command instanceof Command.OfRecall || command instanceof Command.ApplyMoving) {
             throw new BadInput("only control itself gives this command");
         }
         if (command instanceof Command.Rotate(List<Rotation> all)) {
@@ -204,8 +211,15 @@ public final class ControlServer implements AutoCloseable {
         }
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             SettingsRules.checkReplicasKeepPlaces(view.settings().spec(), spec);
-            if (!movedAreStopped) {
-                MovedOrigins.checkGiveUpShares(cluster, view.settings().spec(), spec);
+            // Nothing that control can see tells a stopped origin from one that only homes can reach.
+            List<Server> moved = SettingsRules.movedOrigins(view.settings().spec(), spec);
+            if (!moved.isEmpty() && !movedAreStopped) {
+                throw new BadInput("this moves "
+                        + moved.stream()
+                                .map(origin -> origin.name() + " from " + origin.hostAndPort())
+                                .collect(Collectors.joining(" and "))
+                        + ", where it may go on sending its share of the cap; make sure that it has stopped there,"
+                        + " and run `apply --stopped`");
             }
             lookups.prepare(view.settings(), spec);
         }

@@ -18,6 +18,7 @@ final class EarlierReleases implements AutoCloseable {
 
     private static final Set<Class<?>> ADDED = Set.of(
             Command.PrepareFreshEpoch.class,
+            Command.ApplyMoving.class,
             Command.SetBack.class,
             Command.Resume.class,
             Command.Heard.class,

@@ -41,6 +41,13 @@ final class SettingsRules {
         AdmissionKeys keys = old.keys();
         return switch (command) {
             case Command.Apply(ClusterSpec spec) -> reshape(old, spec, version);
+            case Command.ApplyMoving(ClusterSpec spec) -> {
+                CapSplit split = old.cap();
+                for (Server origin : movedOrigins(old.spec(), spec)) {
+                    split = split.move(origin.index(), version);
+                }
+                yield reshape(old.with(split), spec, version);
+            }
             case Command.SetLookups(Map<String, List<String>> found) -> old.withLookups(found);
             case Command.Rotate(List<Rotation> all) -> {
                 int made = old.rotations().size();
@@ -91,6 +98,14 @@ final class SettingsRules {
                 old.with(new AdmissionKeys(
                         keys.masters(), keys.epoch(), keys.changeOverS(), keys.revoked(), hash, keys.retired()));
         };
+    }
+
+    /** At their former addresses. */
+    static List<Server> movedOrigins(ClusterSpec was, ClusterSpec spec) {
+        return was.origins().stream()
+                .filter(origin -> origin.index() < spec.origins().size()
+                        && spec.origins().stream().noneMatch(origin::isSameAs))
+                .toList();
     }
 
     /** A replica's data belongs to its place in the list. Stored logs may hold such moves, so this comes before the log. */

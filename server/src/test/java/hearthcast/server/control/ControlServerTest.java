@@ -44,7 +44,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class ControlServerTest {
@@ -219,13 +218,31 @@ class ControlServerTest {
             control.apply(first, true);
         }
 
-        ClusterSpec afterAStop = withOriginElsewhere();
-        control.apply(afterAStop);
-        assertThat(control.listing().settings().spec()).isEqualTo(afterAStop);
+        assertThat(control.listing().settings().spec()).isEqualTo(first);
     }
 
     @Test
-    @ExpectedToFail(value = "a refused connection is taken for a stopped origin", withExceptions = AssertionError.class)
+    void anOriginThatSaysItFollowsControlMayBeCutOffAllTheSame() throws Exception {
+        try (Follower _ = cluster.follow(dir.spec().origins().getFirst())) {
+            assertThatThrownBy(() -> control.apply(withOriginElsewhere())).hasMessageContaining("share of the cap");
+        }
+    }
+
+    @Test
+    void aMovedOriginHasNoShareUntilMostWitnessesKnowOfTheMove() throws Exception {
+        ClusterSpec moved = withOriginElsewhere();
+        control.apply(moved, true);
+        control.setCap(2 * moved.capBytesPerS());
+        try (Resources running = new Resources()) {
+            Follower origin = running.add(cluster.follow(moved.origins().getFirst()));
+            assertThat(origin.sync().originCapBytesPerS()).isZero();
+
+            followMostWitnesses(running);
+            eventually("it has its share", () -> origin.sync().originCapBytesPerS() == 2 * moved.capBytesPerS());
+        }
+    }
+
+    @Test
     void anOriginBehindAFirewallThatResetsControlIsNotMoved() throws Exception {
         ClusterSpec moved = withOriginElsewhere();
         // As control sees such an origin: the port for homes is open, and the admin port refuses.
