@@ -15,6 +15,7 @@ import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,6 +44,9 @@ public final class ControlClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(6);
     private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PAUSE = Duration.ofMillis(50);
+
+    /** A call that takes this long may be waiting on a replica that has been cut off and replaced. */
+    private static final Duration SUSPECT_AFTER = Duration.ofMillis(500);
 
     /** Batches of these sizes fit one log entry, whatever their names. */
     private static final int TRACKS_PER_BATCH = 8_000;
@@ -64,9 +72,13 @@ public final class ControlClient implements AutoCloseable {
 
     /** Patience is how long a call keeps trying. */
     public ControlClient(ClusterDir cluster, Duration patience) {
+        this(cluster, patience, CALL_TIMEOUT);
+    }
+
+    ControlClient(ClusterDir cluster, Duration patience, Duration callTimeout) {
         this.controls = cluster.spec().controls();
         this.patience = patience;
-        this.client = AdminClient.operator(cluster).withTimeout(CALL_TIMEOUT);
+        this.client = AdminClient.operator(cluster).withTimeout(callTimeout);
         this.fetcher = new DirectoryFetcher(client, cluster.trust(), true);
     }
 
@@ -77,7 +89,11 @@ public final class ControlClient implements AutoCloseable {
 
     /** The replica that leads now, from one quick question to each. */
     public OptionalInt leader() {
-        return ServerSurvey.of(client, controls, Duration.ofSeconds(1)).answers().entrySet().stream()
+        return leaderAmong(controls);
+    }
+
+    private OptionalInt leaderAmong(List<Server> replicas) {
+        return ServerSurvey.of(client, replicas, Duration.ofSeconds(1)).answers().entrySet().stream()
                 .filter(answer -> answer.getValue().sum("replica_leader") > 0)
                 .sorted(Comparator.comparingDouble(answer -> -answer.getValue().sum("replica_term")))
                 .mapToInt(answer -> answer.getKey().index())
@@ -288,6 +304,32 @@ public final class ControlClient implements AutoCloseable {
         return atLeader(control -> client.post(control, path, command, Outcome.class));
     }
 
+    /** A call that is given up runs on to its timeout, unheard. */
+    private <T> T unlessReplaced(Call<T> call, Server replica) throws IOException {
+        FutureTask<T> answer = new FutureTask<>(() -> call.on(replica));
+        Thread.startVirtualThread(answer);
+        List<Server> others =
+                controls.stream().filter(other -> !other.equals(replica)).toList();
+        while (true) {
+            try {
+                return answer.get(SUSPECT_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+                if (leaderAmong(others).isPresent() && !answer.isDone()) {
+                    throw new IOException(replica.name() + " does not answer, and another replica leads");
+                }
+            } catch (ExecutionException e) {
+                switch (e.getCause()) {
+                    case IOException failure -> throw failure;
+                    case RuntimeException refusal -> throw refusal;
+                    case null, default -> throw new IllegalStateException(e);
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        }
+    }
+
     /** A replica that refuses the admin token may only have yet to restart, so it takes most of them to settle that. */
     private <T> T atLeader(Call<T> call) throws IOException {
         long untilNs = System.nanoTime() + patience.toNanos();
@@ -297,7 +339,7 @@ public final class ControlClient implements AutoCloseable {
             int index = (first + tried) % controls.size();
             Exception failure;
             try {
-                T result = call.on(controls.get(index));
+                T result = unlessReplaced(call, controls.get(index));
                 leader = index;
                 return result;
             } catch (Unauthorized e) {
