@@ -157,7 +157,7 @@ class Cluster:
         self.out, self.folder, self.program = out, out / "cluster", program
         (out / "logs").mkdir(parents=True)
         self.record = Record(out / "record.jsonl")
-        self.nodes, self.closed = [], threading.Event()
+        self.nodes, self.commands, self.starting, self.closed = [], [], threading.Lock(), threading.Event()
         (out / "cluster.toml").write_text(layout(host, origins))
         self.command("init", "--config", out / "cluster.toml")
         config = tomllib.loads((out / "cluster.toml").read_text())
@@ -185,13 +185,21 @@ class Cluster:
 
     def command(self, *arguments):
         line = [self.program, *map(str, arguments), "--cluster", self.folder]
-        try:
-            done = subprocess.run(line, capture_output=True, text=True, timeout=120)
-        except subprocess.TimeoutExpired as late:
-            raise Stuck(str(late)) from late
-        if done.returncode:
-            raise Stuck(f"{arguments} exited with {done.returncode}: {done.stderr[-400:] or done.stdout}")
-        return done.stdout
+        with self.starting:
+            if self.closed.is_set():
+                raise Stuck(f"{arguments}: the cluster is closed")
+            process = subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            self.commands.append(process)
+        with process:
+            try:
+                out, err = process.communicate(timeout=120)
+            except subprocess.TimeoutExpired as late:
+                raise Stuck(str(late)) from late
+            finally:
+                process.kill()
+        if process.returncode:
+            raise Stuck(f"{arguments} exited with {process.returncode}: {err[-400:] or out}")
+        return out
 
     def attempt(self, label, *arguments):
         """Runs a command that may fail, and records whether it did."""
@@ -267,7 +275,11 @@ class Cluster:
         threading.Thread(target=loop, daemon=True).start()
 
     def close(self):
-        self.closed.set()
+        with self.starting:
+            self.closed.set()
+        for process in self.commands:
+            process.kill()
+            process.wait()
         for node in self.nodes:
             if node.process:
                 if node.process.poll() not in (None, -signal.SIGKILL):
