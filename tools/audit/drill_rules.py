@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 KINDS = "clocks boxes slots manifest faults asks ends leases spent carried receipts ledger egress measures".split()
 NUMBERS = {"error_us", "at_us", "from_us", "until_us", "deadline_us", "slots", "bytes", "receipts", "event", "amount"}
 SECOND = 1_000_000
+LEASE_US = 4_200_000
 LEAST_PAID = 0.9  # A proof can be lost, or find its box gone or frozen.
 
 
@@ -91,18 +92,27 @@ def uploads(r):
             yield f"lease {lease} was taken up {len(rows)} times, and {'a' if lease in sought else 'no'} holder recorded it"
 
 
+def was_held(rows, faults):
+    """Once. A bid that is turned away leaves its number free, and a holder that froze may never have seen its lease begin."""
+    if held := sum(row["until_us"] > row["from_us"] for row in rows):
+        return held == 1
+    freezes = [fault for fault in faults[rows[0]["holder"]] if fault["effect"] == "frozen"]
+    return any(freeze["from_us"] - LEASE_US <= row["from_us"] <= freeze["until_us"] for freeze in freezes for row in rows)
+
+
 def credit(r):
-    leases, ledger = group(r["leases"], "lease"), group(r["ledger"], "box")
+    """Every receipt in a drill is earned, so none may be rejected, and one that expired must have been credited."""
+    leases, ledger, faults = group(r["leases"], "lease"), group(r["ledger"], "box"), group(r["faults"], "node")
     largest = max(r["scenario"]["catalog"]["ladder_kbps"]) * r["scenario"]["catalog"]["segment_s"] * 125
     acked, doubtful = defaultdict(list), defaultdict(list)
     for lease, rows in group(r["receipts"], "lease").items():
         states, box, size = {row["state"] for row in rows}, rows[0]["box"], rows[0]["bytes"]
-        if len({(row["box"], row["bytes"]) for row in rows}) > 1 or {"acked", "rejected"} <= states or size > largest:
-            yield f"receipt {lease} contradicts itself or exceeds a segment"
-        if "acked" in states:
+        if len({(row["box"], row["bytes"]) for row in rows}) > 1 or "rejected" in states or size > largest:
+            yield f"receipt {lease} contradicts itself, was rejected or exceeds a segment"
+        if states & {"acked", "expired"}:
             acked[box].append(size)
             parties = {(row["box"], row["holder"]) for row in leases[lease]}
-            if [leased for leased, _ in parties] != [box] or sum(row["until_us"] > row["from_us"] for row in leases[lease]) > 1:
+            if [leased for leased, _ in parties] != [box] or not was_held(leases[lease], faults):
                 yield f"receipt {lease} is not for one lease on its box"
         elif "rejected" not in states:
             doubtful[box].append(size)
@@ -112,7 +122,7 @@ def credit(r):
             possible |= {(n + 1, total + size) for n, total in possible}
         balances = [(row["receipts"], row["bytes"]) for row in ledger[box]] or [(0, 0)]
         if len(balances) > 1 or balances[0] not in possible:
-            yield f"box {box} has {balances}; acknowledged {min(possible)}, unanswered or expired {len(doubtful[box])}"
+            yield f"box {box} has {balances}; owed {min(possible)}, unanswered {len(doubtful[box])}"
 
 
 def proofs(r):
@@ -139,9 +149,9 @@ def paid_for_verified(r):
         size, counts = rows[0]["bytes"], group(carried[lease], "count")
         if [row["bytes"] for row in counts["proven"]] != [size] or any(size > row["bytes"] for row in carried[lease]):
             yield f"receipt {lease} is for {size} bytes; its lease had {[(row['count'], row['bytes']) for row in carried[lease]]}"
-    paid, proven = paid_shares(r)[True]
-    if not paid or paid < LEAST_PAID * proven:
-        yield f"{paid} of {proven} proofs for leases that were cut off were paid"
+    for cut_off, (paid, proven) in paid_shares(r).items():
+        if not paid or paid < LEAST_PAID * proven:
+            yield f"{paid} of {proven} proofs for leases that {'were cut off' if cut_off else 'ran their course'} were paid"
 
 
 def busiest_second(r):
@@ -230,6 +240,7 @@ def shift_credit(r, sign):
     receipt = next(row for row in r["receipts"] if row["box"] not in doubtful)
     balance = first(r["ledger"], box=receipt["box"])
     balance.update(receipts=balance["receipts"] + sign, bytes=balance["bytes"] + sign * receipt["bytes"])
+    return receipt
 
 
 def carry_less(r, count):
@@ -237,9 +248,23 @@ def carry_less(r, count):
     r["carried"].append({"lease": receipt["lease"], "count": count, "bytes": receipt["bytes"] - 1, "at_us": 0})
 
 
-def forfeit(r):
-    cut = {proof["lease"] for proof, cut_off in proofs(r) if cut_off}
-    r["receipts"] = [row for row in r["receipts"] if row["lease"] not in cut]
+def forfeit(r, those_cut_off):
+    lost = {proof["lease"] for proof, cut_off in proofs(r) if cut_off == those_cut_off}
+    r["receipts"] = [row for row in r["receipts"] if row["lease"] not in lost]
+
+
+def turn_down(r, verdict):
+    """The ledger says so of an honest receipt, and its balance agrees."""
+    lease = shift_credit(r, -1)["lease"]
+    for row in r["receipts"]:
+        if (row["lease"], row["state"]) == (lease, "acked"):
+            row["state"] = verdict
+
+
+def pass_for_bid(r):
+    paid, faults = {row["lease"] for row in r["receipts"] if row["state"] == "acked"}, group(r["faults"], "node")
+    lease = next(row for row in r["leases"] if row["lease"] in paid and row["until_us"] > row["from_us"] and not faults[row["holder"]])
+    lease["until_us"] = lease["from_us"]
 
 
 def skip_ask(r):
@@ -272,9 +297,16 @@ RULES = {
         lambda r: r["receipts"][0].update(bytes=r["receipts"][0]["bytes"] - 1),
         lambda r: carry_less(r, "received"),
         lambda r: carry_less(r, "sound"),
-        forfeit,
+        lambda r: forfeit(r, True),
+        lambda r: forfeit(r, False),
     ],
-    credit: [lambda r: shift_credit(r, 1), lambda r: shift_credit(r, -1)],
+    credit: [
+        lambda r: shift_credit(r, 1),
+        lambda r: shift_credit(r, -1),
+        lambda r: turn_down(r, "expired"),
+        lambda r: turn_down(r, "rejected"),
+        pass_for_bid,
+    ],
     cap: [straddle],
     complete: [skip_ask, lambda r: r["faults"].clear()],
     report: [lambda r: r["report"].update(mean_kbps=r["report"]["mean_kbps"] * 1.01)],

@@ -11,7 +11,8 @@ from viewers import RUNGS, content
 ANSWER_S = 7.5  # The gateway tries for 7 s; the rest is for this program's own threads.
 SPREAD_S = 3  # For a change to reach every server and home, which poll every 0.5 s.
 CREDIT_SLACK = 0.01  # Chunks that two racing sources both sent, and indexes, earn credit that no HTTP client sees.
-READ_AHEAD_BYTES = 12 * RUNGS["high"]  # 24 s
+READ_AHEAD_BYTES = 12 * RUNGS["high"]  # The slack covers the rest of a gateway's 16 segments.
+UNPROVEN_BYTES = 4 * RUNGS["high"]  # A home that is killed may have played its last segments, and not yet proved them.
 BYTES, VIEWERS, COPIES = 2, 3, 4
 UPLOADED, EGRESS = "box_uploaded_bytes_total", "origin_egress_bytes_total"
 
@@ -146,19 +147,28 @@ def credit_and_delivery(r):
     return credit, least, most
 
 
-def credit_is_earned(r):
-    credit, least, most = credit_and_delivery(r)
-    if not 0 < least * (1 - CREDIT_SLACK) <= credit <= most * (1 + CREDIT_SLACK):
-        yield f"{credit} bytes were credited while boxes delivered {least} to {most}"
+def sent_by(r, at):
+    """The most that each box's id can have sent by then, by its own counter."""
     ids, sent = {(box["node"], box["run"]): box["id"] for box in r["box"]}, Counter()
     for limit in r["limit"]:
         for run, seen in group(samples(r, limit["node"]), "run").items():
+            reading = next((s for s in seen if s["began"] > at), seen[-1])
             kills = [n["at"] for n in r["node"] if (n["node"], n["run"], n["action"]) == (limit["node"], run, "kill")]
-            unseen_s = max(0, kills[0] + 0.1 - seen[-1]["began"]) if kills else 0
-            sent[ids[limit["node"], run]] += seen[-1][UPLOADED] + unseen_s * limit["mbps"] * 125_000
-    for box, _, total, *_ in first(r["export"], label="end")["rows"]:
-        if total > sent[box]:
-            yield f"box {box} was credited {total} bytes and sent at most {sent[box]:.0f}"
+            unseen_s = max(0, kills[0] + 0.1 - reading["began"]) if kills and reading["began"] <= at else 0
+            sent[ids[limit["node"], run]] += reading[UPLOADED] + unseen_s * limit["mbps"] * 125_000
+    return sent
+
+
+def credit_is_earned(r):
+    """What clients got bounds the fleet's credit in one phase. What each box sent bounds its own in every export."""
+    credit, least, most = credit_and_delivery(r)
+    if not 0 < max(least * (1 - CREDIT_SLACK), least - UNPROVEN_BYTES) <= credit <= most * (1 + CREDIT_SLACK):
+        yield f"{credit} bytes were credited while boxes delivered {least} to {most}"
+    for export in r["export"]:
+        sent = sent_by(r, export["at"])
+        for box, _, total, *_ in export["rows"]:
+            if total > sent[box]:
+                yield f"by {export['at']:.1f} s box {box} was credited {total} bytes and sent at most {sent[box]:.0f}"
 
 
 def ids_are_unique(r):
@@ -256,16 +266,28 @@ def other_rendition(r):
     whole(r)["sha256"] = hashlib.sha256(content(1, f"{'low' if rung == 'high' else 'high'}/{name}")).hexdigest()
 
 
-def add_credit(r, label, amount):
-    row = first(r["export"], label=label)["rows"][0]
+def add_credit(r, label, amount, node="box-0"):
+    box = first(r["box"], node=node)["id"]
+    row = next(row for row in first(r["export"], label=label)["rows"] if row[0] == box)
     row[BYTES] += amount
     row[VIEWERS] += amount
+
+
+def pay_another(r):
+    add_credit(r, "after servers fail", -33 * RUNGS["high"])
+    add_credit(r, "after servers fail", 33 * RUNGS["high"], "box-2")
 
 
 def add_served(r, name, after_s, origin, count=1, **fields):
     began = phase(r, name)["began"] + after_s
     forged = whole(r) | {"began": began, "at": began + 0.5, "path": "high/0.ts", "headers": {"hearthcast-source": origin}}
     r["request"] += [forged | fields] * count
+
+
+def serve_revoked(r):
+    """At the first moment that the rule forbids, however long the commands took."""
+    revoke = phase(r, "revoke")
+    add_served(r, "revoke", revoke["at"] - revoke["began"] + SPREAD_S + 0.01, "peer", node="home-3")
 
 
 def add_burst(r, node, counter):
@@ -286,14 +308,15 @@ RULES = {
     credit_is_earned: [
         lambda r: add_credit(r, "after servers fail", 33 * RUNGS["high"]),
         lambda r: add_credit(r, "after servers fail", -33 * RUNGS["high"]),
-        lambda r: add_credit(r, "end", 10**9),
+        lambda r: add_credit(r, "end", 33 * RUNGS["high"]),
+        pay_another,
     ],
     ids_are_unique: [lambda r: r["box"].append(r["box"][0] | {"node": "twin"})],
     under_cap: [lambda r: add_burst(r, "origin-0", EGRESS), lambda r: add_served(r, "shortage", 5, "central", 5)],
     cap_after_stale_restart: [lambda r: add_served(r, "stale restart", 1, "central", 5)],
     household_rate: [lambda r: add_burst(r, "box-5", UPLOADED)],
     revocation: [
-        lambda r: add_served(r, "schedulers fail", 0, "peer", node="home-3"),
+        serve_revoked,
         lambda r: add_burst(r, "box-3", UPLOADED),
     ],
     switches: [lambda r: add_served(r, "shortage", 21, "peer"), lambda r: add_served(r, "unpublish", 60, "cache")],

@@ -24,8 +24,12 @@ def run(out):
             subprocess.run(line, stdout=log, stderr=log)
 
 
+def load_trial(folder):
+    return group(map(json.loads, (folder / "record.jsonl").read_text().splitlines()), "kind")
+
+
 def load(folder):
-    return {trial: group(map(json.loads, (folder / trial / "record.jsonl").read_text().splitlines()), "kind") for trial in TRIALS}
+    return {trial: load_trial(folder / trial) for trial in TRIALS}
 
 
 def finished(r):
@@ -63,22 +67,31 @@ def no_reload(r):
                 latest = start
 
 
-def waits(trial, site):
-    """From the fault to the end, the times between new segments."""
+def spans(trial, site):
+    """From the fault to the end, the spans between new segments."""
     began, news = trial["fault"][0]["at"], {}
     for q in trial["segment"]:
         if q["site"] == site and q["outcome"] == "right":
             news.setdefault(q["label"], q["at"])
-    times = sorted([began, trial["finished"][0]["at"], *(at for at in news.values() if at > began)])
-    return [later - earlier for earlier, later in itertools.pairwise(times)]
+    return list(itertools.pairwise(sorted([began, trial["finished"][0]["at"], *(at for at in news.values() if at > began)])))
+
+
+def waits(trial, site):
+    return [until - since for since, until in spans(trial, site)]
+
+
+def freezes(name, trial):
+    """A site with neither the publisher nor control cannot safely go on, so its time runs from the end of the cut."""
+    for site in SITES:
+        able = trial["healed"][0]["at"] if (name, site) == ("cut-from-control", "west") else 0
+        for since, until in spans(trial, site):
+            if until - max(since, able) > FROZEN_S:
+                yield f"{name}: {site} waited {until - since:.1f} s for a new segment, from {since:.1f} s"
 
 
 def standby_takes_over(r):
-    """The channel never freezes when only the publisher dies, nor beside a standby that has control. All play at the end."""
-    for trial, site in itertools.product(TRIALS, SITES):
-        spared = trial == "publisher" or (trial, site) == ("cut", "west")
-        if (wait := max(waits(r[trial], site)[0 if spared else -1 :])) > FROZEN_S:
-            yield f"{trial}: {site} waited {wait:.1f} s for a new segment"
+    for trial in TRIALS:
+        yield from freezes(trial, r[trial])
     segments = r["publisher"]["segment"]
     yield from (f"publisher: {q['uri']} was refused at {q['at']:.1f} s" for q in segments if q["outcome"] == "refused")
     if len(editions := {edition for q in segments for edition in re.findall(r"edition=(\d+)", q["uri"])}) != 1:
@@ -106,10 +119,23 @@ def no_takeover(r):
     r["publisher"]["segment"] = [q for q in r["publisher"]["segment"] if q["label"].startswith("east")]
 
 
+def freeze(name, site):
+    """A freeze that is over before the trial is."""
+    def spoil(r):
+        since = r[name]["healed"][0]["at"]
+        r[name]["segment"] = [q for q in r[name]["segment"] if q["site"] != site or not since < q["at"] < since + FROZEN_S + 0.1]
+
+    return spoil
+
+
 RULES = {
     finished: [lambda r: r["cut"]["finished"].clear()],
     right_bytes: [lambda r: r["cut"]["segment"][0].update(outcome="wrong"), lambda r: r["crashes"]["finished"][0].update(doubled=1)],
     ends_in_time: [late, lambda r: r["cut"]["segment"].pop(0)],
     no_reload: [renumber],
-    standby_takes_over: [no_takeover, lambda r: r["publisher"]["segment"][0].update(uri="s.ts?hearthcast-edition=99")],
+    standby_takes_over: [
+        no_takeover,
+        lambda r: r["publisher"]["segment"][0].update(uri="s.ts?hearthcast-edition=99"),
+        *itertools.starmap(freeze, itertools.product(TRIALS, SITES)),
+    ],
 }

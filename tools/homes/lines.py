@@ -4,7 +4,7 @@ import time
 import household
 from network import SERVER_IPV4, Router
 from product import SHARD_PORTS, wait_for
-from trials import LINE_MBPS, SEGMENT_S, crowd, hosts, percent_of_line, routers, sources, stock, watch
+from trials import LINE_MBPS, SEGMENT_S, crowd, goodput_percent, hosts, percent_of_line, routers, sources, stock, watch
 
 
 def short_queues(cluster):
@@ -17,12 +17,12 @@ def short_queues(cluster):
         router.shape(buffer_ms and LINE_MBPS, buffer_ms)
         router.change(codel_mbps=0 if buffer_ms else LINE_MBPS)
 
-    box, _ = crowd(cluster, router, [Router("port-restricted", 10) for _ in range(2)])
+    box, players = crowd(cluster, router, [Router("port-restricted", 10) for _ in range(2)])
     beside = {}
     for name, buffer_ms in queues.items():
         use(buffer_ms)
         time.sleep(10)
-        yield from sending(box, 70, f"{name}, alone: ")
+        yield from sending(box, players, 20, 70, f"{name}, alone: ")
         beside[name] = household.upload_mbps(laptop, 20, "cubic")
     box.process.kill()
     for name, buffer_ms in queues.items():
@@ -34,12 +34,12 @@ def short_queues(cluster):
 def longer_route(cluster):
     """The way out of a busy box's home becomes 15 ms longer, and later 60 ms."""
     (router,) = routers("cone")
-    box, _ = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
+    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
     time.sleep(10)
     for detour_ms in 15, 60:
         router.change(detour_ms=detour_ms)
         time.sleep(20)
-        yield from sending(box, 80, f"from 20 s after {detour_ms} ms: ")
+        yield from sending(box, players, 15, 80, f"from 20 s after {detour_ms} ms: ")
 
 
 def narrow(cluster):
@@ -86,11 +86,12 @@ def carrier_nat(cluster):
     yield from connections(viewers)
 
 
-def sending(box, least_percent, label):
+def sending(box, players, seconds, least_percent, label):
     began, cpu_s, sent = time.monotonic(), box.cpu_s(), box.metric("box_uploaded_bytes_total")
-    time.sleep(20)
+    time.sleep(seconds)
     sent, took_s = box.metric("box_uploaded_bytes_total") - sent, time.monotonic() - began
     yield f"{label}sent, % of the line", percent_of_line(sent, took_s), least_percent, None
+    yield f"{label}goodput, % of the line", goodput_percent(players, began), least_percent, None
     yield f"{label}cores", (box.cpu_s() - cpu_s) / took_s, None, None
 
 

@@ -149,20 +149,21 @@ def fill_and_play(cluster, live):
     (router,) = routers("cone")
     laptop = router.host()
     quiet_ms = household.round_trips_ms(laptop, 3)
-    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)], "--cache-gb", 0.235)
+    box, players = crowd(cluster, router, [Router("port-restricted") for _ in range(4)], "--cache-gb", 0.235)
     if live:
         cluster.broadcast("show", BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
     else:
         cluster.publish("show", 48, BIG_SEGMENT_BYTES, BIG_SEGMENT_S)
     own = Player(box, "show")
     background(own.follow, 10_000) if live else background(own.play, 0, 10_000, BIG_SEGMENT_S)
-    time.sleep(4 * WARM_UP_S)  # Until the JVM has compiled it.
+    time.sleep(WARM_UP_S)
 
     began, cpu_s, sent = time.monotonic(), box.cpu_s(), box.metric("box_uploaded_bytes_total")
     busy_ms = household.round_trips_ms(laptop, 2 * MEASURE_S)
     yield "cores", (box.cpu_s() - cpu_s) / (time.monotonic() - began), None, 0.1
     yield "sent, % of the line", percent_of_line(box.metric("box_uploaded_bytes_total") - sent, time.monotonic() - began), None, None
     yield "goodput, % of the line", goodput_percent(players, began), 85, None
+    yield "segments that it played", own.outcomes.total() - own.outcomes["failed"], 2 * MEASURE_S / BIG_SEGMENT_S, None
     yield "segments that it played from the network", own.outcomes.total() - own.outcomes["failed"] - own.outcomes["cache"], None, None
     yield "failed", own.outcomes["failed"], None, 0
     yield "peak resident MB", box.peak_resident_mb(), None, 128
@@ -173,7 +174,7 @@ def own_upload(cluster):
     """The household uploads over TCP while its box is filling the line."""
     (router,) = routers("cone")
     laptop = router.host()
-    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(2)])
+    _, players = crowd(cluster, router, [Router("port-restricted") for _ in range(4)])
     for name in "bbr", "cubic":
         began = time.monotonic()
         time.sleep(WARM_UP_S)
