@@ -23,8 +23,8 @@ public record WorldSurvey(List<WorldOutcome> outcomes) {
     private static final int FAR = 1_000;
     private static final int FEW_DOWNGRADES = 500;
     private static final double CLOSE_SHARE = 0.95;
-    private static final double FAR_SHARE = 0.98;
-    private static final double FEW_DOWNGRADES_SHARE = 0.8;
+    private static final double FAR_SHARE = 1;
+    private static final double FEW_DOWNGRADES_SHARE = 0.95;
     private static final int WORST_SHOWN = 5;
 
     private static final List<String> COLUMNS = List.of(

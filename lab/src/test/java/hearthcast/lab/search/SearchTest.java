@@ -94,17 +94,15 @@ class SearchTest {
     void aMarkIsMissedByOneWorldTooMany() {
         Bound ample = new Bound(9, 3, 100);
         List<WorldOutcome> outcomes =
-                new ArrayList<>(Collections.nCopies(80, new WorldOutcome(1, ample, 120, 500, 100, "")));
-        outcomes.addAll(Collections.nCopies(15, new WorldOutcome(1, ample, 120, 9_000, 100, "")));
-        outcomes.addAll(Collections.nCopies(3, new WorldOutcome(1, ample, 1_100, 9_000, 1_080, "")));
-        outcomes.addAll(Collections.nCopies(2, new WorldOutcome(2, ample, 1_101, 9_000, 1_081, "")));
+                new ArrayList<>(Collections.nCopies(95, new WorldOutcome(1, ample, 120, 500, 100, "")));
+        outcomes.addAll(Collections.nCopies(5, new WorldOutcome(2, ample, 1_100, 9_000, 1_080, "")));
         outcomes.add(new WorldOutcome(3, new Bound(1.9, 0, 0), Double.NaN, Double.NaN, Double.NaN, ""));
         assertThat(new WorldSurvey(outcomes).marks()).allMatch(WorldSurvey.Mark::isMet);
 
-        outcomes.set(0, new WorldOutcome(4, ample, 1_102, 501, 1_080, ""));
+        outcomes.set(0, new WorldOutcome(4, ample, 1_101, 501, 1_080, ""));
         assertThat(new WorldSurvey(outcomes).marks().stream().filter(mark -> !mark.isMet()))
                 .hasSize(4);
-        assertThat(new WorldSurvey(outcomes).summary()).contains("world 4 (1002), world 2 (1001)");
+        assertThat(new WorldSurvey(outcomes).summary()).contains("world 4 (1001), world 2 (1000)");
     }
 
     @Test
