@@ -12,6 +12,8 @@ leaps, so adopting it took the box's new leases for paid ones.
 The ledger remembers those as a set, so no height matters. The box asks again every half hour to an hour, and its next term after the notes end is an ordinary one.
 A box of an earlier release counts up from the answer, which is a blind start too; the leader's calendar keeps its starts apart. No format changed.
 
+The first version kept a blind start that the box had made before the answer, even below it, and failed `HomeTest.aBoxLeavesItsTermForAHigherOne...`. It now leaves such a start.
+
 A leap sized by the calendar was the other idea. It would have lost the same credit under a calendar that was set back.
 
 **Cost.** A box that starts while the group takes notes gets a record of blind starts, 200 bytes, and the ledger remembers only 27 of its open grants, so it ends old grants

@@ -107,6 +107,10 @@ public final class TermIds {
     }
 
     void onRecalled(long highestInLedger) {
+        // A start made without any answer may lie under the ledger's floor. Later answers only follow its calendar.
+        if (answer == Answer.NONE && isBlind(last) && highestInLedger > last) {
+            onExpired(last);
+        }
         answer = isBlind(highestInLedger) ? Answer.CANNOT_TELL : Answer.HIGHEST;
         onDisk(highestInLedger);
     }
