@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Checks a run as it goes, with no files. It holds the open requests, the last half minute of leases and egress, the
- * unanswered receipts, and one bit for each answered one.
+ * unanswered receipts, and a few bits for each lease.
  */
 public final class Audit {
     /** A row may be recorded this long after the time that it starts at. A later one is reported, not ignored. */
@@ -103,6 +103,9 @@ public final class Audit {
         public void fault(int event, String node, long fromUs, long untilUs, FaultEffect effect) {
             boolean isHome = !node.isEmpty() && node.chars().allMatch(Character::isDigit);
             if (isHome) {
+                if (effect == FaultEffect.FROZEN) {
+                    evidence.frozen(Long.parseLong(node), fromUs, untilUs);
+                }
                 if (effect == FaultEffect.OLD_DISK) {
                     evidence.diskLost(Long.parseLong(node), fromUs, untilUs);
                 } else {

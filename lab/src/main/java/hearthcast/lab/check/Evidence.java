@@ -10,13 +10,17 @@ import hearthcast.lab.report.Promise;
 import hearthcast.lab.report.Regions;
 import hearthcast.lab.report.Report;
 import hearthcast.lab.report.Score;
+import hearthcast.protocol.Tuning;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -33,9 +37,11 @@ final class Evidence {
     private final Striped<SlotRule> slots;
     private final Striped<CreditRule> credit;
     private final CapRule cap;
+    private final HeldLeases heldLeases = new HeldLeases();
 
     private final Score total;
     private final Long2ObjectHashMap<List<Outage>> outages = new Long2ObjectHashMap<>();
+    private final Map<Long, List<Outage>> freezes = new ConcurrentHashMap<>();
     private final Set<Context.Event> events =
             new TreeSet<>(Comparator.comparingLong(Context.Event::fromUs).thenComparing(Context.Event::label));
     private final Set<String> notApplied = new TreeSet<>();
@@ -79,6 +85,11 @@ final class Evidence {
 
     synchronized void viewerDown(long viewer, Outage outage) {
         outages.computeIfAbsent(viewer, (long _) -> new ArrayList<>(1)).add(outage);
+    }
+
+    /** Comes before the home's leases. */
+    void frozen(long home, long fromUs, long untilUs) {
+        freezes.computeIfAbsent(home, _ -> new CopyOnWriteArrayList<>()).add(new Outage(fromUs, untilUs, true));
     }
 
     synchronized void event(String label, long fromUs, long untilUs) {
@@ -129,6 +140,15 @@ final class Evidence {
         synchronized (rule) {
             rule.lease(lease, box, holder, fromUs, untilUs);
         }
+        if (fromUs != untilUs || frozeOnBid(holder, fromUs)) {
+            heldLeases.held(lease);
+        }
+    }
+
+    /** Such a holder may prove a lease whose start it saw only once it was over. */
+    private boolean frozeOnBid(long holder, long atUs) {
+        return freezes.getOrDefault(holder, List.of()).stream()
+                .anyMatch(freeze -> freeze.fromUs() <= atUs + Tuning.DEFAULT.maxLeaseUs() && atUs <= freeze.untilUs());
     }
 
     void spent(long lease, long box, long atUs) {
@@ -142,6 +162,9 @@ final class Evidence {
         CreditRule rule = credit.of(box);
         synchronized (rule) {
             rule.receipt(lease, box, bytes, state, atUs);
+        }
+        if (state == ReceiptState.ACKED) {
+            heldLeases.credited(lease);
         }
     }
 
@@ -249,9 +272,10 @@ final class Evidence {
                 findings.unproven(Promise.CREDIT, "boxes served viewers, but no receipt is recorded");
             }
         }
-        // A holder that was paused may prove a lease that it recorded only as a bid, but that is rare.
-        if (leases > 0 && receipts(ReceiptState.ACKED) > leases + leases / 100) {
-            findings.unproven(Promise.SLOTS, "more leases were credited than their holders recorded as held");
+        long unheld = heldLeases.creditedButNotHeld();
+        if (leases > 0 && unheld > 0) {
+            findings.unproven(
+                    Promise.SLOTS, "holders recorded only a bid, or nothing, for " + unheld + " credited leases");
         }
         if (total.totalRequests() == 0 && leases > 0 && total.total(Measure.COPIED_BYTES) == 0) {
             findings.unproven(Promise.VERIFIED, "leases are recorded, but no request");

@@ -196,6 +196,9 @@ final class RecordReader {
         private void fault(Row row) {
             long untilUs = row.isEmpty(3) ? FAR_US : time(row, 3);
             FaultEffect effect = row.has(4) ? EFFECTS[row.oneOf(4, EFFECT_WORDS)] : FaultEffect.OTHER;
+            if (effect == FaultEffect.FROZEN) {
+                evidence.frozen(id(row, 1), time(row, 2), untilUs);
+            }
             long box = boxes.find(row, 1);
             if (box == Names.NONE) {
                 evidence.viewerDown(

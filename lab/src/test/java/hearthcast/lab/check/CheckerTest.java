@@ -165,7 +165,7 @@ class CheckerTest {
                 broken(
                         "a credited lease passes for a bid",
                         sound().replace("leases", "L3", "L3,one,5000000,5000000"),
-                        "more leases were credited",
+                        "only a bid, or nothing, for 1 credited",
                         SLOTS),
                 broken("a spent lease is missing", sound().add("spent", SPENT, "L9,1"), "lease L9 was spent", SLOTS),
                 broken("no clocks", sound().without("clocks"), "clock error", SLOTS),
@@ -373,6 +373,30 @@ class CheckerTest {
         claimAsOwn();
 
         assertThat(check(dir).kept(CREDIT)).isEqualTo(kept);
+    }
+
+    /** The lease that earned nothing keeps the totals level. */
+    @ParameterizedTest
+    @CsvSource({
+        "'0,cy,5100000,9900000,frozen', true",
+        "'0,cy,5100000,9900000,other', false",
+        "'0,cy,1000000,4000000,frozen', false",
+        "'0,cy,9900000,15000000,frozen', false",
+        "'0,di,5100000,9900000,frozen', false"
+    })
+    void aCreditedLeaseMayPassForABidOnlyIfItsHolderFrozeMeanwhile(String fault, boolean kept) {
+        withFaults(fault)
+                .without("leases")
+                .add(
+                        "leases",
+                        "lease,box,holder,from_us,until_us",
+                        "L1,one,ann,1000000,3000000",
+                        "L2,two,bob,2000000,4000000",
+                        "L3,one,cy,5000000,5000000",
+                        "L4,two,bob,6000000,9000000")
+                .writeTo(dir);
+
+        assertThat(check(dir).kept(SLOTS)).isEqualTo(kept);
     }
 
     @Test
