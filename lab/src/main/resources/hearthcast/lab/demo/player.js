@@ -12,6 +12,7 @@ const REASONS = {
   too_slow: "the sources were too slow",
   over_limit: "this home has asked too often",
   unavailable: "no box or origin could send it",
+  revoked: "this home is revoked",
   not_published: "it is not published yet",
 };
 
@@ -74,7 +75,7 @@ function watchForRefusal(playlist, url, xhr) {
     const body = typeof xhr.response === "string" ? xhr.response : new TextDecoder().decode(xhr.response);
     const code = body.replace("not available now: ", "").replace(/\(.*/, "").trim().toLowerCase();
     const reason = code.replaceAll("_", " ");
-    const isShort = /no_capacity|too_slow|unavailable|in time/.test(code) && cluster.origin_cap_bytes_per_second >= 0;
+    const isShort = /no_capacity|too_slow|in time/.test(code) && cluster.origin_cap_bytes_per_second >= 0;
     list(playlist, url, { reason });
     say(`The last request was refused: ${REASONS[code] ?? reason}. ${isShort ? `Central's cap is ${capWords(cluster)}. ` : ""}` +
       "The player keeps trying.");

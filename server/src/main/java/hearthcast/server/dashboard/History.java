@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** Turns rounds of answers into what the page draws. Thread-safe. */
 final class History {
     static final int MAX_FRAMES = 300;
+    private static final int CUT_OFF_AFTER_S = 30;
 
     /** The figures of one round. One that no process reported is absent, not zero. */
     record Frame(long atMs, Map<String, Double> all, Map<String, Map<String, Double>> regions) {}
@@ -45,6 +46,7 @@ final class History {
     synchronized void add(long atMs, long atNs, Map<URI, ServerStatus> answers) {
         Frame frame = new Frame(atMs, new HashMap<>(), new HashMap<>());
         List<ServerRow> rows = new ArrayList<>();
+        boolean hasControl = canCommit(spec.controls(), answers);
         for (Server server : spec.servers()) {
             ServerStatus status = answers.get(server.metricsUri());
             if (status == null) {
@@ -53,7 +55,11 @@ final class History {
                         "down",
                         "does not answer at " + server.metricsUri().getAuthority()));
             } else {
-                rows.add(row(server, state(status), String.join("; ", status.problems())));
+                List<String> problems = new ArrayList<>(status.problems());
+                if (hasControl && status.sum("directory_unchecked_seconds") > CUT_OFF_AFTER_S) {
+                    problems.add("it has not heard control lately, and may be cut off");
+                }
+                rows.add(row(server, problems.isEmpty() ? state(status) : "unhealthy", String.join("; ", problems)));
                 readings(server.metricsUri(), Figure.OF_SERVERS).add(atNs, status, totals(frame, server.region()));
             }
         }
@@ -69,13 +75,16 @@ final class History {
         }
         frame.all.put("ledger_groups_stopped", (double) stoppedLedgerGroups(answers));
         servers = rows;
+        frames.removeIf(earlier -> earlier.atMs >= atMs); // The calendar was set back.
         frames.addLast(frame);
         if (frames.size() > MAX_FRAMES) {
             frames.removeFirst();
         }
     }
 
+    /** The frames after the one of this time, or all if there is none such. */
     synchronized View after(long atMs) {
+        boolean isKnown = frames.stream().anyMatch(frame -> frame.atMs == atMs);
         return new View(
                 regions,
                 spec.regions().stream()
@@ -84,7 +93,7 @@ final class History {
                         .toList(),
                 servers,
                 homes.size(),
-                frames.stream().filter(frame -> frame.atMs > atMs).toList());
+                frames.stream().filter(frame -> !isKnown || frame.atMs > atMs).toList());
     }
 
     /** A group that cannot commit takes no receipts in, so its own lag stays at zero. */
@@ -120,9 +129,6 @@ final class History {
     }
 
     private static String state(ServerStatus status) {
-        if (!status.problems().isEmpty()) {
-            return "unhealthy";
-        }
         return status.sum("replica_leader") > 0 ? "leader" : status.sum("scheduler_drained") > 0 ? "drained" : "ok";
     }
 }

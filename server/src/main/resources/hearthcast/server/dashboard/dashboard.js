@@ -10,7 +10,7 @@ const RUNG_COLOURS = ["peer", "cache", "mixed", "lowered", "central", "pink"];
 const ROUTERS = ["open", "restricted", "port_restricted", "symmetric"];
 const REASONS = {
   no_capacity: "bad", too_slow: "lowered", no_scheduler: "mixed",
-  over_limit: "cache", not_published: "rival", unknown_title: "pink", unavailable: "central",
+  over_limit: "cache", not_published: "rival", unknown_title: "pink", unavailable: "central", revoked: "peer",
 };
 
 let view = { regions: [], servers: [], homes: 0 };
@@ -208,7 +208,7 @@ function draw() {
 
 function onView(latest, alarms) {
   view = latest;
-  frames.push(...view.frames);
+  frames = [...frames.filter((frame) => frame.atMs < view.frames[0].atMs), ...view.frames];
   frames = frames.filter((frame) => frames.at(-1).atMs - frame.atMs <= MOST_SPAN_S * 1e3);
   $("#alarms").replaceChildren(...alarms.map(([tone, text]) => el("li", { className: `pill ${tone}` }, text)));
   draw();

@@ -4,7 +4,9 @@ import { $, mbps, number, percent } from "./page.js";
 
 const POLL_MS = 2000;
 const SOURCES = { peer: "peers", central: "central", fallback: "the fallback" };
-const REFUSALS_WITHOUT_SHORTAGE = ["no_scheduler", "unknown_title", "not_published", "over_limit"];
+const MOST_EMPTY_POLLS = 5;
+const SHORTAGES = ["no_capacity", "too_slow"];
+const OTHER_CAUSES = { unavailable: ": origins lack it, or cannot read it", revoked: ": a sampled home is revoked" };
 export const BUDGET_MS = 30;
 
 const total = (f, metric) =>
@@ -87,17 +89,19 @@ function alarms(view, { all, regions }) {
   const short = supplied("short");
   const refused = refusedShare(all);
   const noOrigin = all.origin_cap_bytes_per_second === undefined;
-  const isShort = !unscheduled && !REFUSALS_WITHOUT_SHORTAGE.some((reason) => all[`viewer_refusals.${reason}`] > 0);
+  const reasons = Object.keys(all).filter((key) => key.startsWith("viewer_refusals.") && all[key] > 0).map((key) => key.split(".")[1]);
+  const isShort = !unscheduled && reasons.every((reason) => SHORTAGES.includes(reason));
   const isOver = all.now_viewer_requests > 0 && all.now_viewer_refusals === 0;
   const cap = noOrigin ? "" : `: boxes cannot send it, and central's cap is ${capWords(all)}`;
+  const why = isShort ? cap : (reasons.length === 1 && OTHER_CAUSES[reasons[0]]) || "";
   const strained = strains(all, all);
   const drained = view.servers.filter(({ state }) => state === "drained").map(({ name }) => name).join(", ");
   const unwell = view.servers.filter(({ state }) => state === "down" || state === "unhealthy").length;
   const raised = (...rows) => rows.filter(([when]) => when).map(([, ...alarm]) => alarm);
   return {
     felt: raised(
-      [refused > 0.999, "bad", `Every sampled request is refused${isShort ? cap : ""}`],
-      [refused > 0 && refused <= 0.999 && !isOver, "bad", `${percent(refused)} of sampled requests are refused${isShort ? cap : ""}`],
+      [refused > 0.999, "bad", `Every sampled request is refused${why}`],
+      [refused > 0 && refused <= 0.999 && !isOver, "bad", `${percent(refused)} of sampled requests are refused${why}`],
       [unscheduled, "bad", `Viewers in ${unscheduled} ${isFallingBack ? "are sent to the fallback" : "cannot start"}: no scheduler answers`],
       [all.origin_frozen_channels > 0, "bad", "A live stream has stopped; the status command names it"],
       [noOrigin && all.scheduler_boxes === 0, "bad", "Viewers have no source: no box and no origin"],
@@ -156,7 +160,7 @@ function judge(view, frame) {
 }
 
 /** Keeps the header true, and hands each answer with new frames to `onView`, with the other alarms. */
-export async function follow(onView = () => {}, afterMs = 0) {
+export async function follow(onView = () => {}, afterMs = 0, emptyPolls = 0) {
   let view;
   try {
     const response = await fetch(`dashboard.json?after=${afterMs}`, { signal: AbortSignal.timeout(5000) });
@@ -164,8 +168,10 @@ export async function follow(onView = () => {}, afterMs = 0) {
   } catch {
     showHealth("bad", "The dashboard does not answer; these figures are old");
   }
-  document.body.classList.toggle("stale", !view);
   const now = view?.frames.at(-1);
-  setTimeout(follow, POLL_MS, onView, now?.atMs ?? afterMs);
+  const isStuck = view && !now && emptyPolls >= MOST_EMPTY_POLLS;
+  if (isStuck) showHealth("bad", "The dashboard has stopped measuring; these figures are old");
+  document.body.classList.toggle("stale", !view || isStuck);
+  setTimeout(follow, POLL_MS, onView, now?.atMs ?? afterMs, now ? 0 : emptyPolls + 1);
   if (now) onView(view, judge(view, now));
 }

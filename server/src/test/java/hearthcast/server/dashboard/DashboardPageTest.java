@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerStatus.Sample;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.hls.Tab;
 import hearthcast.core.catalog.Region;
@@ -127,6 +128,38 @@ class DashboardPageTest {
                 .isEqualTo(
                         "bad: 25% of sampled requests are refused: boxes cannot send it, and central's cap is 8 Mbps");
         assertThat(tiles()).contains("bad: 25,000");
+    }
+
+    @Test
+    void aRevokedHomeIsNoShortage() throws Exception {
+        rates.put("viewer_refusals:reason=revoked", 0.5);
+        show();
+        assertThat(header()).isEqualTo("bad: 25% of sampled requests are refused: a sampled home is revoked");
+        assertThat(tab.text("#home-charts")).contains("revoked");
+    }
+
+    @Test
+    void aLostSegmentIsNoShortage() throws Exception {
+        rates.put("viewer_refusals:reason=unavailable", 0.5);
+        show();
+        assertThat(header()).isEqualTo("bad: 25% of sampled requests are refused: origins lack it, or cannot read it");
+    }
+
+    @Test
+    void aServerThatIsCutOffFromControl() throws Exception {
+        levels.put("directory_unchecked_seconds", 50.0);
+        show();
+        assertThat(header()).startsWith("warn").endsWith("2 of 9 servers need attention");
+        assertThat(tab.text("#servers")).contains("has not heard control");
+    }
+
+    @Test
+    void figuresThatStandStillAreCalledOld() throws Exception {
+        show();
+        tab.evaluate("""
+                fetch = async () => ({ json: async () => ({ frames: [] }) });
+                import('./verdict.js').then(({ follow }) => follow(() => {}, 3000, 5))""");
+        tab.awaitText("#health", "these figures are old");
     }
 
     @Test
@@ -304,7 +337,14 @@ class DashboardPageTest {
             for (Server server : spec.servers()) {
                 if (!dead.contains(server.name())) {
                     boolean leads = server.role().isReplicated() && server.index() == 0;
-                    answers.put(server.metricsUri(), status(server.role().label(), second, leads));
+                    answers.put(
+                            server.metricsUri(),
+                            status(
+                                    server.role() == Role.SCHEDULER
+                                            ? "scheduler|directory"
+                                            : server.role().label(),
+                                    second,
+                                    leads));
                 }
             }
             history.add(second * 1_000L, second * 1_000_000_000L, answers);

@@ -81,6 +81,16 @@ class HistoryTest {
         assertThat(history.after(History.MAX_FRAMES * 1_000L).frames()).hasSize(5);
     }
 
+    @Test
+    void aPageGetsNewFramesAfterTheCalendarIsSetBack() {
+        round(100, Map.of());
+        round(500, Map.of());
+        history.add(202_000, 502_000_000_000L, Map.of());
+
+        assertThat(history.after(500_000).frames()).extracting(Frame::atMs).containsExactly(100_000L, 202_000L);
+        assertThat(history.after(202_000).frames()).isEmpty();
+    }
+
     private Frame round(int second, Map<URI, ServerStatus> answers) {
         history.add(second * 1_000L, second * 1_000_000_000L, answers);
         return history.after(0).frames().getLast();
