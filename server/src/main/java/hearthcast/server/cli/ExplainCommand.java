@@ -16,6 +16,7 @@ import hearthcast.server.control.Explanation;
 import hearthcast.server.control.FleetHealth;
 import hearthcast.server.origin.StalledChannels;
 import hearthcast.server.origin.StalledChannels.Frozen;
+import hearthcast.server.origin.TitleFaults;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -71,11 +72,13 @@ public final class ExplainCommand extends OperatorCommand {
                         .filter(channel -> channel.id() == title.id())
                         .toList();
         frozen.forEach(channel -> say(channel.sentence()));
+        List<String> faults = TitleFaults.ask(client, listing.settings().spec().origins(), title.id(), TIMEOUT);
+        faults.forEach(this::say);
         for (RegionSpec region : listing.settings().spec().regions()) {
             say("Region " + region.name() + ":");
             List<TitleReport> reports = ask(client, region, "/explain/title?id=" + title.id(), TitleReport[].class);
             FleetHealth fleet = FleetHealth.of(region, ServerSurvey.of(client, region.schedulers(), TIMEOUT));
-            Explanation.ofTitle(title, !frozen.isEmpty(), listing.settings(), reports, fleet)
+            Explanation.ofTitle(title, !frozen.isEmpty() || !faults.isEmpty(), listing.settings(), reports, fleet)
                     .forEach(line -> say("  " + line));
         }
     }

@@ -18,9 +18,9 @@ public final class Explanation {
 
     private Explanation() {}
 
-    /** Why a title is, or is not, being refused in one region. A {@code frozen} one has nothing new to be sent. */
+    /** Why a title is, or is not, being refused in one region. What is wrong at the origins has been said already. */
     public static List<String> ofTitle(
-            Title title, boolean frozen, ServerSettings settings, List<TitleReport> shards, FleetHealth fleet) {
+            Title title, boolean originsAtFault, ServerSettings settings, List<TitleReport> shards, FleetHealth fleet) {
         if (shards.isEmpty()) {
             return List.of("No scheduler answers, so viewers go to a neighbouring region or are refused.");
         }
@@ -56,7 +56,7 @@ public final class Explanation {
                             : "No origin is lending this region a share of the cap; check the origins with `status`.");
         }
         if (lines.isEmpty()) {
-            lines.add(frozen ? "What has been published can be delivered." : "Nothing stands in its way.");
+            lines.add(originsAtFault ? "What the origins can supply can be delivered." : "Nothing stands in its way.");
         }
         String held = title.live()
                 ? "it has %,d relays".formatted(relays)

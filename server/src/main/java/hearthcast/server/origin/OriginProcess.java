@@ -148,6 +148,7 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("look for frozen channels", this::checkChannels);
         admin.health("chores", chores::problem);
         report(admin);
+        TitleFaults.serve(admin, repair, sources);
         routes = new OriginRoutes(store, directory, peers, repair, partials, disk, this::onStored);
         admin.ready();
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());

@@ -82,6 +82,10 @@ final class Repair {
         return lackingByTitle.values().stream().mapToLong(Long::longValue).sum();
     }
 
+    long lacking(int title) {
+        return lackingByTitle.getOrDefault(title, 0L);
+    }
+
     long repaired() {
         return repaired.sum();
     }

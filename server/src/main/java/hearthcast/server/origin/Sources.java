@@ -146,6 +146,12 @@ final class Sources {
         admin.health("source", this::problem);
     }
 
+    /** Empty unless this title is failing. */
+    String failure(int title) {
+        Failure failure = failing.get(title);
+        return failure == null ? "" : failure.why;
+    }
+
     @Nullable
     String problem() {
         return failing.values().stream()
