@@ -31,6 +31,7 @@ public final class ClusterDir {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterDir.class);
     private static final String SPEC = "cluster.toml";
     private static final String JOIN = "join.json";
+    private static final String DRAFT = ".init";
     private static final String DATA = "data";
     private static final String PAYOUTS = "payouts";
     private static final String KEYS = "keys";
@@ -175,10 +176,13 @@ public final class ClusterDir {
         return new Keyring(Map.of(0, initialMasterKey()), 0, Set.of());
     }
 
-    /** The join file goes last: until it is there the folder is not a cluster. */
+    /** Everything is made in a draft folder and then moved in, so an attempt that is cut short can be repeated. */
     public static ClusterDir create(
             Path path, String toml, Function<String, byte[]> secrets, BiConsumer<Server, Path> createReplica) {
         ClusterSpec spec = ClusterFile.parse(SPEC, toml);
+        if (finishCreating(path) && Table.load(path.resolve(SPEC)).equals(toml)) {
+            return new ClusterDir(path);
+        }
         if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {
             throw new BadInput(path + " already has a cluster's keys or data, and init never replaces those");
         }
@@ -189,16 +193,18 @@ public final class ClusterDir {
         }
         try {
             UUID id = UUID.nameUUIDFromBytes(secrets.apply("id"));
-            KeyFolder keys = new KeyFolder(path.resolve(KEYS));
+            Path draft = path.resolve(DRAFT);
+            DurableFiles.deleteTree(draft);
+            KeyFolder keys = new KeyFolder(draft.resolve(KEYS));
             HexFormat hex = HexFormat.of();
             String adminToken = hex.formatHex(secrets.apply("admin"));
-            DurableFiles.write(specFile, toml.getBytes(UTF_8));
+            DurableFiles.write(draft.resolve(SPEC), toml.getBytes(UTF_8));
             keys.write(MASTER_KEY, hex.formatHex(secrets.apply("master")));
             keys.write(ADMIN_TOKEN, adminToken);
             keys.write(ADMIN_HASH, Sha256.ofToken(adminToken));
             for (Server each : spec.servers()) {
                 if (each.role().isReplicated()) {
-                    createReplica.accept(each, dataDir(path, each));
+                    createReplica.accept(each, dataDir(draft, each));
                 }
             }
             JoinFile join = new JoinFile(
@@ -213,11 +219,35 @@ public final class ClusterDir {
                     spec.regionNames(),
                     List.of());
             keys.tidy(join.trust());
-            join.write(path.resolve(JOIN));
+            join.write(draft.resolve(JOIN));
         } catch (IOException e) {
-            throw new BadInput("cannot write the cluster folder " + path + ": " + e, e);
+            throw unwritable(path, e);
         }
+        finishCreating(path);
         return new ClusterDir(path);
+    }
+
+    /** Moves a complete draft in, and says whether there was one. Until the join file is there the folder is not a cluster. */
+    public static boolean finishCreating(Path path) {
+        Path draft = path.resolve(DRAFT);
+        if (!exists(draft) || exists(path)) {
+            return false;
+        }
+        try {
+            for (String name : List.of(KEYS, DATA, SPEC, JOIN)) {
+                if (Files.exists(draft.resolve(name)) && !(name.equals(SPEC) && Files.exists(path.resolve(SPEC)))) {
+                    DurableFiles.rename(draft.resolve(name), path.resolve(name));
+                }
+            }
+            DurableFiles.deleteTree(draft);
+            return true;
+        } catch (IOException e) {
+            throw unwritable(path, e);
+        }
+    }
+
+    private static BadInput unwritable(Path path, IOException cause) {
+        return new BadInput("cannot write the cluster folder " + path + ": " + cause, cause);
     }
 
     private static Path dataDir(Path path, Server server) {

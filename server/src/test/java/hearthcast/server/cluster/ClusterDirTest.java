@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Ed25519;
 import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.KeyFolder;
 import hearthcast.common.io.Json;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
@@ -104,6 +106,27 @@ class ClusterDirTest {
 
         assertThatThrownBy(() -> NewCluster.init(temp, spec)).isInstanceOf(BadInput.class);
         assertThat(ClusterDir.open(temp).adminToken()).isEqualTo(token);
+    }
+
+    @Test
+    void anInitThatWasCutShortLeavesTheWayFreeForAnother() {
+        assertThatThrownBy(() -> ClusterDir.create(
+                        temp, ClusterFile.write(spec.withCap(1_000_000)), _ -> KeyFolder.randomSecret(), (_, _) -> {
+                            throw new IllegalStateException("cut short");
+                        }))
+                .hasMessage("cut short");
+
+        assertThat(NewCluster.init(temp, spec).spec()).isEqualTo(spec);
+        assertThat(temp.toFile().list()).containsExactlyInAnyOrder("cluster.toml", "data", "join.json", "keys");
+    }
+
+    @Test
+    void anInitThatWasCutShortInItsLastStepIsFinished() throws IOException {
+        String token = NewCluster.init(temp.resolve(".init"), spec).adminToken();
+        Files.move(temp.resolve(".init/keys"), temp.resolve("keys"));
+
+        assertThat(NewCluster.init(temp, spec).adminToken()).isEqualTo(token);
+        assertThat(temp.toFile().list()).containsExactlyInAnyOrder("cluster.toml", "data", "join.json", "keys");
     }
 
     @Test
