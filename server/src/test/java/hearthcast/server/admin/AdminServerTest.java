@@ -1,5 +1,6 @@
 package hearthcast.server.admin;
 
+import static hearthcast.server.control.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,9 +21,11 @@ import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +149,29 @@ class AdminServerTest {
 
         try (AdminClient client = AdminClient.operator(cluster)) {
             assertThatThrownBy(() -> client.open(me, "/export").readAllBytes()).isInstanceOf(IOException.class);
+        }
+    }
+
+    /** The port's own threads close overdue and idle connections in the same way, and nobody is served meanwhile. */
+    @Test
+    void closingAConnectionNeverWaitsForAClientThatDoesNotRead() throws Exception {
+        CompletableFuture<Thread> writing = new CompletableFuture<>();
+        admin.route(
+                "GET",
+                "/long",
+                Access.ANYONE,
+                _ -> AdminReply.stream("text/plain", out -> {
+                    byte[] moreThanSocketsHold = new byte[64 << 20];
+                    writing.complete(Thread.currentThread());
+                    out.write(moreThanSocketsHold);
+                }));
+        try (Socket client =
+                cluster.join().tls().context().getSocketFactory().createSocket(me.host(), me.adminPort())) {
+            client.getOutputStream().write("GET /long HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            Thread writer = writing.get();
+            eventually("the sockets are full", () -> writer.getState() == Thread.State.WAITING);
+
+            assertThat(CompletableFuture.runAsync(admin::close)).succeedsWithin(Duration.ofSeconds(60));
         }
     }
 
