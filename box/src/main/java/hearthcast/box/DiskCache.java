@@ -40,6 +40,9 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     /** Relayed parts may take one part in this many of the heap. */
     private static final int RELAY_PARTS = 8;
 
+    /** More than all of a box's receipts take. */
+    private static final long GIVEN_UP_BYTES = 4 << 20;
+
     private final SegmentFiles files;
     private final Supplier<Catalog> catalog;
     private final CacheRoom room;
@@ -166,6 +169,18 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     @Override
     public void unrelay(long segment, int first) {
         relayed.remove(segment, first);
+    }
+
+    /** Frees some of the disk for a file that cannot be fetched again, and offers less so that it stays free. */
+    synchronized void giveWay() {
+        long keptBytes = room.usedBytes() - GIVEN_UP_BYTES;
+        while (room.usedBytes() > keptBytes && dropSpares()) {}
+        for (long key : room.keys().toArray()) {
+            if (room.usedBytes() > keptBytes) {
+                lose(key);
+            }
+        }
+        room.onFull();
     }
 
     /** Deletes the segments of titles that have left the catalogue, whatever the core thinks of them. */

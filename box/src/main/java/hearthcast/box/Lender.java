@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Lender implements Source {
     private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
     private static final String RECEIPTS = "receipts";
+    private static final String CACHE = "cache";
     private static final long REVIEW_EVERY_US = 1_000_000;
 
     private static final int REVIEWS_PER_USAGE_SAVE = 10;
@@ -45,6 +46,10 @@ final class Lender implements Source {
     private final UptimeHistory history;
     private final Allowance allowance;
     private final DiskThreads saver;
+
+    /** Apart, since the allowance waits for its one task, which a full queue would drop. */
+    private final DiskThreads usageSaver = new DiskThreads("box-usage", 1, 1);
+
     private final LongAdder uploadedBytes = new LongAdder();
 
     // The loop's own.
@@ -62,8 +67,8 @@ final class Lender implements Source {
         history = readHistory(historyFile);
         saver = new DiskThreads("box-state", 1, 4);
         allowance = new Allowance(
-                household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), hasLent, saver::offer);
-        cache = resources.add(new DiskCache(dataDir.resolve("cache"), household.cacheBytes(), verifier, host::catalog));
+                household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), hasLent, usageSaver::offer);
+        cache = resources.add(new DiskCache(dataDir.resolve(CACHE), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         receipts.setFormerIds(Enrolment.former(join, dataDir, receipts::mayHoldReceiptsOf));
         resources.add(() -> {
@@ -71,13 +76,15 @@ final class Lender implements Source {
             saveHistory(history.toBytes());
         });
         resources.add(saver);
+        resources.add(usageSaver);
         advertised = offer();
     }
 
-    /** A box with no slots only plays, unless it used to upload and may still have credit to claim. */
+    /** A box with no slots only plays, unless it used to upload and may still have credit to claim or a cache to keep in bounds. */
     static boolean isNeeded(BoxSettings settings) {
         return settings.household().slots() > 0
-                || Files.exists(settings.dataDir().resolve(RECEIPTS));
+                || Files.exists(settings.dataDir().resolve(RECEIPTS))
+                || Files.exists(settings.dataDir().resolve(CACHE));
     }
 
     /** Call once the core is running. */
@@ -139,6 +146,10 @@ final class Lender implements Source {
             host.advertise(offer);
         }
         if (reviews % REVIEWS_PER_USAGE_SAVE == 0) {
+            if (receipts.isFailing() || allowance.trouble() != null) {
+                // Without slots the cache is not written to, so it would never learn that the disk is full.
+                cache.giveWay();
+            }
             allowance.checkpoint();
         }
         if (reviews++ % REVIEWS_PER_HISTORY_SAVE == 0) {

@@ -18,6 +18,7 @@ import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
+import hearthcast.protocol.auth.Receipt;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.scheduler.Neighbourhood;
 import hearthcast.server.scheduler.SchedulerClient;
@@ -326,6 +327,81 @@ class RolesTest {
             eventually(server.name() + " knows", () -> cluster.status(server).sum("directory_version") >= retired);
         }
         awaitPlayable(viewer, SegmentKey.of(film, 0, 0));
+    }
+
+    @Test
+    void aBoxThatCannotWriteItsReceiptsGivesUpSomeOfItsCache() throws Exception {
+        Path data = folder.resolve("crowded");
+        Path segments = cacheFilm(data);
+        Path receipts = data.resolve("receipts");
+        try (Resources resources = new Resources()) {
+            Loop loop = resources.add(new Loop("crowded"));
+            HomeHost home = resources.add(new HomeHost(
+                    loop,
+                    DatagramSocket.bind(loop, Addresses.LOOPBACK),
+                    cluster.dir().join(),
+                    null,
+                    data));
+            Lender lender = new Lender(
+                    resources,
+                    loop,
+                    home,
+                    home.directory().verifier(),
+                    cluster.dir().join(),
+                    settings(data, 1, 10_000_000));
+            resources.add(loop);
+            home.start(HomeHost.Extras.NONE);
+            assertThat(lender.cache().segments()).isEqualTo(3);
+            Files.createDirectories(receipts.resolve("obstacle"));
+            lender.box().receipts().add(new Receipt(home.id(), 1, 1, 1, 0, 1, 1, 1, Receipt.SINGLE));
+            eventually("the write fails", lender::cannotKeepReceipts);
+            lender.start();
+
+            eventually("the cache makes room", () -> lender.cache().segments() == 0);
+        }
+        assertThat(files(segments)).isZero();
+    }
+
+    @Test
+    void aCacheShrinksThoughTheBoxHasNoSlotsAndHasNeverLent() throws Exception {
+        Path data = folder.resolve("opted-out");
+        Path segments = cacheFilm(data);
+        BoxProcess.start(settings(data, 0, 1)).close();
+
+        assertThat(files(segments)).isZero();
+    }
+
+    /** Returns the folder of the segments. */
+    private static Path cacheFilm(Path data) throws Exception {
+        try (Resources resources = new Resources()) {
+            HomeHost home = home(resources, data.getFileName().toString());
+            eventually("the home has the title", () -> home.catalog().title(film) != null);
+            DiskCache cache = resources.add(new DiskCache(
+                    data.resolve("cache"), 10_000_000, home.directory().verifier(), home::catalog));
+            for (int sequence = 0; sequence < 3; sequence++) {
+                long key = SegmentKey.of(film, 0, sequence);
+                cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
+            }
+            cache.saveRun(SegmentKey.of(film, 0, 0), true);
+        }
+        return data.resolve("cache/segments");
+    }
+
+    private static BoxSettings settings(Path data, int slots, long cacheBytes) {
+        return new BoxSettings(
+                cluster.dir().joinFile(),
+                data,
+                null,
+                Addresses.LOOPBACK,
+                null,
+                null,
+                new Household(slots, 1, cacheBytes, Hours.ALWAYS, Household.UNLIMITED));
+    }
+
+    private static long files(Path folder) throws IOException {
+        try (Stream<Path> tree = Files.walk(folder)) {
+            return tree.filter(Files::isRegularFile).count();
+        }
     }
 
     private static HomeHost home(Resources resources, String name) throws IOException {
