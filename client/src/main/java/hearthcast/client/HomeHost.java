@@ -58,8 +58,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     /** How long a new core waits for a moment without requests. Those that are open then lose what they had fetched. */
     private static final long MOST_QUIET_WAIT_US = 4_000_000;
 
-    private static final int GREETED_AT_ONCE = 2;
-
     /** What a box adds to a viewer. Called on the loop. */
     public interface Extras {
         Extras NONE = new Extras() {};
@@ -283,10 +281,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     /** Neighbours in the ring never share a process. */
-    private void greetShards() {
+    private void greetShards(int count) {
         HomeLink link = Objects.requireNonNull(core).link;
         List<Long> shards = link.ownRegion().shards();
-        for (int left = Math.min(shards.size(), GREETED_AT_ONCE); left > 0; left--) {
+        for (int left = count; left > 0; left--) {
             new Reach(link, 0).hello(shards.get(Math.floorMod(id() + greetings++, shards.size())), false);
         }
     }

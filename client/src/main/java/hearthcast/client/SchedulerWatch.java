@@ -2,7 +2,9 @@ package hearthcast.client;
 
 import hearthcast.core.viewer.Refusal;
 import hearthcast.transport.net.Loop;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Finds out within a second that a waiting fetch has no scheduler. A slow or refused fetch proves nothing, and neither do
@@ -15,6 +17,12 @@ final class SchedulerWatch {
     /** With the first step, they leave a fifth of the second for the rest of the request. */
     private static final int ROUNDS = 3;
 
+    /**
+     * Greetings in each round. An overloaded shard answers the first, so only a silent one gets many. A line that loses half
+     * of its datagrams each way loses all of these once in 170,000 times.
+     */
+    private static final int[] GREETINGS = {2, 8, 32};
+
     /** How often a long fetch wants a new sign of life. */
     private static final long AGAIN_US = 3_000_000;
 
@@ -22,17 +30,18 @@ final class SchedulerWatch {
     private static final long VERDICT_LASTS_US = 15_000_000;
 
     private final Loop loop;
-    private final Runnable greet;
+    private final IntConsumer greet;
     private volatile long heardUs = Loop.nowUs();
 
     // The loop's own.
     private long silentUs = heardUs;
-    private long greetedUs = heardUs - STEP_US;
+    private final long[] greetedUs = new long[ROUNDS];
 
-    /** {@code greet} runs on the loop, and tries other shards each time. */
-    SchedulerWatch(Loop loop, Runnable greet) {
+    /** {@code greet} runs on the loop, and sends so many greetings, to one shard after another. */
+    SchedulerWatch(Loop loop, IntConsumer greet) {
         this.loop = loop;
         this.greet = greet;
+        Arrays.fill(greetedUs, heardUs - STEP_US);
     }
 
     void onHeard() {
@@ -73,9 +82,9 @@ final class SchedulerWatch {
             loop.after(AGAIN_US, () -> look(outcome, nowUs, 0));
             return;
         }
-        if (round < ROUNDS && nowUs - greetedUs >= STEP_US / 2) {
-            greetedUs = nowUs;
-            greet.run();
+        if (round < ROUNDS && nowUs - greetedUs[round] >= STEP_US / 2) {
+            greetedUs[round] = nowUs;
+            greet.accept(GREETINGS[round]);
         }
         if (round == ROUNDS || (silentUs > heardUs && nowUs - silentUs < VERDICT_LASTS_US)) {
             silentUs = nowUs;

@@ -8,6 +8,8 @@ import hearthcast.transport.net.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,7 @@ class SchedulerWatchTest {
     private final AtomicInteger greetings = new AtomicInteger();
     private final SchedulerWatch watch = new SchedulerWatch(loop, this::greet);
     private volatile int answersFrom = Integer.MAX_VALUE;
+    private volatile BooleanSupplier isAnswered = () -> false;
 
     @Test
     void aShardThatShedsAsksAndLosesTwoGreetingsIsStillThere() {
@@ -38,6 +41,15 @@ class SchedulerWatchTest {
         assertCutOffAfter(3);
     }
 
+    @Test
+    void aLineThatLosesFortyGreetingsInARowIsNotCutOff() {
+        AtomicInteger sent = new AtomicInteger();
+        CompletableFuture<String> fetch = new CompletableFuture<>();
+        isAnswered = () -> sent.incrementAndGet() > 40 && fetch.complete("played");
+
+        assertThat(loop.call(() -> watch.watch(fetch))).succeedsWithin(1, TimeUnit.MINUTES);
+    }
+
     private void assertCutOffAfter(int rounds) {
         greetings.set(0);
         assertThatThrownBy(() ->
@@ -46,8 +58,9 @@ class SchedulerWatchTest {
         assertThat(greetings).hasValue(rounds);
     }
 
-    private void greet() {
-        if (greetings.incrementAndGet() >= answersFrom) {
+    private void greet(int count) {
+        if (greetings.incrementAndGet() >= answersFrom
+                || IntStream.range(0, count).anyMatch(_ -> isAnswered.getAsBoolean())) {
             watch.onHeard();
         }
     }
