@@ -10,11 +10,13 @@ record ByteRange(long from, long to) {
 
     /**
      * What a Range header asks of a file (RFC 9110, section 14). The result is empty if it cannot be satisfied, and null
-     * if the header is to be ignored: absent, malformed, or for several ranges.
+     * if the header is to be ignored: absent, malformed, for several ranges, or for an empty file, of which ffmpeg asks for one too.
      */
     static @Nullable ByteRange parse(@Nullable String header, long size) {
         Matcher range = SINGLE.matcher(header == null ? "" : header.strip());
-        if (!range.matches() || (range.group(1).isEmpty() && range.group(2).isEmpty())) {
+        if (size == 0
+                || !range.matches()
+                || (range.group(1).isEmpty() && range.group(2).isEmpty())) {
             return null;
         }
         if (range.group(1).isEmpty()) {

@@ -29,10 +29,8 @@ final class FileSender {
     /** No more of them are begun after this. On a slow line the first would be forgotten before the last had come. */
     private static final Duration LEAD_TIME = Duration.ofSeconds(2);
 
-    /** How long a player may keep a segment waiting while its room is wanted. */
+    /** How long a player may take nothing of a segment while its room is wanted. */
     private static final Duration LINGER = Duration.ofMillis(500);
-
-    private static final Duration LONGEST_HOLD = Duration.ofMinutes(1);
 
     /** A paced segment goes in at least this many slices, so that the player sees a steady rate. */
     private static final int LEAST_SLICES = 32;
@@ -77,6 +75,11 @@ final class FileSender {
 
     void send() throws IOException, InterruptedException, Unavailable {
         String tag = entityTag();
+        String expected = request.header("If-Match");
+        if (expected != null && !lists(expected, tag)) {
+            reply.text(HttpResponseStatus.PRECONDITION_FAILED, "the file has changed");
+            return;
+        }
         if (isHeldByPlayer(tag)) {
             describe();
             reply.start(HttpResponseStatus.NOT_MODIFIED, size);
@@ -141,7 +144,7 @@ final class FileSender {
     }
 
     /**
-     * Stops early if the player has kept the bytes waiting too long.
+     * Stops early if the player is not reading and the room is wanted.
      *
      * @param paced the piece, if its bytes may be spread over time
      */
@@ -153,7 +156,6 @@ final class FileSender {
                 ? Math.clamp((end - first) / LEAST_SLICES, 1, Reply.SLICE_BYTES)
                 : Reply.SLICE_BYTES;
         long askedNs = request.patience().startNs() - request.target().waited().toNanos();
-        long waitedNs = 0;
         long reviewNs = System.nanoTime() + REVIEW.toNanos();
         for (int at = first; at < end; ) {
             int length = Math.min(end - at, sliceBytes);
@@ -176,11 +178,8 @@ final class FileSender {
             reply.write(content, at, length);
             counters.accept(GatewayCounter.BYTES_SENT, length);
             at += length;
-            for (boolean taken = false; !taken; ) {
-                long sinceNs = System.nanoTime();
-                taken = reply.drain(LINGER);
-                waitedNs += System.nanoTime() - sinceNs;
-                if (waitedNs >= (memory.isWanted() ? LINGER : LONGEST_HOLD).toNanos()) {
+            while (!reply.drain(LINGER)) {
+                if (memory.isWanted()) {
                     return at;
                 }
             }
@@ -231,10 +230,11 @@ final class FileSender {
 
     private boolean isHeldByPlayer(String tag) {
         String tags = request.header("If-None-Match");
-        return tags != null
-                && Arrays.stream(tags.split(","))
-                        .map(one -> one.strip().replaceFirst("^W/", ""))
-                        .anyMatch(one -> one.equals(tag) || one.equals("*"));
+        return tags != null && lists(tags.replace("W/", ""), tag);
+    }
+
+    private static boolean lists(String tags, String tag) {
+        return Arrays.stream(tags.split(",")).map(String::strip).anyMatch(one -> one.equals(tag) || one.equals("*"));
     }
 
     /** Title ids are never reused and a segment never changes, so the last segment's key names the content. */

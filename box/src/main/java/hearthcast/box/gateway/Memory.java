@@ -44,7 +44,7 @@ final class Memory {
                 }
                 long leftNs = untilNs - System.nanoTime();
                 if (leftNs <= 0) {
-                    throw new Unavailable("this box is answering too much at once", 0);
+                    throw Unavailable.busy("this box is answering too much at once");
                 }
                 TimeUnit.NANOSECONDS.timedWait(this, leftNs);
             }

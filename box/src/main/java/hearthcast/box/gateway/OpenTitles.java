@@ -23,6 +23,10 @@ final class OpenTitles {
     private static final int MAX_OPEN = 8;
     private static final int LOOK_UPS = 2;
     private static final int REVOKED_RETRY_MS = 60_000;
+
+    /** No title has it, so looking it up waits for a server's word. */
+    private static final String NO_NAME = "";
+
     private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
 
     /** Holds nothing else of the index, which may be dropped while the answer is under way. */
@@ -89,7 +93,7 @@ final class OpenTitles {
         if (target.path().isEmpty()) {
             String entry = "/"
                     + Uris.encodePath(target.title() + "/" + contents.index().entry());
-            return new Found.Redirect(target.token().isEmpty() ? entry : Uris.withQuery(entry, target.token()));
+            return new Found.Redirect(target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");
@@ -99,8 +103,13 @@ final class OpenTitles {
         return fetcher.isRevoked();
     }
 
-    boolean isShortage() {
-        return segments.isShortage();
+    /** Whether players must keep off the fallback, or a storm would melt it. */
+    boolean isOverloaded() {
+        return segments.isOverloaded();
+    }
+
+    void onRefused(Unavailable cause) {
+        segments.onRefused(cause);
     }
 
     /** Whether an edition that was found is still published. */
@@ -130,9 +139,17 @@ final class OpenTitles {
         if (target.edition().isEmpty()) {
             return target.title().isEmpty() ? null : named(target.title(), patience);
         }
-        Title title = ID.matcher(target.edition()).matches()
-                ? fetcher.catalog().title(Integer.parseInt(target.edition()))
-                : null;
+        if (!ID.matcher(target.edition()).matches()) {
+            return null;
+        }
+        int id = Integer.parseInt(target.edition());
+        if (fetcher.catalog().title(id) == null) {
+            Title newest = named(target.title(), patience);
+            if (newest != null && newest.id() < id) {
+                named(NO_NAME, patience); // This home's catalogue may be older than the player's playlist.
+            }
+        }
+        Title title = fetcher.catalog().title(id);
         return title != null && title.name().equals(target.title()) ? title : null;
     }
 

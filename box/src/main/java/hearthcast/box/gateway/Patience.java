@@ -111,7 +111,7 @@ final class Patience {
     }
 
     static Unavailable exhausted() {
-        return new Unavailable("it did not arrive in time", 0);
+        return Unavailable.busy("it did not arrive in time");
     }
 
     private long nowUs() {

@@ -89,6 +89,9 @@ final class Reply {
     /** Whether the player has taken the last slice, or does within this time. */
     boolean drain(Duration most) throws IOException, InterruptedException {
         if (!sending.await(most.toMillis())) {
+            if (unreadNs(System.nanoTime()) >= LONGEST_PAUSE.toNanos()) {
+                throw new IOException("the player has stopped reading");
+            }
             return false;
         }
         if (!sending.isSuccess()) {
@@ -98,9 +101,7 @@ final class Reply {
     }
 
     void drain() throws IOException, InterruptedException {
-        if (!drain(LONGEST_PAUSE)) {
-            throw new IOException("the player has stopped reading");
-        }
+        while (!drain(LONGEST_PAUSE)) {}
     }
 
     void finish() throws IOException, InterruptedException {

@@ -88,7 +88,7 @@ final class Responder {
             reply.headers().set("Cache-Control", "no-store");
             reply.text(
                     HttpResponseStatus.OK,
-                    Backups.steering(fallback != null && !titles.isShortage() && !titles.isRevoked()));
+                    Backups.steering(fallback != null && !titles.isOverloaded() && !titles.isRevoked()));
             return;
         }
         String elsewhere = fallback == null || titles.isReused(title, target) ? null : target.at(fallback);
@@ -101,6 +101,7 @@ final class Responder {
             send(titles.find(title, request), fallback, request, reply);
         } catch (Unavailable e) {
             if (reply.isStarted() || titles.isListed(title)) {
+                titles.onRefused(e);
                 throw e;
             }
             notFound(GONE, reply);

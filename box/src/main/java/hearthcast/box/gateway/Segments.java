@@ -42,6 +42,7 @@ final class Segments {
     private final Map<Long, CompletableFuture<Fetched>> underway = new HashMap<>();
     private long recentBytes;
     private volatile long shortUntilNs = System.nanoTime();
+    private volatile long overloadedUntilNs = System.nanoTime();
 
     /** Why fetches fail now, for a request whose own is still trying when its time is up. */
     private volatile @Nullable RefusedException lastRefusal;
@@ -84,6 +85,7 @@ final class Segments {
                 return fetched;
             } catch (RefusedException refused) {
                 lastRefusal = refused;
+                onRefused(Unavailable.of(refused));
                 if (refused.reason() == Refusal.NO_CAPACITY || refused.reason() == Refusal.TOO_SLOW) {
                     onShortage();
                 }
@@ -119,6 +121,17 @@ final class Segments {
 
     boolean isShortage() {
         return System.nanoTime() - shortUntilNs < 0;
+    }
+
+    /** A shortage, or any other refusal that a storm brings, as when schedulers shed asks. */
+    boolean isOverloaded() {
+        return isShortage() || System.nanoTime() - overloadedUntilNs < 0;
+    }
+
+    void onRefused(Unavailable cause) {
+        if (cause.mayBeOverload()) {
+            overloadedUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
+        }
     }
 
     void onShortage() {

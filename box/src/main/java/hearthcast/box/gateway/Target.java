@@ -6,6 +6,7 @@ import hearthcast.client.hls.Uris;
 import java.time.Duration;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +53,18 @@ record Target(String title, String path, String edition, String version, String 
 
     /** The URL of the same thing, for a player that has waited so long. */
     String again(Duration waitedInAll) {
-        StringJoiner query = new StringJoiner("&", "/" + Uris.encodePath(title + "/" + path) + "?", "");
-        Stream.of(token, pair(TrackLayout.EDITION_PARAMETER, edition), pair(TrackLayout.VERSION_PARAMETER, version))
+        return "/" + Uris.encodePath(title + "/" + path) + "?" + (query().isEmpty() ? "" : query() + "&") + WAITED
+                + waitedInAll.toMillis();
+    }
+
+    /** What has to stay with a player that is redirected. It may be empty. */
+    String query() {
+        return Stream.of(
+                        token,
+                        pair(TrackLayout.EDITION_PARAMETER, edition),
+                        pair(TrackLayout.VERSION_PARAMETER, version))
                 .filter(part -> !part.isEmpty())
-                .forEach(query::add);
-        return query.add(WAITED + waitedInAll.toMillis()).toString();
+                .collect(Collectors.joining("&"));
     }
 
     /** The same file's URL at the fallback, with the viewer's token, or null if the fallback cannot have it. */

@@ -1,16 +1,33 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.RefusedException;
+import hearthcast.core.viewer.Refusal;
+import java.util.Set;
 
 /** Something exists, but could not be had in time. */
 final class Unavailable extends Exception {
     private static final long serialVersionUID = 1L;
 
+    /** They would be the same on a quiet day. */
+    private static final Set<Refusal> LACKS =
+            Set.of(Refusal.UNAVAILABLE, Refusal.UNKNOWN_TITLE, Refusal.NOT_PUBLISHED, Refusal.REVOKED);
+
     private final int retryAfterMs;
+    private final boolean mayBeOverload;
 
     Unavailable(String reason, int retryAfterMs) {
+        this(reason, retryAfterMs, false);
+    }
+
+    private Unavailable(String reason, int retryAfterMs, boolean mayBeOverload) {
         super(reason, null, false, false);
         this.retryAfterMs = retryAfterMs;
+        this.mayBeOverload = mayBeOverload;
+    }
+
+    /** For lack of time or room. */
+    static Unavailable busy(String reason) {
+        return new Unavailable(reason, 0, true);
     }
 
     static Unavailable of(RefusedException refused) {
@@ -20,7 +37,12 @@ final class Unavailable extends Exception {
             case TOO_SLOW -> " (neither a box, nor central within its cap, could send it in time)";
             default -> "";
         };
-        return new Unavailable(refused.reason().name() + why, refused.retryAfterMs());
+        return new Unavailable(
+                refused.reason().name() + why, refused.retryAfterMs(), !LACKS.contains(refused.reason()));
+    }
+
+    boolean mayBeOverload() {
+        return mayBeOverload;
     }
 
     int retryAfterMs() {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Where a gateway sends players, what it writes into manifests, and what it counts. */
 class FallbackTest {
@@ -179,6 +181,17 @@ class FallbackTest {
                 "https://cdn.example/" + "a".repeat(1_000))) {
             assertThatThrownBy(() -> FallbackUrl.parse(bad)).as(bad).isInstanceOf(BadInput.class);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NO_CAPACITY", "TOO_SLOW", "OVER_LIMIT", "NO_SCHEDULER"})
+    void anyRefusalOfAStormWithdrawsThePathway(Refusal reason) throws Exception {
+        cluster.refuses = _ -> true;
+        cluster.retryAfterMs = 60_000;
+        cluster.refusal = reason;
+
+        assertThat(cluster.get("film/0.ts").statusCode()).isEqualTo(503);
+        assertThat(cluster.text("film/hearthcast-steering.json")).contains("[\"hearthcast\"]");
     }
 
     private String location(String path, String... headers) throws Exception {

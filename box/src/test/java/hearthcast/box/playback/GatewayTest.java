@@ -442,6 +442,43 @@ class GatewayTest {
         assertThat(cluster.get("show/one.ts").statusCode()).isEqualTo(404);
     }
 
+    @Test
+    void anEmptyFileIsSentToAPlayerThatAsksForARangeOfEverything() throws Exception {
+        Files.writeString(folder.resolve("one.ts"), "");
+        cluster.publish(folder.resolve("index.m3u8"), "show");
+
+        assertThat(cluster.get("show/one.ts", "Range", "bytes=0-").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aDownloadThatResumesGetsNothingOfAnotherEdition() throws Exception {
+        String tag = header(cluster.get("show/all.mp4"), "ETag");
+        assertThat(cluster.get("show/all.mp4", "Range", "bytes=4-", "If-Match", tag)
+                        .statusCode())
+                .isEqualTo(206);
+        cluster.publish(Files.writeString(folder.resolve("index.m3u8"), PLAYLIST + "# Cut again.\n"), "show");
+
+        assertThat(cluster.get("show/all.mp4", "Range", "bytes=4-", "If-Match", tag)
+                        .statusCode())
+                .isEqualTo(412);
+    }
+
+    @Test
+    void theWayToTheTopPlaylistKeepsItsEdition() throws Exception {
+        assertThat(header(cluster.get("show/?t=1&hearthcast-edition=0"), "Location"))
+                .isEqualTo("/show/index.m3u8?t=1&hearthcast-edition=0");
+    }
+
+    @Test
+    void anEditionThatThisHomeHasNotHeardOfIsGoneOnlyOnAServersWord() throws Exception {
+        cluster.unansweredLookUps.set(Integer.MAX_VALUE);
+        assertThat(cluster.get("show/one.ts?hearthcast-edition=1").statusCode()).isEqualTo(503);
+        assertThat(cluster.get("show/one.ts?hearthcast-edition=0").statusCode()).isEqualTo(200);
+
+        cluster.unansweredLookUps.set(0);
+        assertThat(cluster.get("show/one.ts?hearthcast-edition=1").statusCode()).isEqualTo(404);
+    }
+
     private String raw(String request) throws Exception {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port())) {
             socket.setSoTimeout(20_000);
