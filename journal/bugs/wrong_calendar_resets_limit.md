@@ -10,6 +10,13 @@
 
 **Test.** `AllowanceTest.aCalendarThatJumpedBackGivesANewCountOnlyAfterAWholeMonth`.
 
-**Cost.** Correcting a calendar that was up to a year ahead may cost a month's uploads. Still undecidable without another clock: a jump ahead by under a year, and a jump back by over a year to 2025 or later. Each can give one allowance too many.
+**Cost of that.** Correcting a calendar that was up to a year ahead may cost a month's uploads. Still undecidable without another clock: a jump ahead by under a year, and a jump back by over a year to 2025 or later. Each can give one allowance too many.
 
-`AllowanceTest.aCalendarThatJumpsMonthsAhead...` and `aCalendarThatJumpsOverAYearBack...` show both in a running box, and are expected to fail.
+**The rest.** There are two other clocks. A running box now reckons from its calendar at the start by the machine's timer, and each answer to a poll for the directory
+carries the server's calendar, which overrules the box's. The timer alone would miss a wrong date at a start, and would keep a date that NTP mends a moment later.
+Turning the month only when both calendars agree would stop a box with a dead clock for good.
+
+`AllowanceTest.aCalendarThatJumpsMonthsAhead...` and `aCalendarThatJumpsOverAYearBack...` had been expected to fail. `theServersMonthCountsWhateverTheBoxStartsWith` and
+`HomeDirectoryTest.aHomeKnowsTheServersCalendarIfOneHasToldIt` are new.
+
+**Cost.** An optional field in the poll's answer. A server whose calendar is a month ahead gives its boxes one allowance too many. With servers of an earlier release, a date that is mended while the box runs counts from its next start.

@@ -1,5 +1,6 @@
 package hearthcast.box;
 
+import hearthcast.client.directory.Reckoning;
 import hearthcast.daemon.MirroredFile;
 import hearthcast.protocol.Tuning;
 import hearthcast.transport.net.Budget;
@@ -7,9 +8,11 @@ import hearthcast.transport.net.Rate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.time.YearMonth;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,8 @@ final class Allowance implements Budget {
 
     private final Household household;
     private final Clock clock;
+    private final Reckoning ownCalendar;
+    private final Supplier<@Nullable Instant> serversCalendar;
     private final Path file;
     private final Executor saver;
     private final Rate rate;
@@ -63,11 +68,20 @@ final class Allowance implements Budget {
     /**
      * Reads the file, and blocks to write it once. Later writes run on {@code saver}, which must take them.
      *
+     * @param clock gives the hours, and the date until {@code serversCalendar} does
      * @param hasLent whether other files show that this is not the box's first start
      */
-    Allowance(Household household, Clock clock, Path file, boolean hasLent, Executor saver) {
+    Allowance(
+            Household household,
+            Clock clock,
+            Supplier<@Nullable Instant> serversCalendar,
+            Path file,
+            boolean hasLent,
+            Executor saver) {
         this.household = household;
         this.clock = clock;
+        this.ownCalendar = new Reckoning(clock.instant());
+        this.serversCalendar = serversCalendar;
         this.file = file;
         this.saver = saver;
         rate = new Rate(household.uploadBytesPerS());
@@ -78,7 +92,7 @@ final class Allowance implements Budget {
         try {
             usage = Usage.read(file, hasLent);
         } catch (IOException e) {
-            usage.moveTo(YearMonth.now(clock));
+            followCalendar();
             usage.add(isLimited ? household.monthlyBytes() : 0);
             LOG.warn(
                     "Cannot read {} ({}); {}",
@@ -90,7 +104,7 @@ final class Allowance implements Budget {
     }
 
     synchronized long monthBytes() {
-        if (usage.moveTo(YearMonth.now(clock))) {
+        if (followCalendar()) {
             savedBytes = Math.min(savedBytes, usage.totalBytes()); // What was saved ahead stands in the other month.
         }
         return usage.monthBytes();
@@ -152,6 +166,13 @@ final class Allowance implements Budget {
     @Override
     public synchronized void onIdle(long nowUs) {
         rate.onIdle(nowUs);
+    }
+
+    /** Returns whether it is another month. A box may have no clock that lasts, and a server's is looked after. */
+    private boolean followCalendar() {
+        Instant told = serversCalendar.get();
+        YearMonth now = YearMonth.from((told != null ? told : ownCalendar.instant()).atZone(clock.getZone()));
+        return usage.moveTo(now, told != null);
     }
 
     private long leftBytes() {

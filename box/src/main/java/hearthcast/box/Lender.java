@@ -67,7 +67,12 @@ final class Lender implements Source {
         history = readHistory(historyFile);
         saver = new DiskThreads("box-state", 1, 4);
         allowance = new Allowance(
-                household, Clock.system(ZoneId.systemDefault()), dataDir.resolve("usage"), hasLent, usageSaver::offer);
+                household,
+                Clock.system(ZoneId.systemDefault()),
+                host.directory()::serversCalendar,
+                dataDir.resolve("usage"),
+                hasLent,
+                usageSaver::offer);
         cache = resources.add(new DiskCache(dataDir.resolve(CACHE), household.cacheBytes(), verifier, host::catalog));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         receipts.setFormerIds(Enrolment.former(join, dataDir, receipts::mayHoldReceiptsOf));

@@ -76,13 +76,24 @@ final class Usage {
         return out.putInt(month).putLong(start).putLong(total + aheadBytes).array();
     }
 
-    /** Returns whether that is another month. */
-    boolean moveTo(YearMonth now) {
+    /**
+     * Returns whether that is another month.
+     *
+     * @param isSure whether a server says so. Later months have then never been.
+     */
+    boolean moveTo(YearMonth now, boolean isSure) {
         int next = now.getYear() * YEAR + now.getMonthValue();
-        if (next == month) {
-            return false;
+        boolean isOther = next != month;
+        if (isOther) {
+            turnTo(next, !isSure && isAfterJumpBack(next));
         }
-        boolean carriesOn = isAfterJumpBack(next);
+        if (isSure) {
+            earlier.keySet().removeIf(seen -> seen > next);
+        }
+        return isOther;
+    }
+
+    private void turnTo(int next, boolean carriesOn) {
         earlier.putLast(month, new Span(start, total));
         Span known = earlier.get(next);
         start = known != null ? known.start : carriesOn ? start : startOfNew(next);
@@ -90,7 +101,6 @@ final class Usage {
         if (earlier.size() > MONTHS_KEPT) {
             earlier.pollFirstEntry();
         }
-        return true;
     }
 
     void add(long bytes) {

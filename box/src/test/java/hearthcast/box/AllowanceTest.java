@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AllowanceTest {
     private static final Household NIGHTS = new Household(4, 1_000, 0, Hours.parse("22:00-7:00"), Household.UNLIMITED);
@@ -31,6 +30,7 @@ class AllowanceTest {
     Path folder;
 
     private boolean hasLent;
+    private Instant told;
 
     @Test
     void slotsComeOffOfferBeforeTheHoursEndAndBytesStopWhenTheyDo() {
@@ -82,18 +82,33 @@ class AllowanceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the jump is taken for months that have passed", withExceptions = AssertionError.class)
     void aCalendarThatJumpsMonthsAheadGivesNoSecondAllowance() {
         assertThat(takenAfterJumps("2027-06-15T12:00:00Z")).isZero();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a jump back by over a year is taken for a correction",
-            withExceptions = AssertionError.class)
     void aCalendarThatJumpsOverAYearBackToAMonthsEndGivesNoSecondAllowance() {
         assertThat(takenAfterJumps("2025-06-30T23:59:59Z", "2025-07-01T00:00:00Z"))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01", "2025-06", "2026-12", "2027-02", "2027-06", "2037-01"})
+    void theServersMonthCountsWhateverTheBoxStartsWith(String wrong) {
+        assertThat(run("2027-01", "2027-01", 600)).isEqualTo(600);
+        assertThat(run(wrong, "2027-01", 2_000)).isEqualTo(400);
+        for (int month = 2; month <= 7; month++) {
+            assertThat(run(wrong, "2027-0" + month, 2_000)).isEqualTo(1_000);
+            assertThat(run("2027-0" + month, "2027-0" + month, 2_000)).isZero();
+        }
+    }
+
+    @Test
+    void aBoxThatFirstStartsWithItsCalendarAheadLosesNoMonth() {
+        assertThat(run("2027-06", 0)).isZero();
+        for (int month = 1; month <= 7; month++) {
+            assertThat(run("2027-0" + month, "2027-0" + month, 2_000)).isEqualTo(1_000);
+        }
     }
 
     @Test
@@ -200,7 +215,8 @@ class AllowanceTest {
     private long takenAfterJumps(String... times) {
         AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2027-01-15T12:00:00Z"));
         InstantSource calendar = now::get;
-        Allowance allowance = new Allowance(METERED, calendar.withZone(ZoneOffset.UTC), file(), false, Runnable::run);
+        Allowance allowance =
+                new Allowance(METERED, calendar.withZone(ZoneOffset.UTC), () -> null, file(), false, Runnable::run);
         take(allowance, 1_000);
         long taken = 0;
         for (String time : times) {
@@ -219,9 +235,24 @@ class AllowanceTest {
         return taken;
     }
 
+    /** Likewise, and hears from a server just after its start. */
+    private long run(String own, String servers, long bytes) {
+        Allowance allowance = at(METERED, own + "-15T12:00:00Z");
+        told = Instant.parse(servers + "-15T12:00:00Z");
+        long taken = take(allowance, bytes);
+        allowance.close();
+        told = null;
+        return taken;
+    }
+
     private Allowance at(Household household, String time) {
         return new Allowance(
-                household, Clock.fixed(Instant.parse(time), ZoneOffset.UTC), file(), hasLent, Runnable::run);
+                household,
+                Clock.fixed(Instant.parse(time), ZoneOffset.UTC),
+                () -> told,
+                file(),
+                hasLent,
+                Runnable::run);
     }
 
     private Path file() {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param head empty if the caller's version is as new
  * @param rotations all of them, or empty if the caller has as many
  * @param wantsHead the caller's version is later than any that this server has seen
+ * @param calendarMs the server's, since 1970, or 0 if it does not say
  */
 public record DirectoryOffer(
         byte[] head,
@@ -20,7 +21,8 @@ public record DirectoryOffer(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Rotation> rotations,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wantsHead) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wantsHead,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long calendarMs) {
     public static final String HEAD = "/directory/head";
     public static final String LATER = "/directory/later";
     public static final String PART = "/directory/part";

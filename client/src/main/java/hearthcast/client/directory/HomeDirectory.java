@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class HomeDirectory extends CachedDirectory {
     private final Doubts doubts = new Doubts();
     private final Revocation revocation;
     private volatile @Nullable Credentials me;
+    private volatile @Nullable Reckoning calendar;
     private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
     private volatile long polledNs = System.nanoTime();
     private final CountDownLatch ready = new CountDownLatch(1);
@@ -90,6 +92,12 @@ public final class HomeDirectory extends CachedDirectory {
     @Override
     public boolean isLatelyRevoked(long home) {
         return revocation.covers(home, listing());
+    }
+
+    /** The time by the server that was polled last. Null until one has told it. */
+    public @Nullable Instant serversCalendar() {
+        Reckoning told = calendar;
+        return told == null ? null : told.instant();
     }
 
     /** The epoch that homes should have their keys in. */
@@ -203,6 +211,9 @@ public final class HomeDirectory extends CachedDirectory {
             for (URI address : Hosts.everyAddress(List.of(source))) {
                 DirectoryOffer offer = pull(address, 0);
                 if (offer != null) {
+                    if (offer.calendarMs() != 0) {
+                        calendar = new Reckoning(Instant.ofEpochMilli(offer.calendarMs()));
+                    }
                     if (offer.wantsHead()) {
                         showHead(address);
                     }

@@ -109,7 +109,8 @@ public final class DirectorySupply {
                 isNewer ? listing.signed() : new byte[0],
                 pollAfterMs,
                 lacksSome ? rotations : List.of(),
-                request.number("after") > Math.max(listing.version(), newestAtHomes.get())));
+                request.number("after") > Math.max(listing.version(), newestAtHomes.get()),
+                System.currentTimeMillis()));
     }
 
     private AdminReply isRevoked(AdminRequest request) throws IOException {

@@ -41,6 +41,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +65,7 @@ class HomeDirectoryTest {
     private final Metrics metrics = new Metrics();
     private final List<String> partsFetched = new CopyOnWriteArrayList<>();
     private volatile List<Rotation> rotations = List.of();
+    private volatile long calendarMs;
     private final AtomicInteger polls = new AtomicInteger();
 
     @TempDir
@@ -313,6 +315,19 @@ class HomeDirectoryTest {
         }
     }
 
+    @Test
+    void aHomeKnowsTheServersCalendarIfOneHasToldIt() throws IOException {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        try (HomeDirectory home = home()) {
+            assertThat(home.serversCalendar()).isNull();
+
+            Instant told = Instant.parse("2031-05-05T00:00:00Z");
+            calendarMs = told.toEpochMilli();
+            assertThat(home.findTitle("new")).isNull();
+            assertThat(home.serversCalendar()).isBetween(told, told.plusSeconds(3_600));
+        }
+    }
+
     private HomeDirectory home() throws IOException {
         HomeDirectory home = HomeDirectory.start(JoinFile.read(cluster.joinFile()), 0, temp.resolve("box"));
         home.reportTo(metrics);
@@ -330,7 +345,8 @@ class HomeDirectoryTest {
         });
         source.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, _ -> {
             polls.incrementAndGet();
-            return AdminReply.json(new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false));
+            return AdminReply.json(
+                    new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false, calendarMs));
         });
     }
 
