@@ -70,8 +70,9 @@ public final class BoxProcess implements AutoCloseable {
                 title -> directory.listing().fallback(title),
                 () -> directory.listing().leavesOut(host.id()),
                 directory.played());
-        Gateway gateway =
-                settings.gateway() == null ? null : resources.add(Gateway.start(settings.gateway(), fetcher, pilot));
+        Gateway gateway = settings.gateway() == null
+                ? null
+                : resources.add(Gateway.start(settings.gateway(), fetcher, pilot, dataDir));
         if (admin != null) {
             if (gateway != null) {
                 admin.metrics().counters(gateway.counters(), BoxSeries::of);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +32,43 @@ final class Numbering {
     /** A playlist, and the edition that has its files. */
     record Shown(Document document, int edition) {}
 
+    /** All that has to be remembered of the edition that was shown last. */
+    record Shifts(int edition, Map<String, View> views, long moreDiscontinuities) {
+        static final Shifts NONE = new Shifts(-1, Map.of(), 0);
+    }
+
     private final IntPredicate isListed;
+    private final Consumer<Shifts> keeper;
     private final Map<String, Document> documents = new HashMap<>();
-    private Map<String, View> views = Map.of();
+    private int edition;
+    private Map<String, View> views;
     private long moreDiscontinuities;
     private @Nullable Contents shown;
     private long askedNs;
 
-    /** @param isListed whether an edition is in the catalogue */
-    Numbering(IntPredicate isListed) {
+    /**
+     * @param isListed whether an edition is in the catalogue
+     * @param kept what the {@code keeper} of an earlier numbering got last
+     */
+    Numbering(IntPredicate isListed, Shifts kept, Consumer<Shifts> keeper, long nowNs) {
         this.isListed = isListed;
+        this.keeper = keeper;
+        edition = kept.edition;
+        views = kept.views;
+        moreDiscontinuities = kept.moreDiscontinuities;
+        askedNs = nowNs;
+    }
+
+    /** The edition that players had from an earlier numbering, while this one has seen no index of it. Otherwise -1. */
+    synchronized int unseenEdition() {
+        return shown == null ? edition : -1;
+    }
+
+    /** Takes that edition's newest index for what players had. */
+    synchronized void resume(Contents contents) {
+        if (contents.edition() == unseenEdition()) {
+            shown = contents;
+        }
     }
 
     /** Called for every request, answered or not, so that an outage is not taken for the players' leaving. */
@@ -59,12 +87,14 @@ final class Numbering {
         if (last != null && isOvertaken(now, last)) {
             return new Shown(published, now.edition()); // The rendition has been dropped since.
         }
-        if (last != null && now.edition() != last.edition()) {
-            if (last.index().hasEnded()) {
+        if (now.edition() != edition) {
+            if (last == null || last.index().hasEnded()) {
                 forget();
             } else {
                 join(lists(last), lists(now));
             }
+            edition = now.edition();
+            keeper.accept(new Shifts(edition, Map.copyOf(views), moreDiscontinuities));
         }
         if (last == null || now.key() != last.key()) {
             documents.clear();
@@ -89,6 +119,7 @@ final class Numbering {
 
     private void forget() {
         shown = null;
+        edition = -1;
         views = Map.of();
         moreDiscontinuities = 0;
         documents.clear();

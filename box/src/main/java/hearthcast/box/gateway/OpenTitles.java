@@ -44,6 +44,7 @@ final class OpenTitles {
     private final SegmentFetcher fetcher;
     private final Segments segments;
     private final Memory memory;
+    private final NumberingFile numberings;
     private final long capacityBytes;
     private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
     private final Object unpacking = new Object();
@@ -52,10 +53,11 @@ final class OpenTitles {
      * @param memory for segments on their way
      * @param capacityBytes for all the indexes
      */
-    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes) {
+    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes, NumberingFile numberings) {
         this.fetcher = fetcher;
         this.segments = new Segments(fetcher);
         this.memory = memory;
+        this.numberings = numberings;
         this.capacityBytes = capacityBytes;
     }
 
@@ -78,7 +80,7 @@ final class OpenTitles {
             Numbering.Shown shown = title.live()
                             && document.isMediaPlaylist()
                             && target.edition().isEmpty()
-                    ? opened.numbering().show(contents, target.path())
+                    ? numbered(opened.numbering(), contents, request)
                     : new Numbering.Shown(document, title.id());
             // A live stream that is published anew goes on in the new edition, which its players have to follow.
             String edition = title.live() && document.listsPlaylists()
@@ -97,6 +99,23 @@ final class OpenTitles {
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");
+    }
+
+    /** The channel may have gone on in a new edition while the box was restarting. */
+    private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request)
+            throws InterruptedException {
+        int unseen = numbering.unseenEdition();
+        Title earlier =
+                unseen >= 0 && unseen < contents.edition() ? fetcher.catalog().title(unseen) : null;
+        if (earlier != null && earlier.name().equals(request.target().title())) {
+            try {
+                numbering.resume(
+                        open(earlier).currentIndex(request.patience().within(OpenTitle.INDEX_DEADLINE), false));
+            } catch (Unavailable _) {
+                // A channel that plays matters more than one whose numbers go on.
+            }
+        }
+        return numbering.show(contents, request.target().path());
     }
 
     boolean isRevoked() {
@@ -182,7 +201,11 @@ final class OpenTitles {
                     .filter(other -> other.name().equals(title.name()))
                     .map(OpenTitle::numbering)
                     .findAny()
-                    .orElseGet(() -> new Numbering(id -> fetcher.catalog().title(id) != null));
+                    .orElseGet(() -> new Numbering(
+                            id -> fetcher.catalog().title(id) != null,
+                            numberings.get(title.name()),
+                            shifts -> numberings.put(title.name(), shifts),
+                            System.nanoTime()));
             found = new OpenTitle(
                     title,
                     fetcher,

@@ -35,12 +35,12 @@ final class Responder {
     private final Pilot pilot;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
-    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings) {
+    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, NumberingFile numberings) {
         this.pilot = pilot;
         admission = new Admission(settings.origins(), settings.hosts());
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
-        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS);
+        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, numberings);
     }
 
     Counters<GatewayCounter> counters() {

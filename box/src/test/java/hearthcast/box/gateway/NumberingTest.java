@@ -20,7 +20,7 @@ class NumberingTest {
     private static final String LOW = "low/live.m3u8";
     private static final String HIGH = "high/live.m3u8";
 
-    private final Numbering numbering = new Numbering(_ -> true);
+    private final Numbering numbering = new Numbering(_ -> true, Numbering.Shifts.NONE, _ -> {}, 0);
     private int indexes;
 
     @Test

@@ -88,19 +88,29 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public final AtomicInteger unansweredLookUps = new AtomicInteger();
 
     private final AtomicInteger nextTitle = new AtomicInteger();
-    private final Gateway gateway = Gateway.start(
-            new GatewaySettings(
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                    List.of(Browser.ORIGIN),
-                    List.of("tv.home"),
-                    HEAP_BYTES),
-            this,
-            new Pilot(fallbacks::get, () -> isLeftOut, played));
+    private volatile Gateway gateway = startGateway(null);
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     public Title publish(Path playlist, String name) throws IOException, InterruptedException {
         return new EditionUpload(this, (_, _) -> {}).publish(new Edition(playlist), name);
+    }
+
+    public void restartGateway(Path dataDir) {
+        gateway.close();
+        gateway = startGateway(dataDir);
+    }
+
+    private Gateway startGateway(Path dataDir) {
+        return Gateway.start(
+                new GatewaySettings(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        List.of(Browser.ORIGIN),
+                        List.of("tv.home"),
+                        HEAP_BYTES),
+                this,
+                new Pilot(fallbacks::get, () -> isLeftOut, played),
+                dataDir);
     }
 
     public long count(GatewayCounter counter) {

@@ -1,0 +1,93 @@
+package hearthcast.box.gateway;
+
+import hearthcast.box.gateway.Numbering.Shifts;
+import hearthcast.common.io.Json;
+import hearthcast.daemon.DiskThreads;
+import hearthcast.daemon.MirroredFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * How the channels that were played last are numbered, for when their indexes have been dropped or the box has restarted.
+ * It changes only with a channel's edition. No player waits for the disk. Thread-safe.
+ */
+final class NumberingFile implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NumberingFile.class);
+    private static final int VERSION = 1;
+    private static final int MOST_CHANNELS = 32;
+
+    record Channel(String name, Shifts shifts) {}
+
+    record Stored(int version, List<Channel> channels) {}
+
+    private final @Nullable Path file;
+    private final SequencedMap<String, Channel> channels = new LinkedHashMap<>();
+
+    /** One queued write covers any number of changes. */
+    private final DiskThreads writer = new DiskThreads("numbering", 1, 1);
+
+    /** With no file, they are kept in memory. */
+    NumberingFile(@Nullable Path file) {
+        this.file = file;
+        if (file != null) {
+            read(file).forEach(channel -> channels.put(channel.name, channel));
+        }
+    }
+
+    synchronized Shifts get(String name) {
+        Channel channel = channels.get(name);
+        return channel == null ? Shifts.NONE : channel.shifts;
+    }
+
+    synchronized void put(String name, Shifts shifts) {
+        channels.putLast(name, new Channel(name, shifts));
+        if (channels.size() > MOST_CHANNELS) {
+            channels.pollFirstEntry();
+        }
+        if (file != null) {
+            writer.offer(() -> write(file));
+        }
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    private static List<Channel> read(Path file) {
+        try {
+            byte[] content = MirroredFile.content(Files.readAllBytes(file));
+            Stored stored = content == null ? null : Json.MAPPER.readValue(content, Stored.class);
+            if (stored == null || stored.version != VERSION) {
+                throw new IOException("it is damaged, or of a later version");
+            }
+            return stored.channels;
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException | JacksonException e) {
+            LOG.warn("Cannot read {}, so live channels are numbered as published: {}", file, e.toString());
+            return List.of();
+        }
+    }
+
+    private synchronized Stored stored() {
+        return new Stored(VERSION, List.copyOf(channels.values()));
+    }
+
+    private void write(Path to) {
+        try {
+            MirroredFile.write(to, Json.MAPPER.writeValueAsBytes(stored()));
+        } catch (IOException e) {
+            LOG.warn("Cannot write {}: {}", to, e.toString());
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# A channel's numbers went back when its gateway restarted
+
+**Found by** the journal, as the second of its wrong answers; a model tester of live channels showed it.
+
+**How it showed.** A gateway had numbered on across a new edition. After a restart its media sequence went from 21 back to 0.
+
+**Cause.** The shifts were only in memory, with the open indexes, so opening eight other editions lost them too.
+
+**Fix.** `NumberingFile` keeps each channel's last edition and shifts, and is written when the edition changes. If it changed while the box was down, the gateway
+fetches the earlier edition's last index and numbers on from that. Having the publisher number on would not do, as it cannot know how far each home had seen.
+
+**Test.** `GatewayRestartTest`. Its first two tests were seen to fail with the file left out.
+
+**Cost.** A new file, `numbering`, and one small write for each edition of a channel that is played. The write is not waited for, so a crash in that moment leaves the earlier edition in it, which is then joined again.
+If the earlier edition's index can no longer be had, the new one is sent as published.
