@@ -14,6 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.w3c.dom.Element;
 
@@ -32,6 +35,8 @@ final class DashPackage {
 
     /** The first representation that has each. */
     private final Map<String, Representation> templates = new HashMap<>();
+
+    private final Map<Representation, Slot> firstSlots = new HashMap<>();
 
     private boolean renamed;
     private int segments;
@@ -71,6 +76,7 @@ final class DashPackage {
             renamed |= one.levels().stream()
                     .anyMatch(level -> Xml.children(level, "BaseURL").size() > 1);
         }
+        renditions.values().forEach(one -> dropRepeats(one.segments()));
         mpd.notice().ifPresent(notices::add);
         if (renamed) {
             readdress();
@@ -118,6 +124,7 @@ final class DashPackage {
         if (segments > Representation.MAX_SEGMENTS) {
             throw new BadInput(mpd.path() + " has more than " + Representation.MAX_SEGMENTS + " segments");
         }
+        slots.stream().limit(1).forEach(slot -> firstSlots.put(one, slot));
         boolean fetched = slots.stream()
                 .limit(1)
                 .anyMatch(slot -> locate(one, one.address(slot), Kind.SEGMENT).url() != null);
@@ -177,6 +184,56 @@ final class DashPackage {
         return Locator.uriOf(mpd.path(), WebFolder.OTHERS + WebFolder.digest(distinction)) + "/$Number$.m4s";
     }
 
+    private boolean isLocal(Representation one) {
+        Slot first = firstSlots.get(one);
+        return first != null && locate(one, one.address(first), Kind.SEGMENT).url() == null;
+    }
+
+    /** It may be a URI, or a file's name as it stands. Only a file that exists can tell, and a template names none. */
+    private String localTemplate(Representation one) {
+        Slot first = Objects.requireNonNull(firstSlots.get(one));
+        String path = locate(one, one.address(first), Kind.SEGMENT).path();
+        return Stream.<UnaryOperator<String>>of(
+                        uri -> locate(one, new Address(uri, ""), Kind.SEGMENT).uri(),
+                        Uris::encodePath,
+                        name -> Uris.encodePath(name.replace('\\', '/')))
+                .map(one::renamedTemplate)
+                .filter(template -> path.equals(Locator.resolve(
+                        mpd.path(), Uris.decode(Uris.path(one.fill(template, first.number(), first.time()))))))
+                .findFirst()
+                .orElseThrow(() ->
+                        one.bad("its template would not lead players to " + path + "; give it as a relative URL"));
+    }
+
+    /**
+     * Leaves out what a period lists of another's: the spare after its end, and a segment that the boundary falls into.
+     */
+    private static void dropRepeats(List<Segment> listed) {
+        Set<String> needed = listed.stream()
+                .filter(one -> !one.optional())
+                .map(DashPackage::bytesOf)
+                .collect(Collectors.toSet());
+        List<Segment> kept = new ArrayList<>();
+        for (Segment segment : listed) {
+            boolean isRepeat = segment.optional()
+                    ? needed.contains(bytesOf(segment))
+                    : !kept.isEmpty()
+                            && bytesOf(kept.getLast()).equals(bytesOf(segment))
+                            && segment.startMs() - kept.getLast().startMs()
+                                    < Math.min(ROUNDING_MS, segment.durationMs() / 2);
+            if (!isRepeat) {
+                kept.add(segment);
+            }
+        }
+        listed.clear();
+        listed.addAll(kept);
+    }
+
+    private static String bytesOf(Segment segment) {
+        Reference file = Objects.requireNonNull(segment.reference());
+        return file.offset() + " " + file.path();
+    }
+
     private Reference reference(Representation one, Address address, Kind kind) {
         return one.reference(locate(one, address, kind), address, kind);
     }
@@ -212,7 +269,7 @@ final class DashPackage {
         own.add(merged);
         Address initialization = one.initialization();
         if (one.template() != null) {
-            merged.setAttribute("media", servedTemplate(one));
+            merged.setAttribute("media", isLocal(one) ? localTemplate(one) : servedTemplate(one));
         }
         if (merged.hasAttribute("initialization") && initialization != null) {
             merged.setAttribute(
