@@ -22,6 +22,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -288,6 +289,35 @@ class SourceBytesTest extends PackageStage {
 
         assertThat(inOrder(title, 2)).containsExactly("logo", "lo");
         assertThat(inOrder(title, 3)).containsExactly("logo", "ad", "hi", "ad");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPackageThatIsEncryptedAnewAfterItsPlaylistWasReadIsRefused(boolean isLocal) throws Exception {
+        AtomicInteger key = new AtomicInteger(1);
+        Supplier<String> list =
+                () -> playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key + "\"\n", "a.ts");
+        cdn.script = ask -> ok(ask.name().equals("a.ts") ? media("under " + key) : list.get(), "ETag: " + key);
+        write("a.ts", "under 1");
+        Edition edition = isLocal ? new Edition(write("v.m3u8", list.get())) : edition("/v.m3u8");
+        key.set(2);
+        write("v.m3u8", list.get());
+        write("a.ts", "under 2");
+
+        assertThatThrownBy(() -> publish(edition)).isInstanceOf(BadInput.class).hasMessageContaining("changed while");
+    }
+
+    @Test
+    void aKeyUrlAndAnETagThatAreOtherInEveryAnswerAreNoChange() throws Exception {
+        AtomicInteger answers = new AtomicInteger();
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("video")
+                        : playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + answers + "\"\n", "a.ts"),
+                "ETag: " + answers.incrementAndGet());
+        publish(edition("/v.m3u8"));
+
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
     }
 
     private Stream<String> inOrder(Title title, int track) throws Exception {

@@ -140,7 +140,8 @@ public final class Edition {
         }
         addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
         source.tellTo(_ -> {});
-        readings = new SteadyReading(entry(), parts.size(), () -> contents);
+        readings = new SteadyReading(
+                entry(), parts.size(), () -> contents, new NamedKeys(source, presentations)::haveChanged);
     }
 
     /** The path of the first top manifest, under the title's URL. */

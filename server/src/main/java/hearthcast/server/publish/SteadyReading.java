@@ -17,13 +17,20 @@ final class SteadyReading {
     private final int[] checksums;
     private final BitSet read = new BitSet();
     private final Supplier<List<Supplier<byte[]>>> afresh;
+    private final KeyCheck hasOtherKeys;
     private volatile boolean isInDoubt;
 
+    interface KeyCheck {
+        /** Whether the manifests now name other keys. {@code isInDoubt} makes that worth a request. */
+        boolean test(boolean isInDoubt);
+    }
+
     /** @param afresh its segments as the source now gives them */
-    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh) {
+    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh, KeyCheck hasOtherKeys) {
         this.entry = entry;
         this.checksums = new int[segments];
         this.afresh = afresh;
+        this.hasOtherKeys = hasOtherKeys;
     }
 
     void onOtherVersion() {
@@ -32,7 +39,11 @@ final class SteadyReading {
 
     /** Returns the content, or throws {@link BadInput}. */
     byte[] checked(int segment, byte[] content) {
-        if (note(segment, Crc.of(content)) && isInDoubt) {
+        boolean isLast = note(segment, Crc.of(content));
+        if (isLast && hasOtherKeys.test(isInDoubt)) {
+            throw changed();
+        }
+        if (isLast && isInDoubt) {
             int[] now = afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
             if (!Arrays.equals(now, checksums)) {
                 throw changed();
