@@ -9,14 +9,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.hls.Uris;
+import hearthcast.common.io.Json;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.Input.Keys;
 import hearthcast.server.publish.LiveStream;
+import hearthcast.server.source.Cdn;
+import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,12 +78,96 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
-    @ExpectedToFail(value = "tokens are looked for only in known tags", withExceptions = AssertionError.class)
     void aTokenInAnUnknownTagIsHidden() throws Exception {
         serve(playlist("#EXT-X-VENDOR-BEACON:/beacon?t=s3cret\n", "a.ts?t=s3cret"));
         publish(edition("/film/v.m3u8"));
 
         assertThat(cluster.text("show/v.m3u8")).doesNotContain("s3cret");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '#EXT-X-VENDOR:URL=/b?n=1&t=9f3b7c1e5a2d48e6,N=2'     | '#EXT-X-VENDOR:URL=/b?n=1,N=2'
+            '#EXT-X-VENDOR:/b?t={$t}'                             | '#EXT-X-VENDOR:/b'
+            '#EXT-X-VENDOR:PASS="9f3b7c1e5a2d48e6"'               | '#EXT-X-VENDOR:PASS="hidden"'
+            '# Made for /film/v.m3u8?t=9f3b7c1e5a2d48e6'          | '# Made for /film/v.m3u8'
+            '#EXT-X-VENDOR:FORMAT="m3u8-aapl-v3",NOTE="Who? Me."' | '#EXT-X-VENDOR:FORMAT="m3u8-aapl-v3",NOTE="Who? Me."'
+            '#EXT-X-ASSET:CAID=5d41402abc4b2a76'                  | '#EXT-X-ASSET:CAID=5d41402abc4b2a76'
+            """)
+    void otherLinesLoseTheTokenAndNothingElse(String written, String sent) throws Exception {
+        serve(playlist(
+                "#EXT-X-DEFINE:NAME=\"t\",VALUE=\"9f3b7c1e5a2d48e6\"\n" + written + "\n",
+                "a.ts?t={$t}&ad=5d41402abc4b2a76"));
+        publish(edition("/film/v.m3u8?t=9f3b7c1e5a2d48e6&format=m3u8-aapl-v3"));
+
+        assertThat(cluster.text("show/v.m3u8")).contains(sent + "\n").doesNotContain("9f3b");
+    }
+
+    @Test
+    void anMpdLosesTheTokenInUnknownPlacesAndInItsFilesNames() throws Exception {
+        cdn.script = ask -> ok(!ask.name().equals("m.mpd") ? media(ask.name()) : """
+                <MPD mediaPresentationDuration="PT4S"><Period><AdaptationSet>
+                <v:Beacon to="/b?token=s3cret&amp;n=1">s3cret</v:Beacon><Representation id="v">
+                  <SegmentTemplate duration="2" initialization="s3cret.mp4" media="s3cret-$Number$.m4s"/>
+                </Representation></AdaptationSet></Period></MPD>""");
+        publish(edition("/m.mpd?token=s3cret"));
+
+        assertThat(cluster.text("show/m.mpd"))
+                .contains("/b?n=1", "hearthcast-files/hidden-$Number$.m4s")
+                .doesNotContain("s3cret");
+        assertThat(cluster.text("show/hearthcast-files/hidden-2.m4s")).isEqualTo(media("s3cret-2.m4s"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"%d-9f3b7c1e5a2d48e6.ts", "exp=4102444800~hmac=9f3b.ab%d.ts", "%d_9f3bX.Y.ts?token=9f3bX.Y"})
+    void aFileWithATokenInItsNameGetsAnother(String name) throws Exception {
+        String list = playlist("", name.formatted(1), name.formatted(2), "5d41402abc4b2a76b9719d911017c592.ts");
+        cdn.script = ask -> ok(ask.name().equals("v.m3u8") ? list : media(ask.name()));
+        publish(edition("/film/v.m3u8?t=9f3b7c1e5a2d48e6"));
+
+        assertThat(cluster.text("show/v.m3u8"))
+                .doesNotContain("9f3b")
+                .contains("\n5d41402abc4b2a76b9719d911017c592.ts");
+        assertThat(played("v.m3u8"))
+                .startsWith(media(Uris.path(name.formatted(1))), media(Uris.path(name.formatted(2))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "it cannot be told from a channel's name", withExceptions = AssertionError.class)
+    void aTokenThatIsAWordUnderAnInnocentNameIsHidden() throws Exception {
+        serve(playlist("#EXT-X-VENDOR-BEACON:/beacon?t=opensesame\n", "a.ts?t=opensesame"));
+        publish(edition("/film/v.m3u8?t=opensesame"));
+
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("opensesame");
+    }
+
+    @Test
+    void theTopUrlsTokenGoesToNoOtherHostsMirror() throws Exception {
+        try (Cdn mirror = new Cdn()) {
+            String mpd = """
+                    <MPD mediaPresentationDuration="PT2S"><BaseURL>./</BaseURL><BaseURL>%s</BaseURL>
+                    <Period><AdaptationSet><Representation id="v"><SegmentTemplate duration="2" media="$Number$.m4s?r=v"/>
+                    </Representation></AdaptationSet></Period></MPD>""".formatted(mirror.url("/"));
+            cdn.script = ask -> !ask.query().contains("s3cret")
+                    ? status(403)
+                    : ok(ask.name().equals("m.mpd") ? mpd : media("video"));
+            mirror.script = _ -> status(403);
+            URI top = cdn.url("/m.mpd?t=s3cret");
+            var access = SourceAccess.of(top, List.of(mirror.url("").getAuthority()), List.of(), "");
+            Edition edition = new Edition(new Input(List.of(top.toString()), access));
+            publish(edition);
+
+            cdn.script = _ -> status(503);
+            mirror.script = _ -> ok(media("video"));
+            var origin = new HttpSource(
+                    Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(edition.access()), SourceAccess.class),
+                    new HttpSource.Patience(Duration.ofMinutes(1), 1, 1));
+            assertThat(origin.read(cdn.url("/1.m4s?r=v&t=s3cret"), 1, 5, 6))
+                    .asString()
+                    .isEqualTo("video");
+            assertThat(mirror.asked).extracting(Cdn.Ask::query).containsOnly("r=v");
+        }
     }
 
     @Test

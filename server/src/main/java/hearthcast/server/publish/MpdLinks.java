@@ -8,6 +8,7 @@ import hearthcast.server.publish.Locator.Found;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.source.Urls;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,7 +62,31 @@ final class MpdLinks {
         followed = 0;
         waysOut = locator.waysOut(uris(root));
         resolveWithin(root, locator, "", 0);
+        scrub(root, false);
         remotes.keySet().retainAll(listed);
+    }
+
+    /** Takes tokens out of all but the addressing, which is read first and then rewritten. A key's id has to stay. */
+    private void scrub(Element element, boolean isInProtection) {
+        if (Xml.name(element).matches("BaseURL|Segment(Template|List|Base)|(Ext)?UrlQueryInfo")) {
+            return;
+        }
+        boolean isProtection = isInProtection || Xml.name(element).equals("ContentProtection");
+        List<Node> texts = new ArrayList<>();
+        for (int i = 0; i < element.getAttributes().getLength(); i++) {
+            texts.add(element.getAttributes().item(i));
+        }
+        for (Node child = element.getFirstChild(); child != null; child = child.getNextSibling()) {
+            if (child instanceof Element inner) {
+                scrub(inner, isProtection);
+            } else {
+                texts.add(child);
+            }
+        }
+        for (Node text : texts) {
+            boolean isName = isProtection || text.getNodeName().equals("id");
+            text.setNodeValue(Objects.requireNonNull(waysOut).scrub(text.getNodeValue(), isName));
+        }
     }
 
     /** Those that its segments' URLs are made of. */

@@ -51,14 +51,17 @@ record PackageLocator(
 
     @Override
     public WaysOut waysOut(Stream<String> uris) {
-        List<String> own =
-                Stream.concat(Stream.ofNullable(url).map(URI::toString), uris).toList();
+        List<String> listed = uris.toList();
+        List<String> own = Stream.ofNullable(url).map(URI::toString).toList();
         boolean isSecret = mayFetch() && !web.input().hasPublicUrls();
         return new WaysOut(
                 this,
                 web.input().keys(),
-                isSecret ? UrlTokens.of(Stream.concat(web.entrances(), own.stream())) : null,
-                own.stream()
+                isSecret
+                        ? UrlTokens.of(
+                                Stream.concat(web.entrances(), own.stream()).toList(), listed)
+                        : null,
+                Stream.concat(own.stream(), listed.stream())
                         .flatMap(uri -> WebFolder.parameters(uri).keySet().stream())
                         .collect(Collectors.toSet()),
                 web::tell);
@@ -78,7 +81,7 @@ record PackageLocator(
         return usable.getFirst();
     }
 
-    private static boolean isUrl(String uri) {
+    static boolean isUrl(String uri) {
         return uri.startsWith("//") || Uris.path(uri).contains("://");
     }
 }

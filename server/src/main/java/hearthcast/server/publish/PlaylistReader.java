@@ -140,7 +140,8 @@ final class PlaylistReader {
                 if (Double.isNaN(number(line.value()))) {
                     throw bad(line, "the duration is not a number of seconds");
                 }
-                described = line;
+                described = scrubbed(line);
+                return plain(described);
             }
             case "EXT-X-STREAM-INF" -> described = line;
             case "EXT-X-BYTERANGE" -> range = line;
@@ -170,7 +171,8 @@ final class PlaylistReader {
                 return line.uri() == null ? plain(line) : sideFile(line);
             }
             default -> {
-                return line.tag().isEmpty() ? plain(line) : withLinks(line);
+                Item item = line.tag().isEmpty() ? plain(line) : withLinks(line);
+                return item.reference() == null ? plain(scrubbed(item.line())) : item;
             }
         }
         return plain(line);
@@ -214,6 +216,15 @@ final class PlaylistReader {
             found.appendReplacement(text, Matcher.quoteReplacement(stays ? found.group() : found.group(1) + link));
         }
         return new PlaylistLine(line.number(), found.appendTail(text).toString());
+    }
+
+    private PlaylistLine scrubbed(PlaylistLine line) {
+        if (!locator.mayFetch()) {
+            return line;
+        }
+        String text = filled(line.text(), variables);
+        String left = waysOut().scrub(text, false);
+        return left.equals(text) ? line : new PlaylistLine(line.number(), left);
     }
 
     private static PlaylistLine leftOut(PlaylistLine line) {

@@ -4,6 +4,7 @@ import hearthcast.client.hls.Uris;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,8 +16,14 @@ import java.util.stream.Stream;
  *
  * @param carried the values in those queries
  * @param folders the names of the folders from which the package is fetched
+ * @param secrets the few texts that are surely tokens, and so count wherever they stand
  */
-record UrlTokens(Set<String> carried, Set<String> folders) {
+record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets) {
+    /** Stands where one was. */
+    private static final String HIDDEN = "hidden";
+
+    private static final Pattern QUERY = Pattern.compile("\\?[^\\s\"'<>,#\\\\]+");
+
     private static final Pattern NAMED = Pattern.compile("(?i)(?:token|signature|hmac|secret|credential|policy|passw"
             + "|session|expires|hdn(?:ts|tl|ea)|apikey|api_key|key-pair|(?<![a-z])(?:sig|exp|auth|acl|jwt))"
             + "(?:id|[_-]\\w{0,20})?=");
@@ -28,6 +35,7 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
             Pattern.compile(".{33,}|.*(?:[a-z]{21}|[0-9]{15}).*|(?=.*[a-fA-F])\\p{XDigit}+");
 
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern NUMBER_OR_DATE = Pattern.compile("(?:[0-9.:+TZ-]|%3A|%2B)*");
     private static final Pattern TIME = Pattern.compile("[0-9]{10}");
 
     /** Sizes, rates, codecs and episodes, which packagers run together with words. */
@@ -38,22 +46,74 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
     private static final Pattern HARMLESS = Pattern.compile(
             "(?is)(?:k|key|content|asset|video)?[_-]?id=.*|(?:[^=]*=)?(?:[0-9]{0,9}|[^=]{0,5}|(?=.{0,24}$)(?-i:[A-Za-z][a-z_-]+[0-9]{0,4}))");
 
-    /** @param uris those with which the package's files are fetched */
-    static UrlTokens of(Stream<String> uris) {
-        List<String> all = uris.toList();
+    /** In a file's name, its value runs to a tilde or the extension. */
+    private static final Pattern NAMED_VALUE = Pattern.compile(NAMED.pattern() + "[^~]*?(?=~|\\.\\w{1,5}$|$)");
+
+    /**
+     * @param entrances the URLs of the manifests
+     * @param listed the URIs of the files that one of them lists
+     */
+    static UrlTokens of(List<String> entrances, List<String> listed) {
+        List<String> all = Stream.concat(entrances.stream(), listed.stream()).toList();
+        // A file's query may name an ad or a key, which a tag then names too. So there only a token's name counts.
+        Stream<String> named = Stream.concat(
+                        entrances.stream(),
+                        listed.stream().filter(uri -> NAMED.matcher(uri).find()).limit(1))
+                .flatMap(UrlTokens::pairs)
+                .filter(pair -> NAMED.matcher(pair).find());
+        Stream<String> irregular =
+                entrances.stream().flatMap(UrlTokens::pairs).filter(pair -> looksRandom(valueOf(pair)));
+        Stream<String> values = Stream.concat(named, irregular)
+                .filter(pair -> !HARMLESS.matcher(pair).matches())
+                .flatMap(pair -> Stream.of(valueOf(pair), Uris.decode(valueOf(pair))))
+                .filter(value -> !NUMBER_OR_DATE.matcher(value).matches());
+        Stream<String> steps = entrances.stream()
+                .flatMap(UrlTokens::foldersOf)
+                .filter(folder -> NAMED.matcher(folder).find() || looksRandom(folder))
+                .map(folder -> "/" + folder + "/");
         return new UrlTokens(
                 all.stream()
                         .flatMap(UrlTokens::pairs)
                         .filter(pair -> !HARMLESS.matcher(pair).matches())
-                        .map(pair -> Uris.decode(pair.substring(pair.indexOf('=') + 1)))
+                        .map(pair -> Uris.decode(valueOf(pair)))
                         .collect(Collectors.toSet()),
-                all.stream().flatMap(UrlTokens::foldersOf).collect(Collectors.toSet()));
+                all.stream().flatMap(UrlTokens::foldersOf).collect(Collectors.toSet()),
+                Stream.concat(values, steps).distinct().toList());
     }
 
     /** Whether a folder's name, or a query, may hold one. */
     boolean isIn(String text) {
-        return isSurelyIn(text)
-                || UUID.matcher(text).find()
+        return isSurelyIn(text) || looksRandom(text) || secrets.stream().anyMatch(text::contains);
+    }
+
+    /** Text of unknown meaning, without them in its URLs or anywhere else. */
+    String scrub(String text) {
+        return withoutSecrets(scrubQueries(text));
+    }
+
+    String scrubQueries(String text) {
+        return QUERY.matcher(text).replaceAll(query -> Matcher.quoteReplacement(strip(query.group())));
+    }
+
+    /** A file's name without them. An irregular run stays, as packagers name files by their hashes. */
+    String scrubName(String name) {
+        return withoutSecrets(NAMED_VALUE.matcher(name).replaceAll(HIDDEN));
+    }
+
+    private String withoutSecrets(String text) {
+        String left = text;
+        for (String secret : secrets) {
+            left = left.replace(secret, secret.matches("/.*/") ? "/" + HIDDEN + "/" : HIDDEN);
+        }
+        return left;
+    }
+
+    private static String valueOf(String pair) {
+        return pair.substring(pair.indexOf('=') + 1);
+    }
+
+    private static boolean looksRandom(String text) {
+        return UUID.matcher(text).find()
                 || LONG_RUN.matcher(FORMATS.matcher(text).replaceAll("-"))
                         .results()
                         .anyMatch(run -> isIrregular(run.group()));
@@ -88,7 +148,8 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
     /** Whether one is in a link's path, from where it cannot be taken out. */
     boolean isInPath(String link) {
         return foldersOf(link).anyMatch(folder -> folders.contains(folder) ? isIn(folder) : isSurelyIn(folder))
-                || NAMED.matcher(Uris.path(link)).find();
+                || NAMED.matcher(Uris.path(link)).find()
+                || secrets.stream().anyMatch(pathOf(link)::contains);
     }
 
     private boolean isParameter(String pair) {
@@ -97,9 +158,7 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
     }
 
     private boolean isSurelyIn(String text) {
-        return NAMED.matcher(text).find()
-                || carried.contains(text)
-                || carried.contains(text.substring(text.indexOf('=') + 1));
+        return NAMED.matcher(text).find() || carried.contains(text) || carried.contains(valueOf(text));
     }
 
     private static Stream<String> pairs(String uri) {
@@ -108,7 +167,10 @@ record UrlTokens(Set<String> carried, Set<String> folders) {
     }
 
     private static Stream<String> foldersOf(String uri) {
-        String path = Uris.path(uri).replaceFirst("^(?:[A-Za-z]+:)?//[^/]*", "");
-        return Stream.of(Locator.folderOf(path).split("/", -1)).map(Uris::decode);
+        return Stream.of(Locator.folderOf(pathOf(uri)).split("/", -1)).map(Uris::decode);
+    }
+
+    private static String pathOf(String uri) {
+        return Uris.path(uri).replaceFirst("^(?:[A-Za-z]+:)?//[^/]*", "");
     }
 }

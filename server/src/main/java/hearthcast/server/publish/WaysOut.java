@@ -41,6 +41,19 @@ record WaysOut(
         return tokens.isInPath(link) ? null : tokens.strip(link);
     }
 
+    /**
+     * Text whose meaning is unknown, such as a vendor's tag.
+     *
+     * @param isName whether something else refers to it, so that only its URLs may change
+     */
+    String scrub(String text, boolean isName) {
+        String left = tokens == null ? text : isName ? tokens.scrubQueries(text) : tokens.scrub(text);
+        if (!left.equals(text)) {
+            notices.accept("A tag or comment loses what may be a token; " + PUBLIC_REMEDY + ".");
+        }
+        return left;
+    }
+
     boolean mayBeSigned(String uri) {
         return tokens != null && (tokens.mayBeSigned(uri) || !tokens.strip(uri).equals(uri));
     }

@@ -64,6 +64,10 @@ final class WebFolder {
     private final Set<String> told = ConcurrentHashMap.newKeySet();
     private volatile Consumer<String> notices = _ -> {};
     private volatile Token shared = Token.NONE;
+
+    /** What each file of a package on demand was last read with. */
+    private final Map<URI, Token> accepted = new ConcurrentHashMap<>();
+
     private volatile @Nullable URI topReached;
 
     /** {@code top} is null if the top manifest is local. */
@@ -74,7 +78,14 @@ final class WebFolder {
         this.http = new HttpSource(access, live ? LIVE : ON_DEMAND);
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
-        this.names = new WebNames(UrlTokens.of(input.manifests().stream()), live, this::looks);
+        this.names = new WebNames(
+                UrlTokens.of(
+                        input.manifests().stream()
+                                .filter(one -> Input.url(one) != null)
+                                .toList(),
+                        List.of()),
+                live,
+                this::looks);
     }
 
     void tellTo(Consumer<String> listener) {
@@ -187,7 +198,8 @@ final class WebFolder {
 
     /** The URL as it is requested. */
     URI asRequested(URI url) {
-        return with(shared, renewal.current(url));
+        URI current = renewal.current(url);
+        return with(accepted.getOrDefault(current, shared), current);
     }
 
     <T> T request(URI url, Request<T> request) throws IOException {
@@ -247,13 +259,16 @@ final class WebFolder {
     private <T> T withAnyToken(URI url, Request<T> request) throws IOException {
         Set<URI> tried = new HashSet<>();
         Refused denial = null;
-        for (Token token :
-                List.of(url.equals(top) ? Token.NONE : shared, Token.NONE, Token.AFTER_REDIRECTS, Token.AS_GIVEN)) {
+        Token likeliest = url.equals(top) ? Token.NONE : accepted.getOrDefault(url, shared);
+        for (Token token : List.of(likeliest, Token.NONE, Token.AFTER_REDIRECTS, Token.AS_GIVEN)) {
             URI asked = with(token, url);
             try {
                 if (tried.add(asked)) {
                     T answer = request.to(http, asked);
                     shared = denial == null ? shared : token;
+                    if (!live) {
+                        accepted.put(url, token);
+                    }
                     return answer;
                 }
             } catch (Refused e) {
@@ -268,12 +283,14 @@ final class WebFolder {
 
     private URI with(Token token, URI url) {
         URI carrier = token == Token.NONE ? null : token == Token.AS_GIVEN ? top : topReached;
-        return carrier == null
-                        || carrier.getRawQuery() == null
-                        || !Urls.site(url).equals(Urls.site(carrier))
-                        || String.valueOf(url.getRawQuery()).contains(carrier.getRawQuery())
-                ? url
-                : URI.create(Uris.withQuery(url.toString(), carrier.getRawQuery()));
+        if (carrier == null
+                || carrier.getRawQuery() == null
+                || !Urls.site(url).equals(Urls.site(carrier))
+                || String.valueOf(url.getRawQuery()).contains(carrier.getRawQuery())) {
+            return url;
+        }
+        http.keepFromMirrors(carrier.getRawQuery());
+        return URI.create(Uris.withQuery(url.toString(), carrier.getRawQuery()));
     }
 
     /** What follows the folder of {@code rawPath}. An escaped slash or dot cannot make a step of its own, and {@code ;session=1} is a query too. */
@@ -283,9 +300,10 @@ final class WebFolder {
                         .replaceAll(";\\w+=[^/]*$", ""))
                 .replaceAll("(?<=^|/)\\.\\.(?=/|$)", "__");
         name = name.isEmpty() || name.endsWith("/") ? name + "index" : name;
-        String served = input.hasPublicUrls() ? name : names.withoutTokens(name);
+        String served = input.hasPublicUrls() ? name : names.withoutTokens(name, url);
         if (!served.equals(name)) {
-            tell("A folder's name may hold a token, so players get another; if it is no secret, give --public-urls.");
+            tell(
+                    "A folder's or file's name may hold a token, so players get another; if it is no secret, give --public-urls.");
         }
         return served;
     }

@@ -5,6 +5,7 @@ import hearthcast.server.publish.Reference.Kind;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -37,16 +38,24 @@ final class WebNames {
         this.looks = looks;
     }
 
-    /** With another name for each folder that may hold a token. */
-    String withoutTokens(String path) {
+    /** With another name for each folder that may hold a token, and for a file that does. */
+    String withoutTokens(String path, URI url) {
         String folders = Locator.folderOf(path);
+        String name = path.substring(folders.length());
+        String left = tokens.scrubName(name);
+        if (url.getRawQuery() != null) {
+            left = UrlTokens.of(List.of(), List.of(url.toString())).scrubName(left);
+        }
+        return foldersWithoutTokens(folders) + (left.equals(name) ? name : WebFolder.OTHERS + left);
+    }
+
+    private String foldersWithoutTokens(String folders) {
         if (Stream.of(folders.split("/", -1)).noneMatch(tokens::isIn)) {
-            return path;
+            return folders;
         }
         return Stream.of(folders.split("/", -1))
-                        .map(folder -> tokens.isIn(folder) || UrlTokens.mayBeExpiry(folder) ? hide(folder) : folder)
-                        .collect(Collectors.joining("/"))
-                + path.substring(folders.length());
+                .map(folder -> tokens.isIn(folder) || UrlTokens.mayBeExpiry(folder) ? hide(folder) : folder)
+                .collect(Collectors.joining("/"));
     }
 
     /**

@@ -31,6 +31,9 @@ final class Answer implements AutoCloseable {
     /** Half the rate of the poorest sound. */
     private static final int LEAST_BYTES_PER_S = 2000;
 
+    /** A live segment may be sent as it is encoded, so one without a length gets at least this long. */
+    private static final int STALLS_WITHOUT_LENGTH = 30;
+
     private static final Pattern CONTENT_RANGE =
             Pattern.compile("bytes[ =](?:(\\d{1,18})-(\\d{1,18})|\\*)/(\\d{1,18}|\\*)");
     private static final Pattern PAGE = Pattern.compile("(?is)(?:\\s|<\\?.*?\\?>|<!--.*?-->)*+"
@@ -54,6 +57,7 @@ final class Answer implements AutoCloseable {
     private final HttpResponse<InputStream> response;
     private final Patience patience;
     private final AtomicLong arrived = new AtomicLong();
+    private volatile long expectedBytes;
     private volatile boolean closed;
     private volatile boolean tooSlow;
 
@@ -107,9 +111,14 @@ final class Answer implements AutoCloseable {
         return new Stat(size, header("ETag") + header("Last-Modified"), modifiedMs);
     }
 
+    /** At least so many bytes are to come, which sets the pace of an answer that has no length. Call before {@link #body}. */
+    void expect(long bytes) {
+        expectedBytes = bytes;
+    }
+
     /** Call it once. {@code asked} is the URL before redirects, whose name says what the file should be. */
     InputStream body(URI asked, Expected expected) throws IOException {
-        watch();
+        watch(1);
         InputStream body = new BufferedInputStream(
                 switch (encoding()) {
                     case "gzip", "x-gzip" -> new GZIPInputStream(new Counted());
@@ -151,17 +160,20 @@ final class Answer implements AutoCloseable {
                                 && !DOCUMENT.matcher(head).matches());
     }
 
-    private void watch() {
+    private void watch(int stalls) {
+        long whole = length() >= 0 || isCompressed() ? length() : expectedBytes;
         long least =
-                Math.max(LEAST_BYTES_PER_S * patience.stall().toMillis() / 1000, length() / patience.stallsForWhole());
+                Math.max(LEAST_BYTES_PER_S * patience.stall().toMillis() / 1000, whole / patience.stallsForWhole());
         long due = arrived.get() + least;
         CompletableFuture.delayedExecutor(patience.stall().toMillis(), TimeUnit.MILLISECONDS)
                 .execute(() -> {
-                    tooSlow = !closed && arrived.get() < due;
+                    boolean isEndless =
+                            length() < 0 && stalls >= Math.max(STALLS_WITHOUT_LENGTH, patience.stallsForWhole());
+                    tooSlow = !closed && (arrived.get() < due || isEndless);
                     if (tooSlow) {
                         breakOff();
                     } else if (!closed) {
-                        watch();
+                        watch(stalls + 1);
                     }
                 });
     }

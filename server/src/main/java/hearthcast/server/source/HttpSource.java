@@ -108,6 +108,7 @@ public final class HttpSource {
         this.client = new WebClient(access, patience);
         this.tries = patience.tries;
         access.session().mirrors().forEach(mirrors::add);
+        access.session().ownQueries().forEach(mirrors::keepFromOthers);
     }
 
     /** The URLs of folders, or of files, that hold the same bytes. */
@@ -115,9 +116,14 @@ public final class HttpSource {
         mirrors.add(group);
     }
 
+    /** A query that is added to URLs for their own site alone. */
+    public void keepFromMirrors(String query) {
+        mirrors.keepFromOthers(query);
+    }
+
     /** All that another reader needs to carry on from here. */
     public SourceAccess access() {
-        return new SourceAccess(access.hosts(), access.headers(), access.authorities(), client.session(mirrors.all()));
+        return new SourceAccess(access.hosts(), access.headers(), access.authorities(), client.session(mirrors));
     }
 
     /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
@@ -213,6 +219,7 @@ public final class HttpSource {
         if (answer.status() == UNSATISFIABLE) {
             throw changed();
         }
+        answer.expect(into.remaining());
         // A few bytes of any file may look like text.
         InputStream body = answer.body(url, answer.status() == 200 ? expected : Expected.ANYTHING);
         Extent sent = answer.extent();

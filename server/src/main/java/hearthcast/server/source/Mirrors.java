@@ -7,16 +7,21 @@ import java.net.URI;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Places that hold the same files, such as an MPD's several BaseURLs. The one that last failed is asked last. Thread-safe. */
 final class Mirrors {
     /** A live manifest may name new ones, with new tokens, in every update. */
     private static final int MOST = 4096;
+
+    /** Likewise. Only the latest two are still added. */
+    private static final int MOST_QUERIES = 16;
 
     /** A live segment is often not there yet, which is no reason to wait for a mirror that is down. */
     private static final long REST_MS = 30_000;
@@ -46,6 +51,19 @@ final class Mirrors {
     private final SequencedMap<String, List<String>> groups = new LinkedHashMap<>();
 
     private final Map<String, Standing> standings = new ConcurrentHashMap<>();
+
+    private final SequencedSet<String> ownQueries = new LinkedHashSet<>();
+
+    synchronized void keepFromOthers(String query) {
+        ownQueries.addLast(query);
+        if (ownQueries.size() > MOST_QUERIES) {
+            ownQueries.removeFirst();
+        }
+    }
+
+    synchronized List<String> ownQueries() {
+        return ownQueries.stream().sorted().toList();
+    }
 
     synchronized void add(List<String> group) {
         group.forEach(member -> groups.putLast(member, group));
@@ -77,7 +95,7 @@ final class Mirrors {
                 continue;
             }
             try {
-                T answer = request.to(URI.create(mirror + rest));
+                T answer = request.to(forItsSite(URI.create(mirror + rest), url));
                 standings.put(mirror, new Standing(true, 0, was.failedMs));
                 return answer;
             } catch (InterruptedIOException e) {
@@ -99,6 +117,17 @@ final class Mirrors {
             }
         }
         throw Objects.requireNonNull(failure);
+    }
+
+    private synchronized URI forItsSite(URI mirrored, URI asked) {
+        String url = mirrored.toString();
+        return Urls.site(mirrored).equals(Urls.site(asked))
+                ? mirrored
+                : ownQueries.stream()
+                        .filter(query -> url.endsWith("?" + query) || url.endsWith("&" + query))
+                        .max(Comparator.comparingInt(String::length))
+                        .map(query -> URI.create(url.substring(0, url.length() - query.length() - 1)))
+                        .orElse(mirrored);
     }
 
     private synchronized Map.Entry<String, List<String>> groupOf(String url) {

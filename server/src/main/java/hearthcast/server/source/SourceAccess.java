@@ -2,6 +2,7 @@ package hearthcast.server.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
@@ -61,10 +62,17 @@ public record SourceAccess(
      *
      * @param entrances the manifests that set the cookies, and may renew them
      * @param mirrors groups of places that hold the same files
+     * @param ownQueries what the publisher adds to URLs, which no mirror on another site may get
      */
-    public record Session(List<Cookies.Cookie> cookies, List<URI> entrances, List<List<String>> mirrors) {
+    public record Session(
+            List<Cookies.Cookie> cookies,
+            List<URI> entrances,
+            List<List<String>> mirrors,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<String> ownQueries) {
         public Session() {
-            this(List.of(), List.of(), List.of());
+            this(List.of(), List.of(), List.of(), List.of());
         }
 
         /** Without the cookies that would hide those of these headers. */
@@ -75,7 +83,8 @@ public record SourceAccess(
                                     headers.stream().noneMatch(one -> one.isCookie() && old.isFor(one.host.name)))
                             .toList(),
                     entrances,
-                    mirrors);
+                    mirrors,
+                    ownQueries);
         }
 
         @Override

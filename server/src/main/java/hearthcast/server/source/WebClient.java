@@ -64,8 +64,8 @@ final class WebClient {
         }
     }
 
-    SourceAccess.Session session(List<List<String>> mirrors) {
-        return new SourceAccess.Session(cookies.all(), List.copyOf(entrances), mirrors);
+    SourceAccess.Session session(Mirrors mirrors) {
+        return new SourceAccess.Session(cookies.all(), List.copyOf(entrances), mirrors.all(), mirrors.ownQueries());
     }
 
     /** An answer with the file or, if a range was asked for, a 206 or 416. If it is denied, cookies are renewed first. */

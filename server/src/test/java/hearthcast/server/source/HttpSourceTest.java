@@ -262,6 +262,29 @@ class HttpSourceTest {
         assertThat(cdn.asked).filteredOn(ask -> ask.path().startsWith("/down/")).hasSize(3);
     }
 
+    @Test
+    void anAnswerWithoutALengthIsHeldToThePaceThatItsFileNeeds() throws Exception {
+        int size = 4_000_000;
+        try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> {
+                try (Socket caller = server.accept()) {
+                    caller.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
+                    for (int sent = 0; sent < size; sent += 20_000) {
+                        caller.getOutputStream().write(new byte[20_000]);
+                        Thread.sleep(50);
+                    }
+                } catch (IOException | InterruptedException _) {
+                    // The caller has given up.
+                }
+            });
+            URI url = URI.create("http://127.0.0.1:" + server.getLocalPort() + "/a.ts");
+            HttpSource source = new HttpSource(
+                    SourceAccess.of(url, List.of(), List.of(), ""), new Patience(Duration.ofSeconds(2), 2, 1));
+
+            assertThatThrownBy(() -> source.read(url, 0, size, size)).hasMessageMatching(".*(too slowly|timed out).*");
+        }
+    }
+
     private String text(HttpSource source, String path) throws IOException {
         return new String(
                 source.whole(cdn.url(path), 1 << 20, Expected.MANIFEST).bytes(), UTF_8);

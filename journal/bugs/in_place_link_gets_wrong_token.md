@@ -1,0 +1,11 @@
+# In-place links all took the token that had worked last
+
+**Found by** a model tester of titles, from reading, and shown by one of clients and publishing.
+
+**How it showed.** A film needed the top URL's query, and its ad refused it. `publish --in-place` read both and exited with 0, and origins were denied one or the other.
+
+**Cause.** `WebFolder` remembered one form for the whole package.
+
+**Fix.** On demand it remembers the form that each file accepted.
+
+**Test.** `InPlaceLinksTest`, seen to fail first.
