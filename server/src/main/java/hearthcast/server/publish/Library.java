@@ -2,7 +2,6 @@ package hearthcast.server.publish;
 
 import hearthcast.BadInput;
 import hearthcast.server.csv.CsvFile;
-import hearthcast.server.publish.PackageFiles.Content;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,21 +10,17 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Finds the titles in a folder. Each folder with a playlist or MPD in it is a title, named by its path with '-' between
+ * Finds the titles in a folder. Each folder with a playlist or MPD that no title above it uses is a title, named by its path with '-' between
  * the steps. A manifest that lies in the library's own folder is a title named after the file. A CSV file may list
  * titles instead, each on as many rows as it has top manifests.
  */
 public final class Library {
-    /** Also ends a loop of symbolic links. */
-    private static final int MAX_DEPTH = 8;
-
     private static final List<String> USUAL_NAMES = List.of("master", "manifest", "main", "index", "playlist");
 
     private final SequencedMap<String, List<String>> titles = new TreeMap<>();
@@ -36,8 +31,11 @@ public final class Library {
     public static SequencedMap<String, List<String>> read(Path path) {
         Library library = new Library();
         if (Files.isDirectory(path)) {
-            tops(path).forEach(top -> library.add(stem(top), top.toString()));
-            library.addFolders(path, "", 1);
+            ManifestLinks links = new ManifestLinks(manifestsIn(path), false);
+            links.tops().stream()
+                    .sorted(Comparator.comparing(top -> isMpdName(top.toString())))
+                    .forEach(top -> library.add(stem(top), top.toString()));
+            library.addFolders(path, "", links.listed(), List.of(real(path)));
         } else {
             CsvFile.read(path, List.of("title", "playlist"), row -> {
                 if (row.values().contains("")) {
@@ -72,48 +70,53 @@ public final class Library {
                 .toList();
     }
 
-    private void addFolders(Path parent, String prefix, int depth) {
+    /**
+     * @param used the playlists of the titles above, which make no titles of their own
+     * @param above those folders, since a symbolic link may lead back to one
+     */
+    private void addFolders(Path parent, String prefix, Set<Path> used, List<Path> above) {
         for (Path folder : list(parent).stream().filter(Files::isDirectory).toList()) {
-            String name = prefix + folder.getFileName();
-            List<String> tops = tops(folder).stream().map(Path::toString).toList();
-            if (tops.isEmpty() && depth < MAX_DEPTH) {
-                addFolders(folder, name + "-", depth + 1);
-            } else if (!tops.isEmpty() && titles.putIfAbsent(name, tops) != null) {
-                throw new BadInput(tops.getFirst() + " and "
-                        + titles.getOrDefault(name, tops).getFirst() + " would both be the title '" + name + "'");
+            Path real = real(folder);
+            if (above.contains(real)) {
+                continue;
             }
+            String name = prefix + folder.getFileName();
+            List<Path> manifests = manifestsIn(folder);
+            Set<Path> usedBelow = new HashSet<>(used);
+            if (manifests.stream().noneMatch(used::contains)) {
+                ManifestLinks links = new ManifestLinks(manifests, true);
+                addFolder(name, links.tops());
+                if (links.isUnclear()) {
+                    continue; // Its renditions would pass for titles. Publishing it says what is wrong.
+                }
+                usedBelow.addAll(links.listed());
+            }
+            addFolders(
+                    folder,
+                    name + "-",
+                    usedBelow,
+                    Stream.concat(above.stream(), Stream.of(real)).toList());
         }
     }
 
-    /** The manifests that no other one lists: HLS first, and a usual name before another. */
-    private static List<Path> tops(Path folder) {
-        List<Path> manifests = manifestsIn(folder);
-        Set<String> listed = new HashSet<>();
-        if (manifests.size() > 1) {
-            manifests.forEach(manifest -> listed.addAll(listedBy(manifest)));
-        }
-        return manifests.stream()
-                .filter(manifest -> !listed.contains(String.valueOf(manifest.getFileName())))
+    /** HLS comes first, and a usual name before another. */
+    private void addFolder(String name, List<Path> tops) {
+        List<String> sorted = tops.stream()
                 .sorted(Comparator.comparing((Path top) -> isMpdName(top.toString()))
                         .thenComparing(top -> !USUAL_NAMES.contains(stem(top))))
+                .map(Path::toString)
                 .toList();
+        if (!sorted.isEmpty() && titles.putIfAbsent(name, sorted) != null) {
+            throw new BadInput(sorted.getFirst() + " and "
+                    + titles.getOrDefault(name, sorted).getFirst() + " would both be the title '" + name + "'");
+        }
     }
 
-    private static List<String> listedBy(Path manifest) {
+    private static Path real(Path folder) {
         try {
-            PackageFiles files = new PackageFiles(Input.of(manifest), false);
-            Reference top = files.tops().getFirst();
-            Content content = files.readManifest(top);
-            return Mpd.isMpd(top, content)
-                    ? List.of()
-                    : PlaylistReader.read(files, top, content, Map.of())
-                            .references()
-                            .filter(listed -> listed.kind() == Reference.Kind.PLAYLIST
-                                    && !listed.path().equals(top.path()))
-                            .map(Reference::path)
-                            .toList();
-        } catch (BadInput _) {
-            return List.of(); // Publishing the title says what is wrong.
+            return folder.toRealPath();
+        } catch (IOException e) {
+            throw new BadInput("cannot list " + folder + ": " + e, e);
         }
     }
 

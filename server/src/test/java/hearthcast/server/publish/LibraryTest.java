@@ -19,7 +19,9 @@ class LibraryTest {
 
     @Test
     void eachFolderWithAManifestIsATitleOfThoseThatNoOtherLists() throws IOException {
-        String master = write("film/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n");
+        String master = write(
+                "film/master.m3u8",
+                "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nhigh/index.m3u8\n");
         String mpd = write("film/film.mpd", "<MPD/>");
         write("film/low.m3u8", MEDIA);
         write("film/._master.m3u8", "\0");
@@ -49,6 +51,37 @@ class LibraryTest {
                 .containsExactly(
                         entry("A, again", List.of("https://cdn.invalid/a.m3u8?t=1")),
                         entry("b", List.of(folder.resolve("b/b.mpd").toString())));
+    }
+
+    @Test
+    void foldersBelowATitleAreTitlesUnlessItUsesThem() throws IOException {
+        write("series/trailer.m3u8", MEDIA + "#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=\"ad/ad.m3u8\"\n");
+        write("series/ad/ad.m3u8", MEDIA);
+        write("series/1/index.m3u8", MEDIA);
+        write("a/b/c/d/e/f/g/h/i/index.m3u8", MEDIA);
+        Files.createSymbolicLink(folder.resolve("series/1/all"), folder.resolve("series"));
+        write("film.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nfilm/low.m3u8\n");
+        write("film/low.m3u8", MEDIA);
+        write("broken/master.m3u8", "#EXTM3U\nlow/index.m3u8\n");
+        write("broken/low/index.m3u8", MEDIA);
+
+        assertThat(Library.read(folder)).containsOnlyKeys("series", "series-1", "a-b-c-d-e-f-g-h-i", "film", "broken");
+    }
+
+    @Test
+    void theTopPlaylistIsFoundWhateverOptionsItsPackageNeeds() throws IOException {
+        String top = write("film/film.m3u8", """
+                #EXTM3U
+                #EXT-X-DEFINE:NAME="ad",VALUE="ad.m3u8"
+                #EXT-X-SESSION-KEY:METHOD=AES-128,URI="key"
+                #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="en",URI="https://cdn.invalid/en.m3u8"
+                #EXT-X-STREAM-INF:BANDWIDTH=1
+                a.m3u8
+                """);
+        write("film/a.m3u8", MEDIA + "#EXT-X-DEFINE:IMPORT=\"ad\"\n#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=\"{$ad}\"\n");
+        write("film/ad.m3u8", MEDIA);
+
+        assertThat(Library.read(folder)).containsExactly(entry("film", List.of(top)));
     }
 
     private String write(String path, String text) throws IOException {
