@@ -346,7 +346,7 @@ class HomeDirectoryTest {
         source.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, _ -> {
             polls.incrementAndGet();
             return AdminReply.json(
-                    new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false, calendarMs));
+                    new DirectoryOffer(listing.signed(), DirectoryOffer.MAX_POLL_MS, rotations, false, 0, calendarMs));
         });
     }
 
