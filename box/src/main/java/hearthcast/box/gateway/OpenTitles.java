@@ -23,6 +23,10 @@ final class OpenTitles {
     private static final int MAX_OPEN = 8;
     private static final int LOOK_UPS = 2;
     private static final int REVOKED_RETRY_MS = 60_000;
+
+    /** No title has it, so looking it up waits for a server's word. */
+    private static final String NO_NAME = "";
+
     private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
 
     /** Holds nothing else of the index, which may be dropped while the answer is under way. */
@@ -40,6 +44,7 @@ final class OpenTitles {
     private final SegmentFetcher fetcher;
     private final Segments segments;
     private final Memory memory;
+    private final NumberingFile numberings;
     private final long capacityBytes;
     private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
     private final Object unpacking = new Object();
@@ -48,10 +53,11 @@ final class OpenTitles {
      * @param memory for segments on their way
      * @param capacityBytes for all the indexes
      */
-    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes) {
+    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes, NumberingFile numberings) {
         this.fetcher = fetcher;
         this.segments = new Segments(fetcher);
         this.memory = memory;
+        this.numberings = numberings;
         this.capacityBytes = capacityBytes;
     }
 
@@ -74,7 +80,7 @@ final class OpenTitles {
             Numbering.Shown shown = title.live()
                             && document.isMediaPlaylist()
                             && target.edition().isEmpty()
-                    ? opened.numbering().show(contents, target.path())
+                    ? numbered(opened.numbering(), contents, request)
                     : new Numbering.Shown(document, title.id());
             // A live stream that is published anew goes on in the new edition, which its players have to follow.
             String edition = title.live() && document.listsPlaylists()
@@ -89,18 +95,40 @@ final class OpenTitles {
         if (target.path().isEmpty()) {
             String entry = "/"
                     + Uris.encodePath(target.title() + "/" + contents.index().entry());
-            return new Found.Redirect(target.token().isEmpty() ? entry : Uris.withQuery(entry, target.token()));
+            return new Found.Redirect(target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");
+    }
+
+    /** The channel may have gone on in a new edition while the box was restarting. */
+    private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request)
+            throws InterruptedException {
+        int unseen = numbering.unseenEdition();
+        Title earlier =
+                unseen >= 0 && unseen < contents.edition() ? fetcher.catalog().title(unseen) : null;
+        if (earlier != null && earlier.name().equals(request.target().title())) {
+            try {
+                numbering.resume(
+                        open(earlier).currentIndex(request.patience().within(OpenTitle.INDEX_DEADLINE), false));
+            } catch (Unavailable _) {
+                // A channel that plays matters more than one whose numbers go on.
+            }
+        }
+        return numbering.show(contents, request.target().path());
     }
 
     boolean isRevoked() {
         return fetcher.isRevoked();
     }
 
-    boolean isShortage() {
-        return segments.isShortage();
+    /** Whether players must keep off the fallback, or a storm would melt it. */
+    boolean isOverloaded() {
+        return segments.isOverloaded();
+    }
+
+    void onRefused(Unavailable cause) {
+        segments.onRefused(cause);
     }
 
     /** Whether an edition that was found is still published. */
@@ -130,9 +158,17 @@ final class OpenTitles {
         if (target.edition().isEmpty()) {
             return target.title().isEmpty() ? null : named(target.title(), patience);
         }
-        Title title = ID.matcher(target.edition()).matches()
-                ? fetcher.catalog().title(Integer.parseInt(target.edition()))
-                : null;
+        if (!ID.matcher(target.edition()).matches()) {
+            return null;
+        }
+        int id = Integer.parseInt(target.edition());
+        if (fetcher.catalog().title(id) == null) {
+            Title newest = named(target.title(), patience);
+            if (newest != null && newest.id() < id) {
+                named(NO_NAME, patience); // This home's catalogue may be older than the player's playlist.
+            }
+        }
+        Title title = fetcher.catalog().title(id);
         return title != null && title.name().equals(target.title()) ? title : null;
     }
 
@@ -165,7 +201,11 @@ final class OpenTitles {
                     .filter(other -> other.name().equals(title.name()))
                     .map(OpenTitle::numbering)
                     .findAny()
-                    .orElseGet(() -> new Numbering(id -> fetcher.catalog().title(id) != null));
+                    .orElseGet(() -> new Numbering(
+                            id -> fetcher.catalog().title(id) != null,
+                            numberings.get(title.name()),
+                            shifts -> numberings.put(title.name(), shifts),
+                            System.nanoTime()));
             found = new OpenTitle(
                     title,
                     fetcher,
