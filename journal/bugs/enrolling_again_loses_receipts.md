@@ -14,5 +14,4 @@ The file goes at the first start that finds none left. Naming the box in a batch
 
 **Tests.** `HeldReceiptsTest.aFormerIdIsCreditedItsOwnReceiptsAndOneWhoseKeyIsLostHoldsUpNobody` and `IdentityFileTest.enrollingAgainKeepsTheFormerKeyWhileItIsNeeded`.
 
-**Left.** A receipt is under its viewer's epoch. So a box that keeps its id, because it had not changed over yet, can hold one under the lost key. That batch gets no verdict,
-and holds up the box's later receipts. `HeldReceiptsTest.aReceiptUnderAKeyThatTheLedgerHasLost...` shows it, and is expected to fail; it passes if the receipt's epoch is one that the ledger has.
+A box that keeps its id can also [hold a receipt under the lost key](lost_key_blocks_outbox.md).

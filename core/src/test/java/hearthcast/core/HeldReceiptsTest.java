@@ -16,7 +16,6 @@ import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.transfer.Chunks;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A receipt that waits for an older grant is credited within 100 s, and the older grant loses no credit. */
 class HeldReceiptsTest {
@@ -68,9 +67,6 @@ class HeldReceiptsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its batch gets no verdict, and is sent again for ever",
-            withExceptions = AssertionError.class)
     void aReceiptUnderAKeyThatTheLedgerHasLostHoldsUpNoOtherOfItsBox() {
         Accounts accounts = stage.ledger();
         MemoryReceiptStore disk = new MemoryReceiptStore();

@@ -112,6 +112,19 @@ class PreemptionTest {
     }
 
     @Test
+    void aProofThatComesAfterAnOutageOfItsHoldersLineIsCredited() {
+        Accounts accounts = stage.ledger();
+        stage.lend(1, 1);
+        Bid late = bid(SEGMENT, Rank.AHEAD, DUE_US);
+        late.upload.end(0, 0);
+        bid(LOW, Rank.AHEAD, DUE_US).prove(1_000);
+        stage.runMs(29_000);
+        late.prove(20);
+        stage.runMs(100_000);
+        assertThat(accounts.bytes()).isEqualTo(1_020);
+    }
+
+    @Test
     void aViewerThatIsCutOffInEverySegmentPaysForEveryByteAndFinishesItsRunOnOneGrant() {
         stage.catalog = Stage.film(Shelf.RUN);
         stage.lend(1, 1);

@@ -239,7 +239,7 @@ final class Stage implements Directory {
                 after(0, () -> completion.onCommitted(accounts.apply(ByteBuffer.wrap(entry))));
             }
         };
-        start(LEDGER, env -> new Front(env, 0, 0, () -> KEYS, log));
+        start(LEDGER, env -> new Front(env, 0, 0, () -> KEYS, () -> true, log));
         return accounts;
     }
 

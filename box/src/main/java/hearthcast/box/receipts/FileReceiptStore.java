@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     private int journalled;
     private boolean needsRewrite;
     private boolean flushQueued;
+    private Consumer<Receipt> listener = _ -> {};
 
     /** Files that were once unreadable, and whose receipts are now held. The writer's own, once the store is open. */
     private final List<Path> recovered = new ArrayList<>();
@@ -119,6 +121,12 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         highestTerm = Math.max(highestTerm, receipt.term());
         held.add(receipt);
         journal(new Change(receipt, true));
+        listener.accept(receipt);
+    }
+
+    @Override
+    public synchronized void watch(Consumer<Receipt> newListener) {
+        listener = newListener;
     }
 
     @Override

@@ -207,7 +207,7 @@ final class Uploads implements Source {
 
         @Override
         protected void onProof(int provenBytes, long proof) {
-            if (provenBytes > Run.leaseBytes(ticket.mint()) || link.nowUs() - endedUs > Outbox.RIPE_US) {
+            if (provenBytes > Run.leaseBytes(ticket.mint()) || link.nowUs() - endedUs > Outbox.LATEST_PROOF_US) {
                 link.counters().increment(HomeCounter.PROOFS_MISSING);
                 return;
             }

@@ -17,6 +17,9 @@ import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Outbound;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ public final class Front implements Node {
     private static final int MAX_UNCOMMITTED_ENTRIES = 64;
     private static final int RETRY_MS = 2_000;
 
+    /** Far longer than it takes to learn a key from control, or to notice that control is out of reach. */
+    private static final long KEY_PATIENCE_US = 60_000_000;
+
     /** A batch whose receipts end before their form. A ledger that knows only this drops the longer one, which waits. */
     private static final int SHORT_SUBMIT = 30;
 
@@ -42,6 +48,8 @@ public final class Front implements Node {
     private final int group;
     private final int replica;
     private final Supplier<Keyring> keys;
+    private final BooleanSupplier hearsControl;
+    private final Map<Integer, Long> unknownEpochsSinceUs = new HashMap<>();
     private final CreditLog log;
     private final Counters<FrontCounter> counters = new Counters<>(FrontCounter.class);
     private final Inbound inbound = new Inbound();
@@ -59,6 +67,12 @@ public final class Front implements Node {
     private int uncommittedEntries;
 
     public Front(Env env, int group, int replica, Supplier<Keyring> keys, CreditLog log) {
+        this(env, group, replica, keys, () -> false, log);
+    }
+
+    /** While it {@code hearsControl}, a key that does not come is taken for lost. */
+    public Front(Env env, int group, int replica, Supplier<Keyring> keys, BooleanSupplier hearsControl, CreditLog log) {
+        this.hearsControl = hearsControl;
         this.env = env;
         this.group = group;
         this.replica = replica;
@@ -203,8 +217,9 @@ public final class Front implements Node {
         }
         if (!mac.useMasterKey(keyring, receipt.epoch())) {
             // A dropped key is no ground for rejection: the receipt may have been credited before. An epoch ahead of
-            // ours (they wrap, like a byte) means that our keys are stale, and is no ground for any verdict.
-            return (byte) (receipt.epoch() - keyring.currentEpoch()) > 0 ? UNDECIDED : Verdict.EXPIRED;
+            // ours (they wrap, like a byte) may mean that our keys are stale, which is no ground for any verdict.
+            boolean isAhead = (byte) (receipt.epoch() - keyring.currentEpoch()) > 0;
+            return isAhead && !isLost(receipt.epoch()) ? UNDECIDED : Verdict.EXPIRED;
         }
         long mint = receipt.mint();
         int number = receipt.number();
@@ -219,6 +234,15 @@ public final class Front implements Node {
                 && mac.useHomeKey(keyring, receipt.epoch(), receipt.holder())
                 && (ofRun ? mac.proof(mint, number, bytes) : mac.proof(mint, bytes)) == receipt.proof();
         return genuine ? null : Verdict.REJECTED;
+    }
+
+    /** A receipt under a key that even control lacks can never be checked, and would hold up all that its box earns later. */
+    private boolean isLost(int epoch) {
+        if (!hearsControl.getAsBoolean()) {
+            unknownEpochsSinceUs.clear();
+            return false;
+        }
+        return env.nowUs() - unknownEpochsSinceUs.computeIfAbsent(epoch, _ -> env.nowUs()) >= KEY_PATIENCE_US;
     }
 
     /** The most that this lease of a run can earn, or -1 if it was not granted. */

@@ -4,12 +4,14 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Stands for a box's disk in a harness, which keeps it while the box is away. */
 public final class MemoryReceiptStore implements ReceiptStore {
     private final List<Receipt> receipts = new ArrayList<>();
     private final List<Credentials> formerIds;
     private long highestTerm;
+    private Consumer<Receipt> listener = _ -> {};
 
     public MemoryReceiptStore(Credentials... formerIds) {
         this.formerIds = List.of(formerIds);
@@ -34,6 +36,12 @@ public final class MemoryReceiptStore implements ReceiptStore {
     public void add(Receipt receipt) {
         highestTerm = Math.max(highestTerm, receipt.term());
         receipts.add(receipt);
+        listener.accept(receipt);
+    }
+
+    @Override
+    public void watch(Consumer<Receipt> newListener) {
+        listener = newListener;
     }
 
     @Override

@@ -97,7 +97,7 @@ final class OpenRuns {
         }
         Id id = Id.of(receipt);
         if (!open.containsKey(id)
-                && sent.stream().anyMatch(each -> each.top.term == id.term && id.grant <= each.top.grant)) {
+                && sent.stream().anyMatch(each -> each.top.isOfSameStart(id) && id.compareTo(each.top) <= 0)) {
             return false;
         }
         Open run = open.computeIfAbsent(id, _ -> new Open(nowUs - UnansweredReceipts.RIPE_US));

@@ -37,6 +37,9 @@ public final class Outbox {
     /** How long a receipt is kept back in case an earlier lease's is still to come. */
     public static final long RIPE_US = UnansweredReceipts.RIPE_US;
 
+    /** How long after a lease's end both homes keep it, for the proof of a holder whose line was out. */
+    public static final long LATEST_PROOF_US = 30_000_000;
+
     /** A grant that {@link #holdsBack} another must end so soon. With its last lease and proof, no receipt waits 100 s. */
     public static final long MOST_HELD_BACK_US = 80_000_000;
 
@@ -83,6 +86,7 @@ public final class Outbox {
                 env, this::replicas, () -> true, (replica, id) -> new Submitter().recall(env, replica, me, id));
         if (lends) {
             recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
+            store.watch(this::onStored);
         }
         for (Receipt receipt : store.load()) {
             if (receipt.box() == me.id()) {
@@ -130,6 +134,18 @@ public final class Outbox {
         }
         store.add(receipt);
         witness.receiptHeld(receipt);
+        onHeld();
+    }
+
+    /** After a change of key, proofs for earlier leases still reach the outbox that this one has replaced. */
+    private void onStored(Receipt receipt) {
+        if (receipt.box() == me.id() && backlog.add(receipt, env.nowUs())) {
+            runs.admit(receipt, env.nowUs());
+            onHeld();
+        }
+    }
+
+    private void onHeld() {
         if (backlog.size() == 1) {
             submission.startBy(env.nowUs() + holdUs());
         } else if (backlog.size() == Submitter.MAX_RECEIPTS) {

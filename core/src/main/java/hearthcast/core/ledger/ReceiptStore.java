@@ -3,6 +3,7 @@ package hearthcast.core.ledger;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The receipts that a box holds and the ledger has not answered, kept across restarts. Called on the box's thread, so
@@ -18,6 +19,9 @@ public interface ReceiptStore {
 
     /** The ids that the box had before it enrolled again, as far as their keys are known. */
     List<Credentials> formerIds();
+
+    /** Names the one listener that is told of each receipt that is added from now on. */
+    void watch(Consumer<Receipt> listener);
 
     void add(Receipt receipt);
 

@@ -101,6 +101,25 @@ class RunCreditTest {
     }
 
     @Test
+    void aProofOfATermThatTheLedgerHasLeftBehindIsNotSent() {
+        box.outbox.add(ofRun(2, 0, 0, 16, false));
+        world.run(30 * SECOND);
+        box.outbox.add(ofRun(1, 0, 0, 16, false));
+        world.run(30 * SECOND);
+        assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aProofThatReachesAReplacedOutboxIsSentByItsSuccessor() {
+        Outbox replaced = box.outbox;
+        box.restart();
+        replaced.add(ofRun(1, 0, 0, 16, false));
+        world.run(30 * SECOND);
+        assertThat(world.accounts.receipts()).isOne();
+        assertThat(box.store.load()).isEmpty();
+    }
+
+    @Test
     void aRunThatIsHeardOfTooLateIsNotLeasedAndAProofThatComesTooLateIsNotAcknowledged() {
         box.outbox.mayLease(1, Credited.GRANTS, 220 * SECOND);
         world.run(100 * SECOND);
@@ -220,6 +239,14 @@ class RunCreditTest {
         world.run(40 * SECOND);
         assertThat(box.outbox.terms().isOutranked()).isFalse();
         assertThat(world.accounts.receipts()).isEqualTo(2);
+    }
+
+    @Test
+    void aReceiptUnderANewerKeyWaitsWhileControlIsOutOfReach() {
+        box.outbox.add(new Receipt(10, 1, 0, 77, 1, 1_000, 0, 0));
+        world.run(600 * SECOND);
+        assertThat(box.verdicts).isEmpty();
+        assertThat(box.store.load()).hasSize(1);
     }
 
     @Test

@@ -123,6 +123,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         return listing().settings().spec();
     }
 
+    /** Whether a control replica that is in a quorum has answered in the last few seconds. */
+    public boolean hearsControl() {
+        return !answeringControls.isEmpty();
+    }
+
     /** This origin's share of the cap: nothing, once another server has taken its place. */
     public long originCapBytesPerS() {
         Listing now = listing();

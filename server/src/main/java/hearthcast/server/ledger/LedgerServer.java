@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -90,18 +91,25 @@ public final class LedgerServer implements AutoCloseable {
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
-            startFront(number, me, replica, keys, metrics);
+            startFront(number, me, replica, keys, directory::hearsControl, metrics);
         }
         admin.ready();
     }
 
-    private void startFront(int number, Server me, Replica replica, Supplier<Keyring> keys, LedgerMetrics metrics) {
+    private void startFront(
+            int number,
+            Server me,
+            Replica replica,
+            Supplier<Keyring> keys,
+            BooleanSupplier hearsControl,
+            LedgerMetrics metrics) {
         Loop loop = own(new Loop("front-" + number));
         DatagramSocket socket =
                 own(me.answering(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port())))));
         LoopEnv env = new LoopEnv(loop, socket);
         ReplicaLog log = new ReplicaLog(replica, loop);
-        Front front = new Front(env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, log);
+        Front front = new Front(
+                env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, hearsControl, log);
         metrics.watch(number, front, log);
         loop.run(() -> {
             env.start(front);

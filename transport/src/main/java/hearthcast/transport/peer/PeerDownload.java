@@ -21,9 +21,10 @@ final class PeerDownload implements Dialer.Call {
     private static final int PAUSE_US = 200_000;
 
     private static final int LONGEST_REPEAT_US = 300_000;
+    private static final int LONGEST_BACK_OFF_US = 5_000_000;
 
     /** A proof is worth repeating for as long as a source that has heard nothing would still take it. */
-    private static final long PROOF_PATIENCE_US = PeerUpload.IDLE_US + Outbox.RIPE_US;
+    private static final long PROOF_PATIENCE_US = PeerUpload.IDLE_US + Outbox.LATEST_PROOF_US;
 
     private static final int BARE_CLOSE_PATIENCE_US = 500_000;
 
@@ -87,7 +88,9 @@ final class PeerDownload implements Dialer.Call {
         if (env.nowUs() >= repeatAtUs) {
             // An open or a close that has gone unanswered this long has more likely met an overload than bad luck.
             boolean backsOff = repeatUs >= LONGEST_REPEAT_US && (receiver == null || keys.largest() < 0);
-            repeatUs = backsOff ? 2 * repeatUs : Math.max(repeatUs, Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2));
+            repeatUs = backsOff
+                    ? Math.min(2 * repeatUs, LONGEST_BACK_OFF_US)
+                    : Math.max(repeatUs, Math.min(LONGEST_REPEAT_US, repeatUs * 3 / 2));
             ask();
         }
         env.wakeAt(repeatAtUs);

@@ -86,7 +86,7 @@ final class PeerUpload implements UploadBytes.Listener {
 
     /** When it is ended if it is open, and otherwise forgotten. Its keys are kept for as long as a proof would count. */
     long idleAtUs() {
-        return awaitsProof() ? Math.max(heardUs + IDLE_US, endedUs + Outbox.RIPE_US) : heardUs + IDLE_US;
+        return awaitsProof() ? Math.max(heardUs + IDLE_US, endedUs + Outbox.LATEST_PROOF_US) : heardUs + IDLE_US;
     }
 
     boolean awaitsProof() {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerPathTest {
     private static final int BYTES = 300_000;
@@ -88,7 +87,7 @@ class PeerPathTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2_600_000, 4_000_000})
+    @ValueSource(ints = {2_600_000, 4_000_000, 25_000_000})
     void aHolderWhoseLineDropsOutLosesItsSlotButStillPaysForWhatItGot(int silentUs) {
         Fetch fetch = viewer.fetch(5_000_000);
         street.run(SECOND / 2);
@@ -104,7 +103,6 @@ class PeerPathTest {
     }
 
     @Test
-    @ExpectedToFail(value = "both homes forget a transfer 5 s after its end", withExceptions = AssertionError.class)
     void aHolderWhoseLineIsOutForTenSecondsStillPaysForWhatItGot() {
         Fetch fetch = viewer.fetch(5_000_000);
         street.run(SECOND / 2);
