@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A playlist may not go back, nor a number name a second segment (RFC 8216, 6.2.1). A publisher keeps to that within
  * its edition, but cannot know how far each home had seen of the one before. So where a new edition contradicts what was
  * shown here, its news is numbered on from that, after a discontinuity. Otherwise playlists are sent as published.
+ * {@link ShownMpd} does the same for an MPD.
  */
 final class Numbering {
     /** A player reloads even while it is paused, so by then there is none. */
@@ -41,6 +42,7 @@ final class Numbering {
     private final Consumer<Shifts> keeper;
     private final Map<String, Document> documents = new HashMap<>();
     private int edition;
+    private final Map<String, ShownMpd> mpds = new HashMap<>();
     private Map<String, View> views;
     private long moreDiscontinuities;
     private @Nullable Contents shown;
@@ -75,12 +77,16 @@ final class Numbering {
     synchronized void onAsked(long nowNs) {
         if (nowNs - askedNs > FORGOTTEN_AFTER.toNanos()) {
             forget();
+            mpds.clear();
         }
         askedNs = nowNs;
     }
 
-    /** A media playlist that these contents have. A request that was overtaken gets that of the later index. */
+    /** A media playlist or MPD that these contents have. A request that was overtaken gets that of the later index. */
     synchronized Shown show(Contents contents, String path) {
+        if (Objects.requireNonNull(contents.document(path)).isXml()) {
+            return showMpd(contents, path);
+        }
         Contents last = shown;
         Contents now = last != null && isOvertaken(contents, last) && last.document(path) != null ? last : contents;
         Document published = Objects.requireNonNull(now.document(path));
@@ -111,6 +117,20 @@ final class Numbering {
                 now.edition());
     }
 
+    private Shown showMpd(Contents contents, String path) {
+        ShownMpd mpd = mpds.computeIfAbsent(path, _ -> new ShownMpd(contents, path));
+        Contents last = mpd.contents();
+        if (contents.key() != last.key() && !isOvertaken(contents, last)) {
+            if (last.index().hasEnded()) {
+                mpd = new ShownMpd(contents, path);
+                mpds.put(path, mpd);
+            } else {
+                mpd.update(contents);
+            }
+        }
+        return mpd.shown();
+    }
+
     private boolean isOvertaken(Contents contents, Contents last) {
         return contents.edition() == last.edition()
                 ? contents.key() < last.key()
@@ -138,7 +158,8 @@ final class Numbering {
                 .toList();
         Map<String, View> joined = new HashMap<>();
         views = joined;
-        if (pairs.stream().allMatch(pair -> continues(pair.old, pair.now))) {
+        if (pairs.stream().allMatch(pair -> continues(pair.old, pair.now))
+                && (pairs.isEmpty() || pairs.stream().anyMatch(pair -> isLinked(pair.old, pair.now)))) {
             for (Pair pair : pairs) {
                 View view = pair.view;
                 long from = pair.now.first() < pair.old.first() ? Math.max(view.from(), pair.old.first()) : view.from();
@@ -173,6 +194,13 @@ final class Numbering {
                             : known.discontinuities() == entry.discontinuities()
                                     && old.identity(known).equals(now.identity(entry));
                 });
+    }
+
+    /** Higher numbers contradict nothing, yet may come of a restart. A segment in common or a discontinuity rules that out. */
+    private static boolean isLinked(LiveList old, LiveList now) {
+        return now.entries().stream()
+                .limit(1)
+                .anyMatch(entry -> entry.number() < old.next() || entry.discontinuities() > old.discontinuities());
     }
 
     /** Where the newest few segments begin that players have not had. The very newest counts in any case. */

@@ -46,6 +46,12 @@ class NumberingTest {
     }
 
     @Test
+    void anEditionWhoseNumbersHaveOnlyJumpedAheadGetsADiscontinuity() {
+        show(0, 100, "e100 e101");
+        assertThat(show(1, 160, "w160")).isEqualTo("102/1=w160");
+    }
+
+    @Test
     void aRequestThatWasOvertakenDoesNotGoBack() {
         Contents slow = contents(0, Map.of(LOW, playlist(2, "e2 e3")));
         show(0, 3, "e3 e4");

@@ -1,10 +1,8 @@
 package hearthcast.client.hls;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import org.w3c.dom.Element;
-import org.w3c.dom.Node;
 
 /** Keeps the events of an MPD's period, such as ad cues, with their pictures when the period is cut. */
 public final class MpdEvents {
@@ -15,12 +13,12 @@ public final class MpdEvents {
 
     /** The period starts {@code ms} later in its media, or earlier if that is negative. Events that are over by then go. */
     public static void startLater(Element period, long ms) {
-        for (Element stream : ms == 0 ? List.<Element>of() : children(period, "EventStream")) {
+        for (Element stream : ms == 0 ? List.<Element>of() : Dom.children(period, "EventStream")) {
             BigInteger start = ticks(stream, ms);
             // No time may be negative, so then the events move instead.
             BigInteger moved = start.negate().max(BigInteger.ZERO);
             stream.setAttribute(OFFSET, start.add(moved).toString());
-            for (Element event : children(stream, "Event")) {
+            for (Element event : Dom.children(stream, "Event")) {
                 BigInteger time = number(event, TIME, 0);
                 if (ms > 0 && time.add(number(event, "duration", 0)).compareTo(start) < 0) {
                     stream.removeChild(event);
@@ -33,8 +31,8 @@ public final class MpdEvents {
 
     /** The period lasts only {@code ms}. Later events go, since some players would fire them at its end. */
     public static void endAt(Element period, long ms) {
-        for (Element stream : children(period, "EventStream")) {
-            children(stream, "Event").stream()
+        for (Element stream : Dom.children(period, "EventStream")) {
+            Dom.children(stream, "Event").stream()
                     .filter(event -> number(event, TIME, 0).compareTo(ticks(stream, ms)) >= 0)
                     .forEach(stream::removeChild);
         }
@@ -50,15 +48,5 @@ public final class MpdEvents {
     private static BigInteger number(Element element, String name, long absent) {
         String text = element.getAttribute(name).strip();
         return text.matches("[0-9]{1,20}") ? new BigInteger(text) : BigInteger.valueOf(absent);
-    }
-
-    private static List<Element> children(Element parent, String name) {
-        List<Element> found = new ArrayList<>();
-        for (Node node = parent.getFirstChild(); node != null; node = node.getNextSibling()) {
-            if (node instanceof Element child && (":" + child.getTagName()).endsWith(":" + name)) {
-                found.add(child);
-            }
-        }
-        return found;
     }
 }

@@ -1,0 +1,116 @@
+package hearthcast.box.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.box.gateway.Numbering.Shown;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.SegmentKey;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Segments last 2 s. A period that is shown is written as its id, its start, and the media times of its start and segments. */
+class ShownMpdTest {
+    private static final String PATH = "live/tv.mpd";
+
+    /** Its media times count from the encoder's start, and it lies so many seconds later than that on the timeline. */
+    private record Period(int id, String encoder, int fromS, int untilS, int laterS) {
+        Period(int id, String encoder, int fromS, int untilS) {
+            this(id, encoder, fromS, untilS, 0);
+        }
+    }
+
+    private final Numbering numbering = new Numbering(_ -> true, Numbering.Shifts.NONE, _ -> {}, 0);
+    private int indexes;
+
+    @Test
+    void aStandbyThatAdoptedAnOlderWindowStartsWherePlayersWere() {
+        show(0, 0, new Period(0, "a", 0, 30));
+
+        assertThat(show(1, 0, new Period(0, "a", 0, 14), new Period(1, "b", 14, 30)))
+                .isEqualTo("0@0 0:0-14");
+        assertThat(show(1, 0, new Period(0, "a", 0, 14), new Period(1, "b", 14, 34)))
+                .isEqualTo("0@0 0:0-14, 1@30 30:30-34");
+        assertThat(show(2, 0, new Period(1, "b", 14, 36), new Period(2, "a", 36, 38)))
+                .isEqualTo("1@30 30:30-36, 2@36 36:36-38");
+    }
+
+    @Test
+    void anIdThatTheOtherSideOfACutUsedNamesNoSecondPeriod() {
+        show(0, 0, new Period(0, "a", 0, 10), new Period(1, "c", 10, 20));
+
+        assertThat(show(1, 0, new Period(0, "a", 0, 10), new Period(1, "b", 10, 24)))
+                .isEqualTo("0@0 0:0-10, 2@20 20:20-24");
+    }
+
+    @Test
+    void aChannelThatIsPublishedAnewGoesOnOnTheTimelineThatPlayersHave() {
+        show(0, 0, new Period(0, "a", 0, 30));
+        Shown shown = numbering.show(contents(1, 37, new Period(0, "b", 0, 4)), PATH);
+
+        assertThat(periods(shown)).isEqualTo("1@37 0:0-4");
+        assertThat(shown.document().text()).contains("availabilityStartTime=\"1970-01-01T00:00:00Z\"");
+    }
+
+    @Test
+    void playersKeepTheOldEditionUntilOneWithASlowerClockHasNews() {
+        show(0, 600, new Period(0, "a", 0, 30));
+        assertThat(numbering
+                        .show(contents(1, 0, new Period(0, "b", 0, 4)), PATH)
+                        .edition())
+                .isZero();
+
+        assertThat(show(1, 0, new Period(0, "b", 0, 6))).isEqualTo("1@30 4:4-6");
+    }
+
+    @Test
+    void anEditionThatCarriesOnIsSentAsPublished() {
+        show(0, 0, new Period(0, "a", 0, 30));
+        Contents next = contents(1, 0, new Period(0, "a", 0, 30), new Period(1, "b", 80, 82, -50));
+
+        assertThat(numbering.show(next, PATH).document()).isSameAs(next.document(PATH));
+    }
+
+    private String show(int edition, int startS, Period... periods) {
+        return periods(numbering.show(contents(edition, startS, periods), PATH));
+    }
+
+    private Contents contents(int edition, int startS, Period... periods) {
+        Map<String, List<Piece>> files = new HashMap<>();
+        StringBuilder text = new StringBuilder("<MPD availabilityStartTime=\"%s\" publishTime=\"%s\">"
+                .formatted(Instant.ofEpochSecond(startS), Instant.ofEpochSecond(indexes)));
+        for (Period one : periods) {
+            text.append("""
+                    <Period id="%d" start="PT%dS"><AdaptationSet><Representation>
+                    <SegmentTemplate media="../%1$d/$Time$.m4s" presentationTimeOffset="%d" timescale="1"><SegmentTimeline>
+                    <S d="2" r="%d" t="%3$d"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period>
+                    """.formatted(one.id, one.fromS + one.laterS, one.fromS, (one.untilS - one.fromS) / 2 - 1));
+            for (int second = one.fromS; second < one.untilS; second += 2) {
+                byte[] content = (one.encoder + second).getBytes(UTF_8);
+                files.put(one.id + "/" + second + ".m4s", List.of(Piece.of(0, content, 2, 0, false)));
+            }
+        }
+        TitleIndex index = new TitleIndex(PATH, Map.of(PATH, text + "</MPD>"), files, List.of());
+        return new Contents(SegmentKey.of(edition, 0, indexes++), index, 0);
+    }
+
+    private static String periods(Shown shown) {
+        return Pattern.compile("(?s)id=\"(\\d+)\" start=\"PT(\\d+)S\".*?Offset=\"(\\d+)\".*? r=\"(\\d+)\" t=\"(\\d+)\"")
+                .matcher(shown.document().text())
+                .results()
+                .map(found -> "%s@%s %s:%s-%d"
+                        .formatted(
+                                found.group(1),
+                                found.group(2),
+                                found.group(3),
+                                found.group(5),
+                                Integer.parseInt(found.group(5)) + 2 * Integer.parseInt(found.group(4)) + 2))
+                .collect(Collectors.joining(", "));
+    }
+}
