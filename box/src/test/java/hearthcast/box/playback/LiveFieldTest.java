@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live HLS as packagers, mirrors and backup streams really write it. */
 class LiveFieldTest extends CdnStage {
@@ -222,7 +221,6 @@ class LiveFieldTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "only the playlist that restarts counts the restart", withExceptions = AssertionError.class)
     void aBackupWhoseEncoderRestartsKeepsThePrimarysDiscontinuityNumber() throws Exception {
         cdn.script = ask -> ask.path().equals("/b/v.m3u8") && nowMs >= 1_010_000
                 ? ok(list(nowMs / 2000, 505, ""))

@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -120,8 +121,15 @@ class LiveTimelineTest {
 
         serve(() -> mpd(period("p", set("video", runs(100_030, 100_040, s -> s)) + sound))
                 .replace("dynamic", "static"));
-        pass(6);
-        assertThat(SeenMpd.millis(seen().root(), "mediaPresentationDuration")).isEqualTo(100_040_000);
+        List<String> kinds = new ArrayList<>();
+        for (int second = 0; second < 6; second++) {
+            pass(1);
+            Element root = seen().root();
+            kinds.add(root.getAttribute("type") + " " + root.getAttribute("minimumUpdatePeriod") + " "
+                    + root.getAttribute("mediaPresentationDuration"));
+        }
+        assertThat(kinds.stream().distinct())
+                .containsExactly("dynamic PT1S ", "dynamic  PT100040S", "static  PT100040S");
     }
 
     @Test
@@ -245,6 +253,23 @@ class LiveTimelineTest {
 
         pass(250);
         assertThat(SeenMpd.millis(seen().root(), "suggestedPresentationDelay")).isEqualTo(6000);
+    }
+
+    @Test
+    void aWindowThatNeverSlidesDoesOnceAnIndexWouldGrowTooLarge() throws Exception {
+        String rungs = IntStream.range(0, 250)
+                .mapToObj(n -> "<Representation id='" + n + "' bandwidth='9000'/>")
+                .collect(Collectors.joining());
+        String lone =
+                "<SegmentTemplate media='lone.m4s'><SegmentTimeline><S t='100000' d='2'/></SegmentTimeline></SegmentTemplate>";
+        String idle = "<AdaptationSet mimeType='text/mp4'>" + lone + rungs + "</AdaptationSet>";
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)) + (nowMs < 100_002_000 ? idle : "")))
+                .replace(" timeShiftBufferDepth='PT10S'", ""));
+        start("a", false);
+        pass(220);
+
+        assertThat(seen().segments()).hasSizeBetween(95, 105);
+        assertThat(notices).singleElement().asString().contains("slides from now on");
     }
 
     @Test

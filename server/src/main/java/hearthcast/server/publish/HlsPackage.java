@@ -94,7 +94,10 @@ final class HlsPackage {
 
     /** One of the media playlists that a multivariant playlist lists. */
     static Playlist readMedia(PackageFiles files, Reference listed, Content content, Map<String, String> imports) {
-        Playlist playlist = PlaylistReader.read(files, listed, content, imports);
+        return asMedia(listed, PlaylistReader.read(files, listed, content, imports));
+    }
+
+    static Playlist asMedia(Reference listed, Playlist playlist) {
         if (playlist.isMultivariant()) {
             throw PackageFiles.bad(listed.where(), listed.path() + " lists playlists, not segments", null);
         }

@@ -132,6 +132,12 @@ final class LiveDash implements LiveManifest {
     }
 
     @Override
+    public long close() {
+        players.close();
+        return segmentMs();
+    }
+
+    @Override
     public void adopt(TitleIndex index) {
         String text = index.playlists().get(file.file().path());
         if (text != null) {

@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,12 @@ final class LiveHls implements LiveManifest {
 
     private static final int SILENT_SEGMENTS = 3;
 
+    /** A top playlist as players get it, and the keys and side files that it names. */
+    private record Top(Playlist playlist, List<Placed> files) {}
+
     private final LiveTitle title;
+    private final LiveTitle.Trouble trouble;
+    private final LiveRounds<Watched, Optional<Top>> topRounds = new LiveRounds<>();
     private final LiveRounds<LivePlaylist, Boolean> rounds = new LiveRounds<>();
     private final Variants variants = new Variants();
     private final Watched top;
@@ -47,6 +54,7 @@ final class LiveHls implements LiveManifest {
     /** @param sharesTracks whether the title has another manifest, which may have the same segments */
     LiveHls(LiveTitle title, Watched top, boolean sharesTracks) {
         this.title = title;
+        this.trouble = title.new Trouble();
         this.top = top;
         this.sharesTracks = sharesTracks;
     }
@@ -112,7 +120,8 @@ final class LiveHls implements LiveManifest {
     @Override
     public @Nullable RuntimeException problem() {
         return Stream.concat(
-                        Stream.ofNullable(top.problem()), standings().flatMap(one -> Stream.ofNullable(one.problem())))
+                        Stream.of(top.problem(), trouble.last()).filter(Objects::nonNull),
+                        standings().flatMap(one -> Stream.ofNullable(one.problem())))
                 .findFirst()
                 .orElse(null);
     }
@@ -179,13 +188,28 @@ final class LiveHls implements LiveManifest {
     }
 
     private boolean refreshTop(long nowMs) {
-        if (top.isFetched() && nowMs < topDueMs && standings().allMatch(Standing::isWell)) {
+        boolean isRunning = topRounds.isRunning(top);
+        if (!isRunning && top.isFetched() && nowMs < topDueMs && standings().allMatch(Standing::isWell)) {
             return false;
         }
         Playlist before = multivariant;
-        Playlist read =
-                top.poll(nowMs, content -> onTop(PlaylistReader.read(title.source, top.file(), content, Map.of())));
+        Supplier<Optional<Top>> poll = () -> Optional.ofNullable(top.poll(
+                nowMs,
+                content -> readTop(PlaylistReader.read(title.source, top.file(), content, Map.of()), before != null)));
+        List<Optional<Top>> polled;
+        if (before == null || !top.isFetched()) {
+            polled = List.of(poll.get());
+        } else {
+            // Its rungs need not wait for it.
+            topRounds.start(top, poll::get);
+            polled = topRounds.await(false, nowMs);
+        }
+        if (polled.isEmpty()) {
+            return false;
+        }
         topDueMs = top.askedMs() + TOP_EVERY_MS;
+        Playlist read =
+                polled.getFirst().map(one -> trouble.attempt(() -> onTop(one))).orElse(null);
         if (read != null && multivariant == null) {
             top.forget(); // It is the one media playlist, which goes on in the same session.
         }
@@ -193,13 +217,12 @@ final class LiveHls implements LiveManifest {
                 && (!top.isFetched() || before == null || !before.text().equals(read.text()));
     }
 
-    private Playlist onTop(Playlist read) {
+    private Top readTop(Playlist read, boolean hadVariants) {
         if (!read.isMultivariant()) {
-            if (multivariant != null || !(read.has("EXTINF") || read.has("EXT-X-TARGETDURATION"))) {
+            if (hadVariants || !(read.has("EXTINF") || read.has("EXT-X-TARGETDURATION"))) {
                 throw PackageFiles.bad("", read.path() + " lists no variants", null);
             }
-            listed = List.of(follow(top.file(), null));
-            return read;
+            return new Top(read, List.of());
         }
         // An I-frame playlist points into segments that are each published whole, a moment apart from it.
         Playlist playable =
@@ -214,7 +237,15 @@ final class LiveHls implements LiveManifest {
                 placed.add(title.place(file));
             }
         }
-        Playlist kept = playable.without(lacking::contains);
+        return new Top(playable.without(lacking::contains), placed);
+    }
+
+    private Playlist onTop(Top read) {
+        Playlist kept = read.playlist;
+        if (!kept.isMultivariant()) {
+            listed = List.of(follow(top.file(), null));
+            return kept;
+        }
         listed = kept.references()
                 .filter(file -> file.kind() == Kind.PLAYLIST)
                 .map(file -> follow(file, kept))
@@ -222,7 +253,7 @@ final class LiveHls implements LiveManifest {
                 .toList();
         media.values().removeIf(one -> !one.standing().isRead() && !one.hasSegments() && !listed.contains(one));
         variants.forget(path -> !media.containsKey(path));
-        sessionFiles = placed;
+        sessionFiles = read.files;
         multivariant = kept;
         return kept;
     }

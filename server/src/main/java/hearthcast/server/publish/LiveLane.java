@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +87,7 @@ final class LiveLane {
         if (parts.isEmpty()) {
             return new Haul(this, List.of(), hasGrown, false, false);
         }
-        Map<Segment, Part> owners = new IdentityHashMap<>();
+        IdentityHashMap<Segment, Part> owners = new IdentityHashMap<>();
         parts.forEach(part -> part.segments.forEach(segment -> owners.put(segment, part)));
         List<Ready> ready = track.look(
                 passed,

@@ -3,7 +3,6 @@ package hearthcast.server.publish;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.LiveTrack.Ready;
 import hearthcast.server.publish.LiveTrack.Taken;
-import hearthcast.server.publish.LiveWindow.Listed;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Segment;
@@ -167,8 +166,7 @@ final class LivePlaylist {
         }
         Playlist read = file.poll(
                 nowMs,
-                content -> numbers.checked(
-                        HlsPackage.readMedia(title.source, file.file(), content, imports), track.newest()));
+                content -> numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports)), track.newest()));
         // Tokens change the text of a playlist that says nothing new.
         boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
         changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next), nowMs);
@@ -188,6 +186,12 @@ final class LivePlaylist {
         }
         standing = standing(nowMs);
         return changed;
+    }
+
+    private Playlist parse(Content content, Map<String, String> imports) {
+        return hasSegments()
+                ? PlaylistReader.readRunning(title.source, file.file(), content, imports)
+                : PlaylistReader.read(title.source, file.file(), content, imports);
     }
 
     private Standing standing(long nowMs) {
@@ -279,11 +283,15 @@ final class LivePlaylist {
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
         }
-        Map<Integer, Listed> tags = window.placeTags(source, restarted, paused, from, from + ready.size());
+        LiveTags.Placing tags = window.placeTags(source, restarted, paused, from, from + ready.size(), nowMs);
+        ready = ready.stream()
+                .map(one -> tags.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
+                .toList();
         List<Taken> taken = track.take(ready, restarted, null);
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
         Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
-        window.update(source, tags, taken, restarted, next, added);
+        boolean owesSeam = title.seams.isOwedBy(path(), sightedMs);
+        title.seams.onSeam(path(), window.update(source, tags, taken, restarted, next, added, owesSeam), nowMs);
         if (!taken.isEmpty()) {
             taken.getLast().date = window.newestDate();
             title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
@@ -375,7 +383,7 @@ final class LivePlaylist {
             return true;
         }
         Stat stat = track.tryStat(now);
-        boolean touched = stat != null && now.isWhole() && !stat.equals(known.stat);
+        boolean touched = stat != null && now.isWhole() && stat.isRewriteOf(known.stat);
         if (stat == null || (now.url() != null && !touched && !stat.version().isEmpty())) {
             return true;
         }

@@ -16,6 +16,29 @@ final class LiveSeams {
 
     private final Map<String, Edge> edges = new HashMap<>();
 
+    /** How many restarts each playlist has counted, the most that any has, and since when. */
+    private final Map<String, Integer> counted = new HashMap<>();
+
+    private int most;
+    private long mostSinceMs;
+
+    /**
+     * Whether a playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
+     * own. One that listed its newest segment before that may be about to restart too.
+     */
+    synchronized boolean isOwedBy(String path, long sightedMs) {
+        return counted.getOrDefault(path, 0) < most && sightedMs > mostSinceMs;
+    }
+
+    synchronized void onSeam(String path, LiveWindow.Seam seam, long nowMs) {
+        int count = seam == LiveWindow.Seam.JOINED
+                ? most
+                : counted.getOrDefault(path, 0) + (seam == LiveWindow.Seam.MARKED ? 1 : 0);
+        counted.put(path, count);
+        mostSinceMs = count > most ? nowMs : mostSinceMs;
+        most = Math.max(most, count);
+    }
+
     synchronized void onTaken(String path, Edge edge) {
         edges.put(path, edge);
     }

@@ -23,6 +23,9 @@ final class LiveTitle {
     /** The most fillers that keeping a rung in step is worth, and room for one that starts behind the first. */
     private static final int SLACK = 16;
 
+    /** In all the windows together, which keeps an index within what a small box has memory for. */
+    private static final int MOST_SEGMENTS = 50_000;
+
     final PackageFiles source;
     final LiveFiles files = new LiveFiles();
     final LiveSeams seams = new LiveSeams();
@@ -32,6 +35,8 @@ final class LiveTitle {
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
+
+    private boolean isWindowFull;
 
     LiveTitle(Input input, InstantSource calendar, Consumer<String> notices) {
         this(new PackageFiles(input, true), calendar, notices);
@@ -90,6 +95,20 @@ final class LiveTitle {
     /** How many tracks the catalogue has to list. */
     synchronized int tracks() {
         return tracks;
+    }
+
+    /** How many segments each rendition's window may have. */
+    synchronized int mostSegments() {
+        return MOST_SEGMENTS / Math.max(1, tracks - TrackLayout.FIRST_MEDIA_TRACK);
+    }
+
+    synchronized void onWindowFull() {
+        if (!isWindowFull) {
+            isWindowFull = true;
+            notices.accept(
+                    "The window has reached %,d segments, and slides from now on; publish the finished package for all of it"
+                            .formatted(MOST_SEGMENTS));
+        }
     }
 
     synchronized void reserveTracks(int count) {

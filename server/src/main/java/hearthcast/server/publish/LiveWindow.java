@@ -10,6 +10,7 @@ import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Rendition.Segment;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -60,6 +61,7 @@ final class LiveWindow {
      *
      * @param discontinuities how many there have been, up to and including its own
      * @param state the keys and the map that apply to it, in their order
+     * @param mapKeys the keys that its map is encrypted with
      * @param lines its other tags, then its URI
      */
     private record Entry(
@@ -68,13 +70,30 @@ final class LiveWindow {
             long discontinuities,
             boolean discontinuous,
             List<Listed> state,
+            List<Listed> mapKeys,
             List<PlaylistLine> lines,
             Listed uri,
             Segment segment) {
         Entry withLines(List<PlaylistLine> others) {
             return new Entry(
-                    sequence, sourceSequence, discontinuities, discontinuous, state, List.copyOf(others), uri, segment);
+                    sequence,
+                    sourceSequence,
+                    discontinuities,
+                    discontinuous,
+                    state,
+                    mapKeys,
+                    List.copyOf(others),
+                    uri,
+                    segment);
         }
+    }
+
+    /** What an update did about a restart, its own or another playlist's. */
+    enum Seam {
+        NONE,
+        MARKED,
+        /** It took on the other playlists' count. */
+        JOINED
     }
 
     private final LiveTitle title;
@@ -86,6 +105,7 @@ final class LiveWindow {
     private int length;
     private long targetDurationS;
     private boolean spliced;
+    private boolean isBounded;
     private long addedDiscontinuities;
 
     private final LiveTags tags;
@@ -120,12 +140,15 @@ final class LiveWindow {
      *
      * @param paused whether the encoder stood still before them
      */
-    Map<Integer, Listed> placeTags(Playlist source, boolean restarted, boolean paused, long from, long until) {
+    LiveTags.Placing placeTags(Playlist source, boolean restarted, boolean paused, long from, long until, long nowMs) {
         long start = restarted || run.isEmpty() ? from : runStart;
         boolean afterBreak = paused || hasDiscontinuity(source, from, until);
-        return tags.place(source, restarted, new LiveTags.Span(start, from, until, afterBreak), number -> {
+        return tags.place(source, restarted, new LiveTags.Span(start, from, until, afterBreak), nowMs, number -> {
             Entry entry = restarted ? null : inRun(number);
-            return entry == null ? List.of() : entry.state;
+            return entry == null
+                    ? List.of()
+                    : Stream.concat(entry.state.stream(), entry.mapKeys.stream())
+                            .toList();
         });
     }
 
@@ -135,14 +158,16 @@ final class LiveWindow {
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
      * @param added what the title's other playlists add to the encoder's count of discontinuities, if a new run is to follow them
+     * @param owesSeam whether another playlist has had a restart that this one has to count as well
      */
-    synchronized void update(
+    synchronized Seam update(
             Playlist source,
-            Map<Integer, Listed> placedTags,
+            LiveTags.Placing placedTags,
             List<Taken> taken,
             boolean restarted,
             long until,
-            @Nullable Long added) {
+            @Nullable Long added,
+            boolean owesSeam) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
         if (restarted) {
@@ -158,9 +183,10 @@ final class LiveWindow {
         taken.forEach(one -> fresh.put(one.number, one.placed));
         Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
         Reading reading = new Reading(source, placedTags, fresh, last, restarted, added);
+        reading.owesSeam = owesSeam;
         upTo(source, until - first).forEach(reading::add);
         if (reading.entries.isEmpty() && last != null) {
-            return;
+            return Seam.NONE;
         }
 
         PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
@@ -171,10 +197,27 @@ final class LiveWindow {
         carried = first > runStart || reading.jumps ? List.of() : without(older, older.size() - room);
         length = reading.jumps ? 0 : length;
         run = reading.entries;
+        spliced |= reading.seam == Seam.MARKED;
         spliced |= !run.isEmpty() && (reading.hasSkipped || (last == null && addedDiscontinuities != 0));
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
+        bound();
+        return reading.seam;
+    }
+
+    /** Every index repeats the whole window, so even an event's slides in the end. */
+    private void bound() {
+        int excess = carried.size() + run.size() - title.mostSegments();
+        if (excess > 0) {
+            int ofRun = Math.max(0, excess - carried.size());
+            carried = without(carried, excess - ofRun);
+            run = without(run, ofRun);
+            runStart = ofRun > 0 ? run.getFirst().sourceSequence : runStart;
+            spliced = true;
+            isBounded = true;
+            title.onWindowFull();
+        }
     }
 
     /** How many more discontinuities players have had than the encoder counts, at the newest segment. */
@@ -223,7 +266,8 @@ final class LiveWindow {
                 placedTags.put(item.line().number(), Listed.of(item, placed));
             }
         }
-        Reading reading = new Reading(published, placedTags, segments, null, false, null);
+        Reading reading =
+                new Reading(published, new LiveTags.Placing(placedTags, Map.of()), segments, null, false, null);
         published.items().forEach(reading::add);
         carried = reading.entries;
         asWritten = reading.all;
@@ -302,7 +346,10 @@ final class LiveWindow {
         entries.addAll(run);
         Entry first = entries.getFirst();
         List<Listed> out = new ArrayList<>(List.of(made("#EXTM3U")));
-        asWritten.stream().filter(one -> one.line.isHeader()).forEach(out::add);
+        asWritten.stream()
+                .filter(one ->
+                        one.line.isHeader() && !(isBounded && one.line.tag().equals("EXT-X-PLAYLIST-TYPE")))
+                .forEach(out::add);
         out.add(made("#EXT-X-TARGETDURATION:" + targetDurationS));
         out.add(made("#EXT-X-MEDIA-SEQUENCE:" + first.sequence));
         out.add(made("#EXT-X-DISCONTINUITY-SEQUENCE:" + (first.discontinuities - (first.discontinuous ? 1 : 0))));
@@ -314,7 +361,7 @@ final class LiveWindow {
             }
             List<Listed> next =
                     entry.state.stream().map(one -> withIv(one, entry)).toList();
-            changeState(state, next, out);
+            changeState(state, next, entry.mapKeys, out);
             state = next;
             entry.lines.stream()
                     .filter(line -> !line.tag().equals(CUE) || cues.add(line.text()))
@@ -334,20 +381,35 @@ final class LiveWindow {
     }
 
     /** Writes the tags that take a player from one set of keys and map to the next. A map is encrypted by the keys before it. */
-    private static void changeState(List<Listed> from, List<Listed> to, List<Listed> out) {
-        List<String> before = from.stream().map(one -> one.line.text()).toList();
-        List<Listed> changed =
-                to.stream().filter(one -> !before.contains(one.line.text())).toList();
-        boolean newMap = changed.stream().anyMatch(one -> one.line.tag().equals(MAP));
-        boolean startsClear = newMap ? to.getFirst().line.tag().equals(MAP) : !hasKey(to);
-        if (hasKey(from) && startsClear) {
-            out.add(made("#" + KEY + ":METHOD=NONE"));
+    private static void changeState(List<Listed> from, List<Listed> to, List<Listed> mapKeys, List<Listed> out) {
+        List<Listed> keys = keysOf(from);
+        for (Listed map : lacking(to, from)) {
+            if (map.line.tag().equals(MAP)) {
+                changeKeys(keys, mapKeys, out);
+                keys = mapKeys;
+                out.add(map);
+            }
         }
-        out.addAll(newMap ? to : changed);
+        changeKeys(keys, keysOf(to), out);
     }
 
-    private static boolean hasKey(List<Listed> state) {
-        return state.stream().anyMatch(one -> one.line.tag().equals(KEY));
+    /** A key replaces only that of its own format. */
+    private static void changeKeys(List<Listed> from, List<Listed> to, List<Listed> out) {
+        List<String> roles = to.stream().map(one -> LiveTags.role(one.line)).toList();
+        boolean clears = from.stream().anyMatch(one -> !roles.contains(LiveTags.role(one.line)));
+        if (clears) {
+            out.add(made("#" + KEY + ":METHOD=NONE"));
+        }
+        out.addAll(clears ? to : lacking(to, from));
+    }
+
+    private static List<Listed> lacking(List<Listed> wanted, List<Listed> had) {
+        List<String> texts = had.stream().map(one -> one.line.text()).toList();
+        return wanted.stream().filter(one -> !texts.contains(one.line.text())).toList();
+    }
+
+    private static List<Listed> keysOf(Collection<Listed> state) {
+        return state.stream().filter(one -> one.line.tag().equals(KEY)).toList();
     }
 
     private static Listed made(String text) {
@@ -360,7 +422,10 @@ final class LiveWindow {
         private final List<Entry> entries = new ArrayList<>();
         private final Map<String, Listed> state = new LinkedHashMap<>();
         private final List<PlaylistLine> lines = new ArrayList<>();
-        private final Map<Integer, Listed> placedTags;
+        private final LiveTags.Placing placedTags;
+        private List<Listed> mapKeys = List.of();
+        private boolean owesSeam;
+        private Seam seam = Seam.NONE;
 
         /** By the encoder's number; null for a gap. */
         private final Map<Long, Placed> fresh;
@@ -384,7 +449,7 @@ final class LiveWindow {
 
         Reading(
                 Playlist source,
-                Map<Integer, Listed> placedTags,
+                LiveTags.Placing placedTags,
                 Map<Long, Placed> fresh,
                 @Nullable Entry before,
                 boolean restarted,
@@ -403,7 +468,10 @@ final class LiveWindow {
                 addSegment(item);
                 return;
             }
-            Listed listed = placedTags.getOrDefault(item.line().number(), new Listed(item.line(), null));
+            if (placedTags.lost().containsKey(item.line().number())) {
+                return; // Players would ask for it, though its segments are gaps.
+            }
+            Listed listed = placedTags.listed().getOrDefault(item.line().number(), new Listed(item.line(), null));
             all.add(listed);
             String tag = item.line().tag();
             if (tag.equals(DISCONTINUITY)) {
@@ -411,6 +479,7 @@ final class LiveWindow {
             } else if (tag.equals(KEY) && "NONE".equals(item.line().attribute("METHOD"))) {
                 state.keySet().removeIf(name -> !name.equals(MAP));
             } else if (tag.equals(KEY) || tag.equals(MAP)) {
+                mapKeys = tag.equals(MAP) ? keysOf(state.values()) : mapKeys;
                 String name = LiveTags.role(item.line());
                 state.remove(name);
                 state.put(name, listed);
@@ -457,13 +526,17 @@ final class LiveWindow {
         private Entry newEntry(Item item) {
             Entry last = before;
             long inStep = sourceDiscontinuities + (added == null ? 0 : added);
-            boolean isSeam = discontinuous || restarted;
+            boolean marks = restarted || (owesSeam && !discontinuous);
+            boolean isSeam = discontinuous || marks;
+            seam = last == null ? Seam.JOINED : marks ? Seam.MARKED : seam;
+            owesSeam &= !marks;
             long sequence = last == null ? sourceSequence : last.sequence + 1;
             long count = last == null ? Math.max(inStep, isSeam ? 1 : 0) : last.discontinuities + (isSeam ? 1 : 0);
             if (last != null && restarted && added != null) {
                 long ahead = sourceSequence - last.sourceSequence;
                 jumps = inStep > count || (inStep == last.discontinuities && ahead > 1);
                 if (jumps) {
+                    seam = Seam.JOINED;
                     isSeam = discontinuous;
                     sequence = last.sequence + Math.max(1, ahead);
                     count = inStep;
@@ -476,6 +549,7 @@ final class LiveWindow {
                     count,
                     isSeam,
                     List.copyOf(state.values()),
+                    mapKeys,
                     List.of(),
                     Listed.of(item, fresh.get(sourceSequence)),
                     item.segment());

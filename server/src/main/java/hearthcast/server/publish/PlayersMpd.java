@@ -43,6 +43,11 @@ final class PlayersMpd {
 
     private long startMs = Mpd.UNKNOWN;
     private int nextId;
+    private boolean isClosed;
+
+    /** How deep the window may be, once it has been too deep. */
+    private long boundMs = Long.MAX_VALUE;
+
     private long refreshedMs = Long.MAX_VALUE;
 
     /** Stands still while nothing can be published, so that no patience runs out then. */
@@ -115,6 +120,14 @@ final class PlayersMpd {
                 || (!periods.isEmpty() && !waits(periods.getFirst(), Integer.MAX_VALUE));
     }
 
+    /**
+     * From now on it says how long it is and promises no update, but stays dynamic for a moment. Players that are watching
+     * end on that, whereas Shaka takes a static MPD for a recording that starts afresh, and loses its place.
+     */
+    void close() {
+        isClosed = true;
+    }
+
     /** Starts from the text that another publisher gave players, whose files have been adopted. */
     void adopt(String text, LiveLanes lanes) {
         Mpd published = new Mpd(path, text.getBytes(UTF_8), new PublishedNames(path), null);
@@ -162,9 +175,13 @@ final class PlayersMpd {
     String render(Mpd mpd, boolean ended, int listedTracks) {
         Element root = (Element) mpd.root().cloneNode(true);
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), (long) DELAY_SEGMENTS * segmentMs());
-        long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
-        offer(ended, listedTracks);
-        if (root.hasAttribute("timeShiftBufferDepth")) {
+        long wantedMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
+        offer(ended || isClosed, listedTracks);
+        bound();
+        long depthMs = boundMs == Long.MAX_VALUE
+                ? wantedMs
+                : root.hasAttribute("timeShiftBufferDepth") ? Math.min(wantedMs, boundMs) : boundMs;
+        if (root.hasAttribute("timeShiftBufferDepth") || boundMs != Long.MAX_VALUE) {
             LivePeriod last = shown(listedTracks).getLast();
             long oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
             periods.removeIf(period -> period.dropBefore(oldestMs));
@@ -193,8 +210,24 @@ final class PlayersMpd {
         root.removeAttribute("mediaPresentationDuration");
         if (ended) {
             Mpd.makeStatic(root, shown.getLast().lastMs());
+        } else if (isClosed) {
+            root.setAttribute(
+                    "mediaPresentationDuration", Mpd.duration(shown.getLast().lastMs()));
+            root.removeAttribute("minimumUpdatePeriod");
         }
         return withPublishTime(root);
+    }
+
+    /** Every index repeats the whole window, with two names for each segment, so even an event's slides in the end. */
+    private void bound() {
+        Map<Integer, Integer> counts = new HashMap<>();
+        periods.forEach(period ->
+                period.series.values().forEach(one -> counts.merge(one.track, one.cuts.size(), Integer::sum)));
+        int most = title.mostSegments() / 2;
+        if (segmentMs() > 0 && counts.values().stream().anyMatch(count -> count > most)) {
+            title.onWindowFull();
+            boundMs = (long) most * segmentMs();
+        }
     }
 
     /** Never none. */

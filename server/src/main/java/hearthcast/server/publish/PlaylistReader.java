@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,14 @@ final class PlaylistReader {
     private boolean sawSegments;
     private boolean sawPlaylists;
 
+    private boolean makesGaps;
+
+    /** Why the keys and the map that apply were refused, by role. */
+    private final Map<String, BadInput> refusedTags = new HashMap<>();
+
+    /** Why the last segment was. */
+    private @Nullable BadInput lastRefusal;
+
     private PlaylistReader(Locator locator, String path, Map<String, String> imports) {
         this.locator = locator;
         this.path = path;
@@ -70,6 +79,16 @@ final class PlaylistReader {
     /** {@code imports} are the multivariant playlist's variables. */
     static Playlist read(PackageFiles files, Reference file, Content content, Map<String, String> imports) {
         return read(files.locator(file, content), file.path(), new String(content.bytes(), UTF_8), imports);
+    }
+
+    /**
+     * For a channel that is on the air. A segment whose URI, key or map is refused, as an ad's may be, is a gap once a later
+     * one is not.
+     */
+    static Playlist readRunning(PackageFiles files, Reference file, Content content, Map<String, String> imports) {
+        PlaylistReader reader = new PlaylistReader(files.locator(file, content), file.path(), imports);
+        reader.makesGaps = true;
+        return reader.parse(new String(content.bytes(), UTF_8));
     }
 
     static Playlist read(Locator locator, String path, String text, Map<String, String> imports) {
@@ -112,6 +131,9 @@ final class PlaylistReader {
                 throw bad(line, "a playlist cannot list both segments and other playlists");
             }
         }
+        if (lastRefusal != null) {
+            throw lastRefusal;
+        }
         if (locator.mayFetch()) {
             items.removeAll(items.stream().filter(this::isSpentDefinition).toList());
         }
@@ -132,6 +154,19 @@ final class PlaylistReader {
         return LOW_LATENCY.contains(line.tag())
                 || (line.tag().equals("EXT-X-SERVER-CONTROL")
                         && line.value().matches(".*(CAN-BLOCK-RELOAD|CAN-SKIP-|PART-HOLD-BACK).*"));
+    }
+
+    private Item unlessRefused(PlaylistLine tag, Supplier<Item> reading) {
+        refusedTags.remove(LiveTags.role(tag));
+        try {
+            return reading.get();
+        } catch (BadInput e) {
+            if (!makesGaps) {
+                throw e;
+            }
+            refusedTags.put(LiveTags.role(tag), e);
+            return plain(leftOut(tag));
+        }
     }
 
     private Item onTag(PlaylistLine line) {
@@ -159,10 +194,14 @@ final class PlaylistReader {
                 return line.uri() == null ? plain(line) : own(line, Kind.PLAYLIST, null);
             }
             case "EXT-X-MAP" -> {
-                return map(line);
+                return unlessRefused(line, () -> map(line));
             }
             case "EXT-X-KEY", "EXT-X-SESSION-KEY" -> {
-                return "NONE".equals(line.attribute("METHOD")) ? plain(line) : key(line);
+                if ("NONE".equals(line.attribute("METHOD"))) {
+                    refusedTags.keySet().retainAll(Set.of("EXT-X-MAP"));
+                    return plain(line);
+                }
+                return unlessRefused(line, () -> key(line));
             }
             case "EXT-X-SESSION-DATA", "EXT-X-CONTENT-STEERING" -> {
                 if (locator.url() != null && line.tag().endsWith("STEERING")) {
@@ -254,11 +293,20 @@ final class PlaylistReader {
     private Item segment(PlaylistLine line, PlaylistLine extinf) {
         sawSegments = true;
         Item item;
+        lastRefusal = null;
         try {
+            if (!refusedTags.isEmpty()) {
+                throw refusedTags.values().iterator().next();
+            }
             item = own(line, Kind.SEGMENT, extinf);
         } catch (BadInput e) {
-            if (!gap) {
+            if (!gap && !makesGaps) {
                 throw e;
+            }
+            if (!gap) {
+                lastRefusal = e;
+                items.add(plain(new PlaylistLine(0, "#EXT-X-GAP")));
+                return new Item(line.withUri(WebFolder.OTHERS + "gap"), null, extinf, true);
             }
             // No player asks for it, and its URI may hold a token.
             boolean isSecret = locator.mayFetch() && waysOut().mayBeSigned(line.text());

@@ -84,7 +84,14 @@ public final class HttpSource {
      * @param version changes when the file does; empty if the server does not tell
      * @param modifiedMs since 1970, or 0 likewise
      */
-    public record Stat(long size, String version, long modifiedMs) {}
+    public record Stat(long size, String version, long modifiedMs) {
+        /** Whether the file has been written since. An entity tag settles it, since some servers date each answer anew. */
+        public boolean isRewriteOf(@Nullable Stat earlier) {
+            String tag = version.substring(0, version.lastIndexOf('"') + 1);
+            return earlier == null
+                    || (tag.isEmpty() ? !equals(earlier) : size != earlier.size || !earlier.version.startsWith(tag));
+        }
+    }
 
     /** What a file should be. */
     public enum Expected {

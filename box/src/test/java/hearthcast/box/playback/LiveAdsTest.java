@@ -1,0 +1,183 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.media;
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.server.publish.LiveStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Live HLS whose keys, maps and top playlist change or fail while it runs. */
+class LiveAdsTest extends CdnStage {
+    private static final String MAP = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    private static final String CLEAR = "#EXT-X-KEY:METHOD=NONE\n";
+
+    LiveAdsTest() throws IOException {}
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#EXT-X-MAP:URI=\"lost.mp4\"",
+                "#EXT-X-KEY:METHOD=AES-128,URI=\"lost.key\"",
+                "#EXT-X-MAP:URI=\"http://127.0.0.2:9/lost.mp4\"",
+                "#EXT-X-KEY:METHOD=AES-128,URI=\"http://127.0.0.2:9/lost.key?token=s3cr3t0123456789\""
+            })
+    void anAdWhoseMapOrKeyCannotBePublishedIsAGap(String tag) throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" ->
+                ok(window(
+                        0,
+                        18,
+                        MAP,
+                        n -> "s-" + n + ".ts" + (n == 502 ? "\n" + tag : n == 504 ? "\n" + CLEAR + MAP.strip() : "")));
+            case "lost.mp4", "lost.key" -> status(404);
+            default -> segment(ask);
+        };
+        start("/v.m3u8?token=s3cr3t0123456789");
+        run(20);
+
+        assertThat(track(0))
+                .containsSequence("video 502", "\0", "\0", "video 505")
+                .endsWith("video 510");
+        assertThat(playlist("v.m3u8")).contains("#EXT-X-GAP").doesNotContain("lost");
+        assertThat(notices).anyMatch(notice -> notice.startsWith("Waiting: "));
+    }
+
+    @Test
+    void keysThatAreAllOutOfReachAreWaitedFor() throws Exception {
+        cdn.script = ask -> {
+            if (ask.name().endsWith(".key")) {
+                return nowMs > START_MS && nowMs < START_MS + 9000 ? status(503) : ok(media("fifteen bytes.."));
+            }
+            return ask.name().equals("v.m3u8") ? ok(keyed(0)) : segment(ask);
+        };
+        start("/v.m3u8");
+        run(12);
+
+        assertEachOnceToTheEdge(0, 495);
+    }
+
+    @Test
+    void aMapKeepsItsOwnKeyAfterARestart() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" -> {
+                long zero = nowMs < 1_004_000 ? 0 : 490;
+                yield ok(keyed(zero).replaceFirst("#EXT-X-KEY", key(0) + MAP + "#EXT-X-KEY"));
+            }
+            default -> ask.name().endsWith(".key") ? ok(media("fifteen bytes..")) : segment(ask);
+        };
+        start("/v.m3u8");
+        run(20);
+
+        assertThat(playlist("v.m3u8")).contains("DISCONTINUITY-SEQUENCE:1\n", key(0) + MAP + key(505));
+    }
+
+    @Test
+    void aSplicedWindowEndsTheKeysOfAFormatThatIsNoLongerUsed() throws Exception {
+        String drm = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://k\",KEYFORMAT=\"com.apple.streamingkeydelivery\"\n";
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" ->
+                ok(
+                        nowMs < 1_004_000
+                                ? window(0, WINDOW, drm, n -> "s-" + n + ".ts")
+                                : window(502, 1, key(1), n -> "s-" + n + ".ts"));
+            default -> ask.name().endsWith(".key") ? ok(media("fifteen bytes..")) : segment(ask);
+        };
+        start("/v.m3u8");
+        run(4);
+
+        assertThat(playlist("v.m3u8")).containsSubsequence(drm, "s-501.ts", CLEAR, key(1), "s-502.ts");
+    }
+
+    @Test
+    void aSourceThatDatesEachAnswerAnewReplaysNothingWhenItsPlaylistLags() throws Exception {
+        cdn.script = ask -> {
+            if (ask.name().equals("v.m3u8")) {
+                String text = window(0, 20, "", n -> "s-" + n + ".ts");
+                boolean lags = nowMs >= START_MS + 4000 && nowMs < START_MS + 20_000;
+                return ok(lags ? text.substring(0, text.indexOf("#EXTINF:2,\ns-500.ts")) : text);
+            }
+            String date = "Last-Modified: Thu, 01 Jan 1970 00:00:%02d GMT".formatted(nowMs / 1000 - 1000);
+            return ok(segment(ask).body(), "ETag: \"" + ask.name() + "\"", date);
+        };
+        start("/v.m3u8");
+        run(24);
+
+        assertEachOnceToTheEdge(0, 481);
+    }
+
+    @Test
+    void aTopPlaylistThatHangsHoldsUpNoRung() throws Exception {
+        Semaphore never = new Semaphore(0);
+        AtomicInteger hung = new AtomicInteger();
+        cdn.script = ask -> {
+            if (ask.name().equals("top.m3u8") && nowMs > START_MS) {
+                hung.incrementAndGet();
+                never.acquireUninterruptibly();
+            }
+            return ask.name().equals("top.m3u8")
+                    ? ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=9000\nv.m3u8\n")
+                    : plain(ask, 0);
+        };
+        start("/top.m3u8");
+        try {
+            run(400);
+        } finally {
+            never.release(Integer.MAX_VALUE);
+        }
+
+        assertThat(track(0)).endsWith("video 699", "video 700");
+        assertThat(hung.get()).as("timeouts that passed, each of 3 s").isLessThan(38);
+    }
+
+    @Test
+    void anEventsWindowSlidesOnceAnIndexWouldGrowTooLarge(@TempDir Path folder) throws Exception {
+        String idle = IntStream.range(0, 249)
+                .mapToObj(n -> "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"idle" + n + ".m3u8\"\n")
+                .collect(Collectors.joining());
+        Path top = Files.writeString(
+                folder.resolve("top.m3u8"), "#EXTM3U\n" + idle + "#EXT-X-STREAM-INF:BANDWIDTH=9000\nv.m3u8\n");
+        stream = new LiveStream(top, 0, notices::add);
+        for (int n = 0; n < 249; n++) {
+            Files.writeString(folder.resolve("idle" + n + ".m3u8"), "#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        }
+        StringBuilder text = new StringBuilder("#EXTM3U\n#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-TARGETDURATION:2\n");
+        for (int n = 0; n < 300; n++) {
+            Files.writeString(folder.resolve(n + ".ts"), "video " + n);
+            Files.writeString(folder.resolve("v.m3u8"), text.append("#EXTINF:2,\n" + n + ".ts\n"));
+            if (n == 0) {
+                stream.start(cluster, "tv", 0);
+            }
+            stream.poll(cluster, 2000L * n);
+        }
+
+        assertThat(playlist("v.m3u8"))
+                .contains("MEDIA-SEQUENCE:100\n", "\n100.ts", "\n299.ts")
+                .doesNotContain("EVENT", "DISCONTINUITY\n");
+        assertThat(notices).singleElement().asString().contains("slides from now on");
+    }
+
+    /** A window whose every segment has a key. */
+    private String keyed(long zero) {
+        return window(
+                zero,
+                WINDOW,
+                key(nowMs / 2000 - WINDOW + 1),
+                n -> "s-" + n + ".ts" + (n < nowMs / 2000 ? "\n" + key(n + 1).strip() : ""));
+    }
+
+    private static String key(long number) {
+        return "#EXT-X-KEY:METHOD=AES-128,URI=\"k" + number + ".key\",IV=0x1\n";
+    }
+}
