@@ -3,6 +3,7 @@ package hearthcast.client.admin;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A server's health and metrics at one moment.
@@ -10,6 +11,8 @@ import java.util.Map;
  * @param problems empty while it is healthy
  */
 public record ServerStatus(List<String> problems, List<Sample> samples) {
+    private static final Pattern NOT_AT_WORK = Pattern.compile("^(start|directory|replica|ring-\\d+):");
+
     public ServerStatus {
         problems = List.copyOf(problems);
         samples = List.copyOf(samples);
@@ -27,6 +30,11 @@ public record ServerStatus(List<String> problems, List<Sample> samples) {
         return servers.stream()
                 .mapToDouble(server -> server.sum(name, labelValues))
                 .sum();
+    }
+
+    /** Whether it has started and does its job, though it may have other problems, such as a full disk or a lost title. */
+    public boolean isAtWork() {
+        return problems.stream().noneMatch(NOT_AT_WORK.asPredicate());
     }
 
     public boolean has(String name) {

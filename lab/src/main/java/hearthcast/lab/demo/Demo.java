@@ -51,6 +51,7 @@ public final class Demo implements AutoCloseable {
         lock = lock(folder);
         infoFile = folder.resolve(DemoInfo.FILE);
         Files.deleteIfExists(infoFile);
+        ClusterDir.finishCreating(folder);
         cluster = ClusterDir.exists(folder) ? ClusterDir.open(folder) : create(folder);
         processes = new LocalCluster(cluster);
     }
@@ -61,8 +62,10 @@ public final class Demo implements AutoCloseable {
                 + cluster.path().resolve("logs"));
         Listener listening = DemoSite.listen();
         listener = listening;
-        processes.start(Stream.concat(DemoSite.origins(listening).stream(), gatewayOrigins.stream())
-                .toList());
+        processes.start(
+                Stream.concat(DemoSite.origins(listening).stream(), gatewayOrigins.stream())
+                        .toList(),
+                progress);
         progress.accept("Publishing the sample");
         Title sample = Sample.publish(cluster);
         ServerSettings settings;

@@ -1,6 +1,8 @@
 package hearthcast.lab.demo;
 
 import hearthcast.box.BoxInfo;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Child;
@@ -9,9 +11,6 @@ import hearthcast.lab.demo.DemoInfo.Member;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Every server of a cluster, a few boxes and one viewer, each started with the command that an operator would use. */
 final class LocalCluster implements AutoCloseable {
@@ -41,8 +41,8 @@ final class LocalCluster implements AutoCloseable {
         this.cluster = cluster;
     }
 
-    /** Returns once every process is healthy. Web pages of these origins may play through the viewer. */
-    void start(List<String> origins) throws IOException, InterruptedException {
+    /** Returns once every process is at work, and reports what else is wrong. Web pages of these origins may play through the viewer. */
+    void start(List<String> origins, Consumer<String> progress) throws IOException, InterruptedException {
         List<Server> servers = cluster.spec().servers();
         servers.forEach(this::startServer);
         for (int index = 0; index < BOXES; index++) {
@@ -55,9 +55,9 @@ final class LocalCluster implements AutoCloseable {
             await(home.getFileName().toString(), () -> Files.exists(home.resolve(BoxInfo.FILE)));
         }
 
-        try (HttpClient http = HttpClient.newHttpClient()) {
+        try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
             for (Server server : servers) {
-                await(server.name(), () -> isHealthy(http, server.metricsUri().resolve("/health")));
+                await(server.name(), () -> serves(client, server, progress));
             }
         }
     }
@@ -136,11 +136,16 @@ final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static boolean isHealthy(HttpClient http, URI health) {
-        HttpRequest request =
-                HttpRequest.newBuilder(health).timeout(Duration.ofSeconds(5)).build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                .handle((response, problem) -> problem == null && response.statusCode() == 200)
-                .join();
+    private static boolean serves(AdminClient client, Server server, Consumer<String> progress) {
+        try {
+            ServerStatus status = client.get(
+                    server.metricsUri().resolve("/status"), AdminClient.DEFAULT_MAX_BODY_BYTES, ServerStatus.class);
+            if (status.isAtWork() && !status.problems().isEmpty()) {
+                progress.accept(server.name() + " is unhealthy: " + String.join("; ", status.problems()));
+            }
+            return status.isAtWork();
+        } catch (IOException notYet) {
+            return false;
+        }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.hls.Browser;
 import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.Uris;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.lab.demo.DemoInfo.Member;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -217,6 +218,21 @@ class DemoTest {
         }
         assertThat(Ffmpeg.frames(scratch, demo.url("film/index.m3u8")))
                 .isEqualTo(Ffmpeg.frames(scratch, film.toString()));
+    }
+
+    @Test
+    @Order(10)
+    void itStartsAgainAfterTheOriginHasLostATitleAndSaysSo() throws Exception {
+        demo.stop();
+        try (Stream<Path> titles = Files.list(root.resolve("demo/data/origin-0/segments"))) {
+            for (Path title : titles.toList()) {
+                DurableFiles.deleteTree(title.resolve("0"));
+            }
+        }
+
+        demo.startAgain();
+
+        assertThat(Files.readString(root.resolve("demo/demo.log"))).contains("origin-0 is unhealthy", "missing");
     }
 
     private static String newestSegment() throws Exception {

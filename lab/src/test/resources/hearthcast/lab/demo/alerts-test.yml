@@ -152,6 +152,18 @@ tests:
       - {expr: ALERTS, eval_time: 13m, exp_samples: []}
       - {expr: ALERTS, eval_time: 16m, exp_samples: []}
 
+  - name: a server is stale only while there is a control to hear
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_directory_unchecked_seconds{job="hearthcast", instance="origin-0"}', values: 0+30x60}
+      - {series: 'hearthcast_replica_leader{role="control", group="control-0"}', values: 0x30 1x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="HearthcastDirectoryStale"}', value: 1}
+
   - name: probes for a live edge do not hide refusals
     interval: 30s
     input_series:
