@@ -11,6 +11,7 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpTimeoutException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -83,7 +84,7 @@ public final class Played {
         }
     }
 
-    /** What is not acknowledged goes into the next report. */
+    /** What does not arrive goes into the next report. */
     void tell(AdminClient client, URI scheduler, Credentials me, Listing listing) {
         Map<Count, Long> news = new EnumMap<>(Count.class);
         for (Count count : Count.values()) {
@@ -96,11 +97,13 @@ public final class Played {
             String path = ROUTE + "?seal=" + seal(new Mac().use(me.key()), body);
             try {
                 client.send(scheduler.resolve(path), "POST", body, MAX_REPORT_BYTES);
-                news.forEach((count, amount) -> reported[count.ordinal()] += amount);
                 inUse.forEach(editions::remove);
+            } catch (HttpTimeoutException late) {
+                // A paused scheduler still counts it, and savings are better understated than counted twice.
             } catch (IOException | BadInput unheard) {
-                // The next poll tries again.
+                return;
             }
+            news.forEach((count, amount) -> reported[count.ordinal()] += amount);
         }
     }
 

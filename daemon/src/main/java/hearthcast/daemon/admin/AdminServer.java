@@ -37,6 +37,7 @@ public final class AdminServer implements AutoCloseable {
         metrics.gauge("start_time_seconds", "When the process started, since 1970.", () -> (double) startedMs / 1e3);
         metrics.gauge("heap_bytes", "Java heap in use.", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
         open.route("GET", "/health", Access.ANYONE, 0, _ -> healthReply());
+        open.route("HEAD", "/health", Access.ANYONE, 0, _ -> healthReply());
         open.route("GET", "/metrics", Access.ANYONE, 0, _ -> AdminReply.stream(Metrics.CONTENT_TYPE, metrics::writeTo));
         open.route("GET", "/status", Access.ANYONE, 0, _ -> AdminReply.json(status()));
         if (secure != null) {

@@ -4,6 +4,7 @@ import hearthcast.common.cli.Complaints;
 import hearthcast.common.process.Bundled;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -31,6 +32,8 @@ public final class CommandTree {
 
     /** Runs the command that {@code args} name, and returns its exit status. */
     public static int run(List<Class<?>> commands, String[] args) {
+        // Ids and figures are typed back in, and read by scripts.
+        Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
         Map.of("HEARTHCAST_LOG", "defaultLogLevel", "HEARTHCAST_RATIS_LOG", "log.org.apache.ratis")
                 .forEach(CommandTree::setLogLevel);
         // Describing every command to picocli takes longer than most of them run.

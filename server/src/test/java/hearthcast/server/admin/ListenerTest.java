@@ -57,6 +57,18 @@ class ListenerTest {
         }
     }
 
+    @Test
+    void aCheckerMayAskWithHead() throws IOException {
+        try (AdminServer admin = AdminServer.plain(new InetSocketAddress(LOOPBACK, 0))) {
+            admin.ready();
+            URI uri = URI.create("http://127.0.0.1:" + admin.metricsPort() + "/health");
+            HttpURLConnection call = (HttpURLConnection) uri.toURL().openConnection();
+            call.setRequestMethod("HEAD");
+
+            assertThat(call.getResponseCode()).isEqualTo(200);
+        }
+    }
+
     private static int health(AdminServer admin) throws IOException {
         URI uri = URI.create("http://127.0.0.1:" + admin.metricsPort() + "/health");
         return ((HttpURLConnection) uri.toURL().openConnection()).getResponseCode();
