@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Series;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminServerTest {
     private enum Sample {
@@ -71,6 +74,28 @@ class AdminServerTest {
             assertThatThrownBy(() -> server.get(me, "/operators", String.class)).isInstanceOf(BadInput.class);
         }
         assertThat(admin.status().sum("http_refused", "unauthorized")).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "commands show every server the same token", withExceptions = AssertionError.class)
+    void whatACommandShowsOneServerOpensNoOther() throws Exception {
+        Server taken = spec.ledgers().getFirst();
+        CompletableFuture<String> shown = new CompletableFuture<>();
+        HttpsServer standIn = HttpsServer.create(taken.socket(taken.adminPort()), 0, "/", exchange -> {
+            shown.complete(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(200, -1);
+        });
+        standIn.setHttpsConfigurator(new HttpsConfigurator(cluster.tls().context()));
+        standIn.start();
+        try (AdminClient operator = AdminClient.operator(cluster)) {
+            operator.send(taken, "GET", "/status", new byte[0]);
+        } finally {
+            standIn.stop(0);
+        }
+
+        try (AdminClient other = AdminClient.of(cluster.tls(), shown.get().replaceFirst("^\\w+ ", ""))) {
+            assertThatThrownBy(() -> other.get(me, "/operators", String.class)).hasMessageContaining("does not accept");
+        }
     }
 
     @Test
