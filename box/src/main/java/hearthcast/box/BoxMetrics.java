@@ -58,6 +58,7 @@ final class BoxMetrics {
         }
         if (admin != null) {
             LoopWatch.report(loop, "box", admin);
+            admin.health("disk", host.directory()::diskStall);
             admin.health("scheduler", () -> isCutOff(lender) ? "none is answering" : null);
             admin.health(
                     "usage", () -> lender == null ? null : lender.allowance().trouble());

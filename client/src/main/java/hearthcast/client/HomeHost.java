@@ -120,11 +120,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             startCore(enrolled);
             socket.receive(transfers.before(this::onDatagram));
         });
-        renewal = new KeyRenewal(
-                enrolled.epoch(),
-                directory,
-                () -> Enrolment.rekey(join, directory.listing().head().controls(), dataDir),
-                renewed -> loop.execute(() -> retireFor(renewed)));
+        renewal = new KeyRenewal(enrolled, directory, join, dataDir, renewed -> loop.execute(() -> retireFor(renewed)));
     }
 
     /** Lets the home upload. Only on the loop, and once started. */

@@ -1,15 +1,19 @@
 package hearthcast.client;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.enrolment.Enrolment;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Fetches a home's new key after a rotation. A box lends nothing for a while as it changes over, so each picks its own
@@ -21,21 +25,18 @@ final class KeyRenewal implements AutoCloseable {
     private static final long MAX_BACKOFF_MS = 600_000;
     private static final long JUST_STARTED_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Asks control. */
-    @FunctionalInterface
-    interface Rekey {
-        Credentials rekey() throws IOException;
-    }
-
     private final HomeDirectory directory;
-    private final Rekey control;
+    private final JoinFile join;
+    private final Path dataDir;
     private final long startedNs = System.nanoTime();
     private final Thread thread;
 
-    KeyRenewal(int epoch, HomeDirectory directory, Rekey control, Consumer<Credentials> onRenewed) {
+    KeyRenewal(
+            Credentials first, HomeDirectory directory, JoinFile join, Path dataDir, Consumer<Credentials> onRenewed) {
         this.directory = directory;
-        this.control = control;
-        thread = Thread.ofVirtual().name("key-renewal").start(() -> follow(epoch, onRenewed));
+        this.join = join;
+        this.dataDir = dataDir;
+        thread = Thread.ofVirtual().name("key-renewal").start(() -> follow(first, onRenewed));
     }
 
     @Override
@@ -43,17 +44,23 @@ final class KeyRenewal implements AutoCloseable {
         thread.interrupt();
     }
 
-    private void follow(int firstEpoch, Consumer<Credentials> onRenewed) {
+    /** A disk that is full does not hold the change up, since the old key may be retired meanwhile. */
+    private void follow(Credentials first, Consumer<Credentials> onRenewed) {
         try {
-            for (int epoch = firstEpoch; ; Thread.sleep(LOOK_EVERY_MS)) {
-                if (directory.keyEpoch() != epoch) {
+            boolean isStored = true;
+            for (Credentials current = first; ; Thread.sleep(LOOK_EVERY_MS)) {
+                if (directory.keyEpoch() != current.epoch()) {
                     awaitTurn();
-                    Credentials renewed = rekey();
-                    if (renewed.epoch() != epoch) {
-                        epoch = renewed.epoch();
-                        LOG.info("moving to key epoch {}", epoch);
-                        onRenewed.accept(renewed);
+                    Credentials renewed = rekey(current);
+                    if (renewed.epoch() != current.epoch()) {
+                        current = renewed;
+                        LOG.info("moving to key epoch {}", current.epoch());
+                        onRenewed.accept(current);
+                        isStored = store(current, Level.WARN);
                     }
+                }
+                if (!isStored) {
+                    isStored = store(current, Level.DEBUG);
                 }
             }
         } catch (InterruptedException closed) {
@@ -73,11 +80,21 @@ final class KeyRenewal implements AutoCloseable {
         }
     }
 
-    private Credentials rekey() throws InterruptedException {
+    private boolean store(Credentials current, Level level) {
+        try {
+            Enrolment.store(join, dataDir, current);
+            return true;
+        } catch (IOException e) {
+            LOG.atLevel(level).log("cannot store this home's new key yet: {}", e.toString());
+            return false;
+        }
+    }
+
+    private Credentials rekey(Credentials current) throws InterruptedException {
         Backoff backoff = new Backoff(2 * LOOK_EVERY_MS, MAX_BACKOFF_MS, 2);
         while (true) {
             try {
-                return control.rekey();
+                return Enrolment.renew(join, directory, current);
             } catch (IOException | BadInput e) {
                 LOG.warn("cannot renew this home's key yet: {}", e.getMessage());
                 Thread.sleep(backoff.next(ThreadLocalRandom.current()));

@@ -8,10 +8,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -24,7 +25,7 @@ public final class TrustStore {
     private static final Logger LOG = LoggerFactory.getLogger(TrustStore.class);
 
     private final List<URI> sources;
-    private final Set<Path> files = new HashSet<>();
+    private final Map<Path, Executor> files = new HashMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final Tls anonymous;
     private volatile Trust trust;
@@ -53,7 +54,12 @@ public final class TrustStore {
     }
 
     /** Takes up what an earlier run left in a data folder, and stores every later rotation there. */
-    public synchronized TrustStore keepIn(Path dataDir) {
+    public TrustStore keepIn(Path dataDir) {
+        return keepIn(dataDir, Runnable::run);
+    }
+
+    /** The same, with the writes left to {@code writer}. */
+    public synchronized TrustStore keepIn(Path dataDir, Executor writer) {
         Path file = dataDir.resolve("rotations.json");
         if (Files.exists(file)) {
             try {
@@ -63,7 +69,7 @@ public final class TrustStore {
                 LOG.warn("Ignoring the damaged {}", file);
             }
         }
-        files.add(file);
+        files.put(file, writer);
         return this;
     }
 
@@ -79,12 +85,14 @@ public final class TrustStore {
             anonymous.replaceWith(Tls.anonymous(next.authorities()));
         }
         listeners.forEach(Runnable::run);
-        for (Path file : files) {
-            try {
-                DurableFiles.write(file, Json.MAPPER.writeValueAsBytes(next.rotations()));
-            } catch (IOException e) {
-                LOG.warn("Cannot store the rotations of keys, which the next start will fetch again: {}", e.toString());
-            }
+        files.forEach((file, writer) -> writer.execute(() -> store(file, next)));
+    }
+
+    private static void store(Path file, Trust trust) {
+        try {
+            DurableFiles.write(file, Json.MAPPER.writeValueAsBytes(trust.rotations()));
+        } catch (IOException e) {
+            LOG.warn("Cannot store the rotations of keys, which the next start will fetch again: {}", e.toString());
         }
     }
 

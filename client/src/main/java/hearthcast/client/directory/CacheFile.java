@@ -34,7 +34,7 @@ public record CacheFile(Path file, TrustStore trust, boolean withSettings) {
             return Listing.assemble(
                     content.head,
                     Head.verify(content.head, trust.now()),
-                    before(hash -> content.parts.getOrDefault(hash, new byte[0])),
+                    before(hash -> copiedOut(hash, content.parts.getOrDefault(hash, new byte[0]))),
                     withSettings,
                     null);
         } catch (IOException | JacksonException e) {
@@ -43,20 +43,32 @@ public record CacheFile(Path file, TrustStore trust, boolean withSettings) {
         }
     }
 
-    /** Where to take the parts of a new version from, for {@link #write} to store that version. */
+    /** Takes a home's pages from the disk where it can. */
     Part.Source before(Part.Source source) {
         return withSettings ? source : pageFiles().before(source);
     }
 
-    public void write(Listing listing, Part.Source source) throws IOException {
+    /** A home's pages that are neither among those {@code fetched} nor on disk come from the source. */
+    public void write(Listing listing, Map<String, byte[]> fetched, Part.Source source) throws IOException {
         if (withSettings) {
             write(new Content(listing.signed(), listing.parts(true)));
         } else {
             Set<String> hashes = Set.copyOf(listing.head().pages().values());
-            pageFiles().complete(hashes, source);
+            pageFiles().complete(hashes, fetched, source);
             write(new Content(listing.signed(), Map.of()));
             pageFiles().deleteAllBut(hashes);
         }
+    }
+
+    private byte[] copiedOut(String hash, byte[] page) {
+        try {
+            if (!withSettings) {
+                pageFiles().write(hash, page);
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot store a page yet: {}", e.toString());
+        }
+        return page;
     }
 
     private void write(Content content) throws IOException {

@@ -44,6 +44,7 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
     protected final AdminClient client;
     protected final TrustStore trust;
     protected final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    final LateWrites writes = new LateWrites(CachedDirectory::nowMs);
     private final DirectoryFetcher fetcher;
     private final CacheFile cache;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -58,7 +59,7 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
 
     protected CachedDirectory(AdminClient client, TrustStore trust, boolean withSettings, Path dataDir) {
         this.client = client;
-        this.trust = trust.keepIn(dataDir);
+        this.trust = trust.keepIn(dataDir, write -> writes.submit("rotations", write));
         fetcher = new DirectoryFetcher(client, trust, withSettings);
         cache = new CacheFile(dataDir.resolve("directory.json"), trust, withSettings);
         Listing cached = cache.read();
@@ -69,6 +70,10 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
 
     public Listing listing() {
         return Objects.requireNonNull(listing);
+    }
+
+    public TrustStore trust() {
+        return trust;
     }
 
     @Override
@@ -118,6 +123,11 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
                 .toList();
     }
 
+    /** How many manifest keys the {@link #verifier} no longer accepts. */
+    public int retiredManifestKeys() {
+        return trust.now().retired(KeyKind.MANIFEST).size();
+    }
+
     /** Runs the listener now and after every change, one call at a time. Updates wait for it. */
     public synchronized void onChange(Runnable listener) {
         listeners.add(listener);
@@ -136,6 +146,7 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+        writes.close();
         client.close();
         threads.close();
     }
@@ -162,9 +173,14 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
         return Math.min(appliedVersion, storedVersion);
     }
 
-    /** Why the disk has an older version than the one in use, if a write has failed. */
+    /** Why the disk has an older version than the one in use, if a write has failed or hangs. */
     protected final @Nullable String storeProblem() {
-        return storeProblem;
+        return writes.isStuck() ? diskStall() : storeProblem;
+    }
+
+    /** For a health check: null unless a write hangs. */
+    public final @Nullable String diskStall() {
+        return writes.isStuck() ? "a write of the directory does not return" : null;
     }
 
     /** See {@link DirectoryOffer#uncheckedMs}. */
@@ -212,6 +228,7 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
             while (!ready.await(COMPLAIN_EVERY.toSeconds(), TimeUnit.SECONDS)) {
                 LOG.warn("Waiting for {}; last failure: {}", what, lastFailure);
             }
+            writes.await();
         } catch (InterruptedException e) {
             close();
             Thread.currentThread().interrupt();
@@ -226,7 +243,7 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
     private synchronized void adopt(URI source, DirectoryOffer offer) throws IOException {
         Part.Source parts = fetcher.parts(source);
         Listing known = listing;
-        Listing next = fetcher.complete(offer, cache.before(parts), known);
+        Listing next = fetcher.complete(offer, known == null ? cache.before(parts) : parts, known);
         if (next.version() != appliedVersion) {
             if (known != null && fetcher.standingVersion(known) > 0) {
                 vet(known, next);
@@ -237,14 +254,21 @@ public abstract class CachedDirectory implements Directory, AutoCloseable {
             appliedVersion = next.version();
         }
         if (next.version() != storedVersion) {
-            try {
-                cache.write(next, parts);
+            writes.submit("directory", () -> store(next, parts));
+        }
+    }
+
+    private void store(Listing next, Part.Source source) {
+        try {
+            if (next.version() != storedVersion) {
+                cache.write(next, fetcher.fetched(), source);
+                fetcher.forget(next);
                 storedVersion = next.version();
-                storeProblem = null;
-            } catch (IOException e) {
-                storeProblem = "cannot store the directory: " + e;
-                LOG.warn("Cannot store the directory, and will try again: {}", e.toString());
             }
+            storeProblem = null;
+        } catch (IOException e) {
+            storeProblem = "cannot store the directory: " + e;
+            LOG.warn("Cannot store the directory, and will try again: {}", e.toString());
         }
     }
 }

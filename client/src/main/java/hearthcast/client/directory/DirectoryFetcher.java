@@ -34,7 +34,7 @@ public final class DirectoryFetcher {
 
     private volatile @Nullable Checked checked;
 
-    /** The parts from tries that failed further on. A home has its {@link PageFiles} for that. */
+    /** The parts from tries that failed further on, and a home's pages until they are on its disk. */
     private final Map<String, byte[]> unused = new ConcurrentHashMap<>();
 
     public DirectoryFetcher(AdminClient client, TrustStore trust, boolean withSettings) {
@@ -100,13 +100,21 @@ public final class DirectoryFetcher {
         if (known != null && head.version() <= standingVersion(known)) {
             return known;
         }
-        if (!withSettings) {
-            return Listing.assemble(offer.head(), head, parts, false, known);
-        }
         unused.keySet().retainAll(Set.copyOf(head.pages().values()));
-        Listing whole = Listing.assemble(offer.head(), head, hash -> fetchOnce(hash, parts), true, known);
-        unused.clear();
+        Listing whole = Listing.assemble(offer.head(), head, hash -> fetchOnce(hash, parts), withSettings, known);
+        if (withSettings) {
+            unused.clear();
+        }
         return whole;
+    }
+
+    /** Pages whose bytes a home has nowhere else yet, by hash. */
+    Map<String, byte[]> fetched() {
+        return Map.copyOf(unused);
+    }
+
+    void forget(Listing stored) {
+        stored.head().pages().values().forEach(unused::remove);
     }
 
     private byte[] fetchOnce(String hash, Part.Source parts) throws IOException {

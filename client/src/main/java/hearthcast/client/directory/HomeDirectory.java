@@ -61,7 +61,7 @@ public final class HomeDirectory extends CachedDirectory {
         super(AdminClient.home(trust), trust, false, dataDir);
         sources = new HomeSources(join, region, new Random());
         this.region = region;
-        revocation = new Revocation(dataDir);
+        revocation = new Revocation(dataDir, writes);
     }
 
     /** Returns at once if there is a cached copy, and otherwise when a server has supplied one. */

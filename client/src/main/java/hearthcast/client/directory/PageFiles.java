@@ -5,36 +5,26 @@ import hearthcast.common.io.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A home's pages on disk, each in a file named by its hash, so that a change writes only the pages that it changed. */
 record PageFiles(Path folder) {
-    private static final Logger LOG = LoggerFactory.getLogger(PageFiles.class);
-
-    /** Takes a page from its file if that is sound, and otherwise from the source, storing it on the way. */
+    /** Takes a page from its file if that is sound, and otherwise from the source. */
     Part.Source before(Part.Source source) {
         return hash -> {
             byte[] bytes = read(hash);
-            if (!Sha256.hex(bytes).equals(hash)) {
-                bytes = source.fetch(hash);
-                try {
-                    write(hash, bytes);
-                } catch (IOException e) {
-                    LOG.debug("Cannot store a page yet: {}", e.toString());
-                }
-            }
-            return bytes;
+            return Sha256.hex(bytes).equals(hash) ? bytes : source.fetch(hash);
         };
     }
 
-    /** Fetches again any of these pages that could not be stored. */
-    void complete(Set<String> hashes, Part.Source source) throws IOException {
+    /** A page that has just been fetched replaces its file, which may be damaged. */
+    void complete(Set<String> hashes, Map<String, byte[]> fetched, Part.Source source) throws IOException {
         for (String hash : hashes) {
-            if (!Files.exists(folder.resolve(hash))) {
-                write(hash, source.fetch(hash));
+            byte[] bytes = fetched.get(hash);
+            if (bytes != null || !Files.exists(folder.resolve(hash))) {
+                write(hash, bytes != null ? bytes : source.fetch(hash));
             }
         }
     }
@@ -57,7 +47,7 @@ record PageFiles(Path folder) {
         }
     }
 
-    private void write(String hash, byte[] bytes) throws IOException {
+    void write(String hash, byte[] bytes) throws IOException {
         Part.check(hash, bytes);
         DurableFiles.write(folder.resolve(hash), bytes);
     }

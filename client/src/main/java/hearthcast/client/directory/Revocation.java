@@ -23,6 +23,7 @@ final class Revocation {
     private static final int MAX_ANSWER_BYTES = 512;
 
     private final Path file;
+    private final LateWrites writes;
     private volatile long revoked;
 
     /** The home and the hash of the settings that were last judged. */
@@ -30,7 +31,8 @@ final class Revocation {
 
     private volatile Question settled = new Question(NOBODY, "");
 
-    Revocation(Path dataDir) {
+    Revocation(Path dataDir, LateWrites writes) {
+        this.writes = writes;
         file = dataDir.resolve("revoked");
         revoked = read(file);
     }
@@ -59,7 +61,7 @@ final class Revocation {
             // The next poll asks again.
             return;
         }
-        store();
+        writes.submit("revoked", this::store);
     }
 
     private boolean isSettled(long home, Listing listing) {

@@ -6,6 +6,7 @@ import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.client.directory.DirectoryFetcher;
+import hearthcast.client.directory.HomeDirectory;
 import hearthcast.common.process.Pause;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
@@ -68,14 +69,20 @@ public final class Enrolment {
 
     /** Exchanges the stored key for the current epoch's, in one try. The old one works until it is retired. */
     public static Credentials rekey(JoinFile join, Path dataDir) throws IOException {
-        return rekey(join, List.of(), dataDir);
+        try (AdminClient client = client(join, dataDir)) {
+            return rekey(client, join.controls(), new IdentityFile(dataDir, join.cluster()));
+        }
     }
 
-    /** The same, also trying the replicas that the home's directory lists, since control may have moved. */
-    public static Credentials rekey(JoinFile join, List<URI> listed, Path dataDir) throws IOException {
-        try (AdminClient client = client(join, dataDir)) {
-            return rekey(client, join.controlsAnd(listed), new IdentityFile(dataDir, join.cluster()));
+    /** The same for a running home, which has its key in hand and knows where control is now. It stores nothing. */
+    public static Credentials renew(JoinFile join, HomeDirectory directory, Credentials current) throws IOException {
+        try (AdminClient client = AdminClient.home(directory.trust())) {
+            return ask(client, join.controlsAnd(directory.listing().head().controls()), REKEY, current);
         }
+    }
+
+    public static void store(JoinFile join, Path dataDir, Credentials renewed) throws IOException {
+        new IdentityFile(dataDir, join.cluster()).write(renewed);
     }
 
     private static Credentials rekey(AdminClient client, List<URI> controls, IdentityFile file) throws IOException {

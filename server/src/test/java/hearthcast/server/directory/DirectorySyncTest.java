@@ -12,6 +12,7 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.process.Resources;
+import hearthcast.core.Home;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.control.TestCluster.Follower;
 import hearthcast.server.scheduler.SchedulerProcess;
@@ -20,9 +21,11 @@ import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
@@ -110,7 +113,37 @@ class DirectorySyncTest {
 
         eventually(
                 "it has the new key",
-                () -> Enrolment.credentials(dir.join(), null, box).epoch() == 1);
+                () -> Files.readString(box.resolve("identity.json")).contains("\"epoch\":1"));
+    }
+
+    @Test
+    void aHomeWhoseDiskIsFullUsesItsNewKeyAndStoresItLater() throws Exception {
+        running.add(cluster.follow(scheduler));
+        Path box = temp.resolve("box");
+        Loop loop = running.add(new Loop("home"));
+        DatagramSocket socket = running.add(DatagramSocket.bind(loop, Addresses.of(scheduler.socket(0))));
+        Semaphore cores = new Semaphore(0);
+        running.add(new HomeHost(loop, socket, dir.join(), null, box)).start(new HomeHost.Extras() {
+            @Override
+            public void onStarted(Home home) {
+                cores.release();
+            }
+        });
+        Path spare = box.resolve("identity.spare");
+        Files.delete(spare);
+        Files.createDirectories(spare.resolve("in the way"));
+
+        cluster.control().prepareEpoch();
+        cluster.control().useEpoch(1, 0);
+        assertThat(cores.tryAcquire(2, 60, TimeUnit.SECONDS))
+                .as("a second core has started")
+                .isTrue();
+        cluster.control().retireEpochs(false);
+        Files.move(spare, temp.resolve("out of the way"));
+
+        eventually(
+                "the key is stored",
+                () -> Files.readString(box.resolve("identity.json")).contains("\"epoch\":1"));
     }
 
     private JoinFile beforeControlMoved() {

@@ -37,6 +37,7 @@ import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.Signer;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -266,6 +267,25 @@ class HomeDirectoryTest {
 
         try (HomeDirectory home = home()) {
             assertThat(home.titleNamed("kept")).isNotNull();
+        }
+    }
+
+    @Test
+    void aHomeFollowsTheDirectoryWithoutWaitingForItsDisk() throws Exception {
+        offer(signed(cluster, 1, title(0, "old")), part -> part);
+        home().close();
+        Listing next = signed(cluster, 2, title(0, "new"));
+        // Whoever reads a named pipe waits for a writer.
+        Path pipe =
+                temp.resolve("box/directory-pages").resolve(next.head().pages().get(0));
+        try (HomeDirectory home = home()) {
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            try (RandomAccessFile _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                offer(next, part -> part);
+
+                eventually("it has the new title", () -> home.findTitle("new") != null);
+            }
         }
     }
 
