@@ -14,6 +14,7 @@ import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -181,6 +182,28 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
             }
         }
         room.onFull();
+    }
+
+    synchronized long[] keys() {
+        return room.keys().toArray();
+    }
+
+    /** Blocks, to read the segment's manifest. */
+    void loseUnlessAccepted(long segment, Verifier verifier) {
+        Segment waiting = writer.waiting(segment);
+        try {
+            byte[] signed = waiting != null ? waiting.manifest() : files.manifest(segment);
+            if (signed != null && verifier.verify(signed, segment) != null) {
+                return;
+            }
+        } catch (IOException unreadable) {
+            // That is no copy either.
+        }
+        synchronized (this) {
+            if (has(segment)) {
+                lose(segment);
+            }
+        }
     }
 
     /** Deletes the segments of titles that have left the catalogue, whatever the core thinks of them. */

@@ -42,6 +42,7 @@ final class Lender implements Source {
     private final Household household;
     private final Path historyFile;
     private final DiskCache cache;
+    private final RetiredCopies retiredCopies;
     private final FileReceiptStore receipts;
     private final UptimeHistory history;
     private final Allowance allowance;
@@ -74,6 +75,7 @@ final class Lender implements Source {
                 hasLent,
                 usageSaver::offer);
         cache = resources.add(new DiskCache(dataDir.resolve(CACHE), household.cacheBytes(), verifier, host::catalog));
+        retiredCopies = resources.add(new RetiredCopies(cache, verifier, dataDir.resolve("cache/retired-keys")));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
         receipts.setFormerIds(Enrolment.former(join, dataDir, receipts::mayHoldReceiptsOf));
         resources.add(() -> {
@@ -96,6 +98,7 @@ final class Lender implements Source {
     void start() {
         cache.onLost(segment -> loop.execute(() -> host.home().onLost(segment)));
         host.directory().onChange(cache::dropUnpublished);
+        host.directory().onChange(() -> retiredCopies.onRetired(host.directory().retiredManifestKeys()));
         loop.run(() -> host.serve(new Supply(this, cache, allowance.metered(uploadedBytes::add))));
         loop.execute(this::review);
     }

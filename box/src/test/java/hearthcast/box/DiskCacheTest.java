@@ -15,6 +15,7 @@ import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
+import hearthcast.transport.media.Verifier;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,6 +63,22 @@ class DiskCacheTest {
         }
         assertThat(files()).isEqualTo(2 * Shelf.RUN);
         assertThat(lost).isEmpty();
+    }
+
+    @Test
+    void copiesThatARetiredKeySignedAreReportedLostWithoutBeingAskedFor() throws Exception {
+        Verifier afterRetirement = (signed, key) -> SegmentKey.title(key) == 0 ? null : VERIFIER.verify(signed, key);
+        Path marker = folder.resolve("retired-keys");
+        try (DiskCache cache = open(ROOMY);
+                RetiredCopies copies = new RetiredCopies(cache, afterRetirement, marker)) {
+            fill(cache, 3);
+
+            copies.onRetired(1);
+
+            TestCluster.eventually("the pass has ended", () -> Files.exists(marker));
+            assertThat(lost).containsExactlyInAnyOrderElementsOf(keys(3, 0));
+            assertThat(cache.segments()).isEqualTo(Shelf.RUN);
+        }
     }
 
     @Test
