@@ -4,12 +4,16 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.process.FolderLock;
 import hearthcast.raft.Replica;
 import hearthcast.raft.ReplicaConfig;
 import hearthcast.raft.StateMachine;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,6 +39,32 @@ public final class Replicas {
     public static void create(UUID mark, Server server, Path dataDir) {
         Replica.create(
                 dir(dataDir), mark, group(server), server.index() % ClusterSpec.REPLICAS, new First(server.role()));
+    }
+
+    /** Whether the folder has been founded, or filled from other replicas. */
+    public static boolean hasData(Path dataDir) {
+        return Files.exists(dir(dataDir).resolve("snapshot"));
+    }
+
+    /**
+     * Founds a replica of a ledger group that is being added, unless that has been done. Never for a group that may have run,
+     * where a blank replica would pass for one that has lost nothing.
+     *
+     * @return whether it did
+     */
+    public static boolean createAdded(ClusterDir cluster, Server ledger, Path dataDir) throws IOException {
+        Path dir = dir(dataDir);
+        if (hasData(dataDir)) {
+            return false;
+        }
+        if (Files.exists(dir.resolve("log"))) {
+            // Left by a start that came too early, or an attempt that was cut short.
+            try (FolderLock _ = FolderLock.take(dir)) {
+                DurableFiles.rename(dir, dir.resolveSibling("replica.unfounded-" + System.currentTimeMillis()));
+            }
+        }
+        create(cluster.clusterId(), ledger, dataDir);
+        return true;
     }
 
     /** The snapshot that a new group starts from. Control's has zero bytes, as the ledger's had in earlier releases. */

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private final Server me;
     private final Witnesses witnesses;
     private volatile boolean heardControl;
+    private final AtomicInteger fewestGroupsAtControl = new AtomicInteger(Integer.MAX_VALUE);
     private final Set<Server> heardPeers = ConcurrentHashMap.newKeySet();
 
     /** Whether anything since its start rules out that the disk was old. */
@@ -98,12 +100,35 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
      */
     public static DirectorySync start(ClusterDir cluster, Server me, Path dataDir, AdminServer admin)
             throws IOException {
+        DirectorySync sync = begin(cluster, me, dataDir, admin);
+        sync.awaitListed();
+        return sync;
+    }
+
+    /** Returns at once. Use it only after {@link #awaitListed}. */
+    public static DirectorySync begin(ClusterDir cluster, Server me, Path dataDir, AdminServer admin)
+            throws IOException {
         Listener homes = me.role() == Role.SCHEDULER ? Listener.plain(me.listenAt(me.port())) : null;
         DirectorySync sync = new DirectorySync(cluster, me, dataDir, homes);
         sync.serve(admin);
         sync.follow();
-        sync.awaitFirst(sync.ready, "a directory that lists " + me.name() + " (a new server needs `hearthcast apply`)");
         return sync;
+    }
+
+    public void awaitListed() throws InterruptedIOException {
+        awaitFirst(ready, "a directory that lists " + me.name() + " (a new server needs `hearthcast apply`)");
+    }
+
+    /** Waits for a directory with this group. True if control lacked it since this server started, so that it is new. */
+    public boolean awaitLedgerGroup(int group) throws InterruptedIOException {
+        CountDownLatch listed = new CountDownLatch(1);
+        onChange(() -> {
+            if (current() != null && spec().ledgerGroups() > group) {
+                listed.countDown();
+            }
+        });
+        awaitFirst(listed, "a directory that lists ledger group " + group + " (a new one needs `hearthcast apply`)");
+        return fewestGroupsAtControl.get() <= group;
     }
 
     /**
@@ -270,6 +295,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
             answeringControls.remove(index);
             Thread.sleep(RETRY_AFTER);
         } else {
+            fewestGroupsAtControl.accumulateAndGet(spec().ledgerGroups(), Math::min);
             heardControl = true;
             markLevel();
             answeringControls.add(index);

@@ -75,16 +75,23 @@ public final class LedgerServer implements AutoCloseable {
     private void serve(ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers) throws IOException {
         // First, because its port is exclusive and the fronts' is not: a second copy of this replica stops here.
         AdminServer admin = own(AdminServer.start(cluster, me));
+        int group = me.index() / ClusterSpec.REPLICAS;
+        DirectorySync directory = own(DirectorySync.begin(cluster, me, dataDir, admin));
+        if (group > 0 && !Replicas.hasData(dataDir)) {
+            admin.health("replica", () -> "it has no data, and waits for a directory that lists its group");
+            if (directory.awaitLedgerGroup(group)) {
+                Replicas.createAdded(cluster, me, dataDir);
+            }
+        }
         SharedAccounts accounts = new SharedAccounts(new Accounts(Preamble.founding()));
         Replica replica =
                 own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
-        int group = me.index() / ClusterSpec.REPLICAS;
         new LedgerRoutes(replica, accounts, group, () -> listedGroups.getAsInt()).register(admin);
 
-        DirectorySync directory = own(DirectorySync.start(cluster, me, dataDir, admin));
+        directory.awaitListed();
         listedGroups = () -> directory.spec().ledgerGroups();
         AdminClient client = own(AdminClient.server(cluster));
         own(new GapKeeping(replica, accounts, () -> new LedgerGroup(group, directory.spec(), client, Duration.ZERO)));

@@ -10,7 +10,6 @@ import hearthcast.core.ledger.GroupStanding;
 import hearthcast.server.bootstrap.Refounding;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,8 +30,7 @@ public final class Restore {
     public static Set<Server> spared(Path backup, Map<Server, Path> dataDirs, boolean areAllLost) {
         List<Integer> saved = Archive.BACKUP.groups(backup);
         Map<Integer, Long> empty = dataDirs.entrySet().stream()
-                .filter(replica ->
-                        !Files.exists(Replicas.dir(replica.getValue()).resolve("snapshot")))
+                .filter(replica -> !Replicas.hasData(replica.getValue()))
                 .collect(Collectors.groupingBy(replica -> group(replica.getKey()), Collectors.counting()));
         long needed = areAllLost ? Math.min(dataDirs.size(), ClusterSpec.REPLICAS) : ClusterSpec.REPLICAS;
         return dataDirs.keySet().stream()
