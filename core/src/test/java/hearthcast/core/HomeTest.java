@@ -12,6 +12,7 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.viewer.Fetcher;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.AskDecoder;
@@ -162,6 +163,27 @@ class HomeTest {
     }
 
     @Test
+    void oneBoxThatDiesInMidSegmentIsReplacedWithinASecondAndCostsNoRequest() {
+        stage.shard(SHARD_A);
+        stage.lend(3, 1);
+        stage.transport.script = Scripted::flow;
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(LEASE_MS);
+        Scripted upload = stage.transport.transfers.getFirst();
+        stage.runUntil(() -> upload.chunks > 0, 1_000);
+        assertThat(upload.isOpen()).isTrue();
+
+        stage.stop(Stage.address((int) HomeId.serial(upload.ticket.box())));
+
+        stage.runMs(1_000);
+        assertThat(upload.provenBytes).as("the viewer has let go").isPositive();
+        assertThat(stage.transport.transfers)
+                .anyMatch(other -> other.ticket.box() != upload.ticket.box() && other.chunks > 0);
+        stage.runMs(3_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
     void aViewerDoesNotBlameOthersForItsOwnLateness() {
         stage.shard(SHARD_A);
         // A box that claims this speed is asked for the whole segment at once.
@@ -180,6 +202,22 @@ class HomeTest {
         stage.runMs(301);
         assertThat(ending.ends).containsExactly("PLAYED");
         assertThat(stage.transport.transfers).hasSize(1);
+    }
+
+    /** One late timer is too little to count as a strain. */
+    @Test
+    void aViewerThatHasJustBeenHeldUpWaitsLongerForItsSource() {
+        stage.shard(SHARD_A);
+        stage.lend(1, 1);
+        Home viewer = stage.viewer(50);
+        Ending.request(viewer);
+        stage.runMs(LEASE_MS);
+        stage.lateUs.put(Stage.address(50), 300_000L);
+        stage.runMs(700);
+
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isZero();
+        stage.runMs(2_500);
+        assertThat(viewer.counters().get(HomeCounter.SOURCES_SILENT)).isPositive();
     }
 
     @Test

@@ -18,6 +18,22 @@ class DelayTest {
     }
 
     @Test
+    void norDoesItLengthenAQueueThatTheOtherMet() {
+        trips(10, 8_000);
+        delay.sample(300_000, nowUs + 1_000_000);
+        delay.sample(3_000_000, nowUs + 3_500_000);
+        assertThat(delay.queueUs(1, nowUs + 3_500_000)).isBetween(1L, 300_000L);
+    }
+
+    @Test
+    void aQueueThatNothingHasMetForTenSecondsIsForgotten() {
+        trips(10, 8_000);
+        trips(3, 300_000);
+        assertThat(delay.queueUs(3, nowUs + 9_000_000)).isPositive();
+        assertThat(delay.queueUs(3, nowUs + 10_000_000)).isZero();
+    }
+
+    @Test
     void slowTripsInARowAreAQueueUntilOneIsPrompt() {
         trips(10, 8_000);
         trips(2, 108_000);

@@ -1,0 +1,55 @@
+package hearthcast.core.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class JamTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Jam jam = new Jam(random, new Strain(random));
+    private long nowUs;
+
+    @BeforeEach
+    void learnTheUsualTrip() {
+        for (int trip = 0; trip < 10; trip++) {
+            greet(8_000, false);
+        }
+    }
+
+    @Test
+    void aReplyThatMayHaveWaitedAtTheHomeItselfIsNoJam() {
+        greet(1_500_000, true);
+        assertThat(jam.isOn(nowUs)).isFalse();
+        greet(1_500_000, false);
+        assertThat(jam.isOn(nowUs)).isTrue();
+    }
+
+    @Test
+    void twoSlowTripsLengthenNoWaitButAThirdDoes() {
+        greet(150_000, false);
+        greet(150_000, false);
+        assertThat(jam.graceUs(nowUs)).isZero();
+        greet(150_000, false);
+        assertThat(jam.graceUs(nowUs)).isPositive();
+    }
+
+    @Test
+    void boxesThatHaveLeftAreNoJamUnlessAQueueStands() {
+        for (int box = 0; box < 20; box++) {
+            jam.onSilent(false, nowUs);
+        }
+        assertThat(jam.isOn(nowUs)).isFalse();
+        for (int trip = 0; trip < 3; trip++) {
+            greet(150_000, false);
+        }
+        jam.onSilent(false, nowUs);
+        assertThat(jam.isOn(nowUs)).isTrue();
+    }
+
+    private void greet(long tookUs, boolean homeIsBusy) {
+        nowUs += 2_000_000;
+        jam.onGreeted(tookUs, homeIsBusy, nowUs);
+    }
+}
