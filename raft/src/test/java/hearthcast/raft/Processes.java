@@ -19,6 +19,9 @@ final class Processes implements AutoCloseable {
     /** Owns the directories and the wires, and reads the directories back in the end. */
     final Group group;
 
+    /** Added to that of the processes that start from now on. */
+    Map<String, String> environment = Map.of();
+
     private final Path root;
     private final Process[] processes = new Process[3];
     private final Thread[] readers = new Thread[3];
@@ -49,8 +52,9 @@ final class Processes implements AutoCloseable {
                     Long.toString(++starts << 32),
                     Integer.toString(group.wires.listen(index).getPort())));
             group.wires.dials(index).forEach(dial -> command.add(Integer.toString(dial.getPort())));
-            Process process =
-                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+            builder.environment().putAll(environment);
+            Process process = builder.start();
             processes[index] = process;
             readers[index] = Thread.ofPlatform().daemon().start(() -> read(index, process));
         }
