@@ -86,6 +86,8 @@ class DrillTest {
         double played = report.get("requests").asInt()
                 * (1 - report.get("refused_per_100k").asDouble() / 100_000);
         assertThat(originCount("origin_leases_shed")).isPositive();
+        // Its writes allow about a fifth to play. One that sheds nearly all would keep the ratio below too.
+        assertThat(report.get("refused_per_100k").asDouble()).as("%s", output).isLessThanOrEqualTo(95_000);
         assertThat(originCount("origin_uploads")).as("%s", output).isLessThan(5 * played);
     }
 

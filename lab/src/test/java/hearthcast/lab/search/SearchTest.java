@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small scenario has 4,200 Mbps of uplink, a cap of 40, and 80 viewers on lines of 50. Its rungs are 4 and 1 Mbps. */
 class SearchTest {
@@ -88,6 +89,19 @@ class SearchTest {
         assertThat(outcomes)
                 .anyMatch(WorldOutcome::lowestFits)
                 .allMatch(outcome -> outcome.problem().isEmpty());
+    }
+
+    /** The first refuses too much, and the second downgrades too much. */
+    @Test
+    @ExpectedToFail(value = "some worlds get far less than they could supply", withExceptions = AssertionError.class)
+    void twoOrdinaryWorldsMeetTheMarks() {
+        WorldSurvey survey = new WorldSurvey(LongStream.of(9, 3)
+                .parallel()
+                .mapToObj(seed -> Scenario.parse(WorldGenerator.draw(seed, 300), "world"))
+                .map(world -> WorldOutcome.of(world, ProductPolicy.DEFAULT, false))
+                .toList());
+
+        assertThat(survey.marks()).as(survey.summary()).allMatch(WorldSurvey.Mark::isMet);
     }
 
     @Test
