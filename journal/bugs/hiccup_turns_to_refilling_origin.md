@@ -1,17 +1,15 @@
-# While one origin refills, a short stall of the other is answered with UNAVAILABLE
+# While one origin refilled, a short stall of the other was answered with UNAVAILABLE
 
-**Found by** a model tester of the fixes to the home. **Open:** no fix has been tried.
+**Found by** a model tester of the fixes to the home.
 
-**Kind:** wrong answer; it takes two faults. **The changes did not bring it in:** homes on the library of 32fec20, against the same new servers, were refused as often.
+**How it showed.** One of two origins was emptied, and the other paused for 2.5 s. Twelve requests with deadlines of 4 s were refused as `UNAVAILABLE`, some after 0.3 s.
 
-**Promise:** V7: `UNAVAILABLE` means that "the origins lack the segment or cannot read it". O17: an origin that is far behind takes no requests.
+**Cause.** A home avoids a silent origin for 30 s. It then asked the refilling one three times, and took that for the word of three.
 
-**Trigger:** one of two origins is emptied and refills over a slow link. The other, which has everything, is paused for 2.5 s. Twelve library homes play from central with deadlines of 4 s.
+**Fix.** While a player waits for a title on demand, a miss at the only origin that has not been silent does not count until another origin agrees, and the home tries the silent ones again.
+If they stay silent, the request ends as `UNAVAILABLE` at its deadline. Having a refilling origin say "busy" would not do: a home never leaves an origin that is merely full.
+A first try left only the first such miss uncounted. The next ones counted again, as the silence had been forgotten.
 
-**Seen:** 12 and 7 requests refused as `UNAVAILABLE` in 2 of 2 runs; in the second after 0.3 to 1.1 s of their 4 s, while others sat the pause out and played. None from 1 s after the pause (judged in the first run). The control held: 0 of 132.
+**Tests.** `CutOffServersTest.theOnlyOriginThatHasATitleIsWaitedForThroughAStall`, seen to fail first, and `whatOneOriginLacksWhileTheOtherStaysSilent...`.
 
-**Cause** (read, not traced): an origin that is not lending answers tickets with "missing" (`Origin.open`; the new "busy" is only for a lone origin). The home turns to it when the whole origin falls silent. `Download.onMissing` then counts three answers from that one origin as the word of three, and `Stream.settle` ends the request at once.
-
-**A fix might:** have an origin that is not lending always say "busy", or count misses by origin.
-
-**Test.** `tools/known-issues/cases/hiccup_turns_to_refilling_origin.py`, which is expected to fail.
+**Cost.** With one origin dead, a segment that the other lacks is refused at its deadline, and no longer within 2 s.

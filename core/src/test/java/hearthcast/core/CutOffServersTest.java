@@ -73,6 +73,35 @@ class CutOffServersTest {
         assertThat(ending.ends).containsExactly("PLAYED");
     }
 
+    @Test
+    void theOnlyOriginThatHasATitleIsWaitedForThroughAStall() {
+        stage.catalog = Stage.film(16);
+        origins(SECOND_ORIGIN);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        homes.forEach(Ending::request);
+        stage.runMs(4_000);
+
+        stage.transport.script = _ -> {};
+        List<Ending> endings = homes.stream()
+                .map(home -> Ending.request(home, Stage.SEGMENT + 1))
+                .toList();
+        stage.runMs(2_500);
+        stage.transport.script = Scripted::flow;
+        stage.transport.transfers.forEach(Scripted::flow);
+        stage.runMs(1_500);
+        assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void whatOneOriginLacksWhileTheOtherStaysSilentIsUnavailableInTheEnd() {
+        stage.catalog = Stage.film(16);
+        origins(SECOND_ORIGIN);
+        stage.transport.originLacks = _ -> true;
+        List<Ending> endings = homes.stream().map(Ending::request).toList();
+        stage.runMs(4_000);
+        assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("UNAVAILABLE");
+    }
+
     private List<Ending> probe() {
         List<Ending> endings = homes.stream()
                 .map(home -> Ending.request(home, SegmentKey.whole(LIVE)))

@@ -131,7 +131,7 @@ class OldDirectoryTest {
         stage.revoked = -1;
         Ending later = Ending.request(viewer, SEGMENT + 1);
         stage.runMs(4_000);
-        assertThat(later.ends).containsExactly("REVOKED");
+        assertThat(later.ends).containsExactly("NO_SCHEDULER");
 
         stage.keys = Stage.KEYS;
         Ending restored = Ending.request(viewer, SEGMENT + 1);

@@ -86,4 +86,15 @@ class PassingMissesTest {
         stage.runMs(2_500);
         assertThat(ending.ends).containsExactly("PLAYED");
     }
+
+    @Test
+    void aRevocationThatWasUndoneIsNotBlamedForAnOutage() {
+        stage.revoked = Stage.id(50);
+        assertThat(Ending.request(viewer).ends).containsExactly("REVOKED");
+        stage.revoked = -1;
+        stage.lost = _ -> true;
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("NO_SCHEDULER");
+    }
 }

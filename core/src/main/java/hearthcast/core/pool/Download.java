@@ -68,6 +68,10 @@ public abstract class Download {
     private int originRefusals;
     private int originMisses;
     private int missedAt = -1;
+
+    /** The origin that lacks it while the others are silent, or -1. */
+    private int lackingAt = -1;
+
     private boolean missedEarly;
     private boolean leased;
     private long uncoveredUs = Times.NEVER;
@@ -146,6 +150,11 @@ public abstract class Download {
     /** Whether no box has it, and origins say that they do not either. */
     public final boolean isMissing() {
         return originMisses >= MOST_MISSING && !isMoving() && holders() == 0;
+    }
+
+    /** Whether no box has it, and the only origin that answers does not either. */
+    public final boolean seemsMissing() {
+        return lackingAt >= 0 && holders() == 0;
     }
 
     /** How many boxes have the rarest of the chunks that it needs. */
@@ -386,6 +395,16 @@ public abstract class Download {
     /** Another origin may have it, so a rest ends as soon as there is a pass for one. */
     private void onMissing(Origins.Access used, long nowUs) {
         boolean hasOther = home.origins.onMissing(used);
+        boolean isSilenceBehind = !hasOther && home.origins.hasChoice();
+        lackingAt = isSilenceBehind ? used.place() : lackingAt;
+        if (lackingAt == used.place() && !pool.reel.isLive() && isAwaited()) {
+            // It may be refilling, so its word counts only once another origin has agreed.
+            home.origins.turnBackFrom(used);
+            pool.onShort(rung);
+            originRestsUntilUs = nowUs + Backoff.jittered(100_000, 0, home.random());
+            return;
+        }
+        lackingAt = -1;
         if (hasOther) {
             pool.onShort(rung);
         }

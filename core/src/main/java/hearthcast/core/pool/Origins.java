@@ -159,6 +159,12 @@ public final class Origins {
         return hasOther;
     }
 
+    /** All others have failed, and this one is of no use. So they are tried again, since they may only have stalled. */
+    void turnBackFrom(Access used) {
+        failedUntilUs.clear();
+        onMissing(used);
+    }
+
     /** Whether it is news that an origin lacks this segment, as it is not when the player has asked again. */
     boolean isNews(long segment) {
         boolean isNews = missing != segment;

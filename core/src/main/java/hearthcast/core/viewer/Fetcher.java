@@ -38,9 +38,6 @@ public final class Fetcher implements Viewer {
     private final List<EdgeProbe> probes = new ArrayList<>(0);
     private int aheadUs;
 
-    /** The directory names only the latest revocations. So schedulers' silence is put down to one until the home is served again. */
-    private boolean wasRevoked;
-
     public Fetcher(HomeLink link, Asker asker, Transport transport) {
         this.link = link;
         this.asker = asker;
@@ -57,7 +54,6 @@ public final class Fetcher implements Viewer {
         if (reel == null) {
             counted.onRefused(Refusal.UNKNOWN_TITLE, 1_000);
         } else if (link.directory().isLatelyRevoked(link.me().id())) {
-            wasRevoked = true;
             for (Stream stream : streams) {
                 stream.rest();
                 stream.fitInto(0);
@@ -193,7 +189,6 @@ public final class Fetcher implements Viewer {
         @Override
         public void onPlayed(long segment, Segment content, int centralBytes) {
             link.counters().increment(segment == asked ? HomeCounter.PLAYED : HomeCounter.DOWNGRADED);
-            wasRevoked = false;
             // A pool lasts for many segments without an answer.
             Title title = link.directory().catalog().title(SegmentKey.title(segment));
             if (title != null && title.live()) {
@@ -207,7 +202,7 @@ public final class Fetcher implements Viewer {
             if (reason != Refusal.NOT_PUBLISHED) {
                 link.counters().increment(HomeCounter.REFUSED);
             }
-            requester.onRefused(wasRevoked && reason == Refusal.NO_SCHEDULER ? Refusal.REVOKED : reason, retryAfterMs);
+            requester.onRefused(reason, retryAfterMs);
         }
     }
 }

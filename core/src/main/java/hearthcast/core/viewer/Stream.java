@@ -503,7 +503,7 @@ final class Stream {
                 && fetch.sequence > pool.edge.sequence()
                 && fetch.originRefusals() == 0) {
             return Refusal.NOT_PUBLISHED;
-        } else if (fetch.isMissing()) {
+        } else if (fetch.isMissing() || fetch.seemsMissing()) {
             return Refusal.UNAVAILABLE;
         }
         boolean wasAwaited = fetch.isMoving() && fetch.turnedAway() == 0;
