@@ -49,6 +49,7 @@ final class FileSender {
     private final List<Piece> pieces;
     private final String contentType;
     private final long size;
+    private final boolean isLive;
 
     private @Nullable ByteRange range;
     private From from = From.CACHE;
@@ -67,6 +68,7 @@ final class FileSender {
         pieces = file.pieces();
         contentType = file.contentType();
         size = size(pieces);
+        isLive = file.isLive();
     }
 
     static long size(List<Piece> pieces) {
@@ -81,6 +83,7 @@ final class FileSender {
             return;
         }
         if (isHeldByPlayer(tag)) {
+            playback.onPlayedByPlayer();
             describe();
             reply.start(HttpResponseStatus.NOT_MODIFIED, size);
             reply.finish();
@@ -217,9 +220,11 @@ final class FileSender {
 
     private void describe() {
         boolean secret = !pieces.isEmpty() && pieces.getFirst().track() == TrackLayout.KEY_TRACK;
+        // A browser would ask for the next range with this tag, and so for the whole of a file that has lost its start.
+        boolean mayGrow = isLive && request.header("Range") != null;
         reply.headers()
                 .set("Content-Type", contentType)
-                .set("Cache-Control", secret ? "no-store" : "no-cache")
+                .set("Cache-Control", secret || mayGrow ? "no-store" : "no-cache")
                 .set("ETag", entityTag())
                 .set(Gateway.SOURCE_HEADER, from.name().toLowerCase(Locale.ROOT));
     }

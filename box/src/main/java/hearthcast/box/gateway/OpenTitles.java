@@ -34,7 +34,7 @@ final class OpenTitles {
         /** A playlist or MPD, and the query for the URIs in it. */
         record Text(Document document, String query) implements Found {}
 
-        record File(Playback playback, String contentType, List<Piece> pieces) implements Found {}
+        record File(Playback playback, String contentType, List<Piece> pieces, boolean isLive) implements Found {}
 
         record Redirect(String location) implements Found {}
 
@@ -90,7 +90,7 @@ final class OpenTitles {
             return new Found.Text(shown.document(), target.token() + between + edition);
         }
         if (pieces != null) {
-            return new Found.File(opened.playback(), ContentTypes.of(target.path()), pieces);
+            return new Found.File(opened.playback(), ContentTypes.of(target.path()), pieces, title.live());
         }
         if (target.path().isEmpty()) {
             String entry = "/"

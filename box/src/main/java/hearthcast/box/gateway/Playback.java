@@ -46,6 +46,11 @@ final class Playback {
         return piece.key(id);
     }
 
+    /** The player has a file in its own cache, and the edition must stay for it too. */
+    void onPlayedByPlayer() {
+        fetcher.onPlayedFromCache(SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0));
+    }
+
     Verified fetch(Piece piece, Player player, Patience patience, Memory.Share room)
             throws Unavailable, InterruptedException {
         long segment = key(piece);

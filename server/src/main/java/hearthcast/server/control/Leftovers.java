@@ -19,9 +19,7 @@ import java.util.stream.Collectors;
  * the leader's own monotonic clock, so a wrong calendar or a new leader can only make something stay longer.
  */
 final class Leftovers {
-    /** An edition may be idle for its running time, within these bounds: a long film gets a long pause. */
-    private static final Duration SHORTEST_PAUSE = Duration.ofMinutes(5);
-
+    /** A viewer may pause a short film for as long as a long one. */
     private static final Duration LONGEST_PAUSE = Duration.ofHours(3);
 
     /** An upload that broke off in the evening can be resumed the next day. */
@@ -34,20 +32,18 @@ final class Leftovers {
 
     /** The editions that could go, each with how long it must be idle. An unpublished name keeps its bytes until purged. */
     static Map<Integer, Duration> of(Collection<CatalogPage> pages) {
-        Map<String, Integer> published = pages.stream()
+        Set<String> published = pages.stream()
                 .flatMap(page -> page.titles().values().stream())
-                .collect(Collectors.toMap(Title::name, Title::id, Math::max));
+                .map(Title::name)
+                .collect(Collectors.toSet());
         Map<Integer, Duration> candidates = new HashMap<>();
         for (CatalogPage page : pages) {
             page.withdrawn().forEach((id, name) -> {
-                if (published.containsKey(name)) {
+                if (published.contains(name)) {
                     candidates.put(id, LONGEST_PAUSE);
                 }
             });
-            // One that is later than its name's was unlisted by a restore, not by the operator.
-            page.replaced()
-                    .forEach((id, title) -> candidates.put(
-                            id, id > published.getOrDefault(title.name(), id) ? LONGEST_PAUSE : pause(title)));
+            page.replaced().keySet().forEach(id -> candidates.put(id, LONGEST_PAUSE));
             page.drafts().keySet().forEach(id -> candidates.put(id, DRAFTS_KEPT));
         }
         return candidates;
@@ -87,13 +83,5 @@ final class Leftovers {
 
     private static Set<String> regions(Collection<Server> servers) {
         return servers.stream().map(Server::region).collect(Collectors.toSet());
-    }
-
-    private static Duration pause(Title title) {
-        long runningMs = title.tracks().stream()
-                .mapToLong(track -> (long) track.segments() * track.segmentMs())
-                .max()
-                .orElse(0);
-        return Duration.ofMillis(Math.clamp(runningMs, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
     }
 }

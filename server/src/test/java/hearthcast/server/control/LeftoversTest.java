@@ -32,11 +32,11 @@ class LeftoversTest {
     private final Leftovers leftovers = new Leftovers();
 
     @Test
-    void anOldEditionGoesOnceNobodyHasPlayedItForItsRunningTime() {
+    void anOldEditionGoesOnceNobodyHasPlayedItForThreeHours() {
         assertThat(unusedAt(0)).isEmpty();
         assertThat(unusedAt(59, REPLACED)).isEmpty();
-        assertThat(unusedAt(118)).isEmpty();
-        assertThat(unusedAt(119)).containsExactly(REPLACED);
+        assertThat(unusedAt(238)).doesNotContain(REPLACED);
+        assertThat(unusedAt(239)).containsExactlyInAnyOrder(STORED_BY_AN_OLD_VERSION, REPLACED);
     }
 
     @Test
@@ -52,8 +52,8 @@ class LeftoversTest {
                 .isEmpty();
 
         assertThat(unusedAt(100)).isEmpty();
-        assertThat(unusedAt(159)).isEmpty();
-        assertThat(unusedAt(160)).containsExactly(REPLACED);
+        assertThat(unusedAt(279)).isEmpty();
+        assertThat(unusedAt(280)).containsExactlyInAnyOrder(STORED_BY_AN_OLD_VERSION, REPLACED);
     }
 
     @Test
@@ -61,14 +61,14 @@ class LeftoversTest {
         Server heard = new Server(Role.SCHEDULER, "north", 0, "127.0.0.1", 7000, 7001, 7002, 0);
         Server cutOff = new Server(Role.SCHEDULER, "north", 1, "127.0.0.1", 7010, 7011, 7012, 0);
         List<Server> asked = List.of(heard, cutOff);
-        long hourNs = Duration.ofHours(1).toNanos();
+        long pauseNs = Duration.ofHours(3).toNanos();
         int[] none = {};
 
         assertThat(leftovers.unused(candidates, asked, Map.of(heard, none), 0)).isEmpty();
-        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none), hourNs))
+        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none), pauseNs))
                 .isEmpty();
-        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none, cutOff, none), hourNs))
-                .containsExactly(REPLACED);
+        assertThat(leftovers.unused(candidates, asked, Map.of(heard, none, cutOff, none), pauseNs))
+                .containsExactlyInAnyOrder(STORED_BY_AN_OLD_VERSION, REPLACED);
     }
 
     private List<Integer> unusedAt(int minute, Integer... busy) {
