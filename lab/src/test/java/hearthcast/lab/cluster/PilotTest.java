@@ -112,6 +112,8 @@ class PilotTest {
         assertThat(run(0, "titles")).contains(CDN);
         eventually("it is left out", () -> get("index.m3u8").statusCode() == 302);
 
+        assertThat(get("").headers().firstValue("Location")).hasValue(CDN + "index.m3u8");
+
         run(0, "set", "--fallback", "off");
         eventually("it plays", () -> get("index.m3u8").statusCode() == 200);
         assertThat(cluster.cluster().control().listing().pages())

@@ -148,7 +148,7 @@ public final class SettingsCommands {
             Options.requireWithin("--share-percent", sharePercent, 0, 100);
             StringJoiner changes = new StringJoiner(" ");
             if (fallback != null) {
-                changes.add(setFallback(control, fallback));
+                changes.add(setFallback(cluster, control, fallback));
             }
             if (sharePercent != null) {
                 control.leaveOut(ServerSettings.ALL_PPM
@@ -175,17 +175,21 @@ public final class SettingsCommands {
             return spread(control, control.newestChange(), changes.toString());
         }
 
-        private String setFallback(ControlClient control, String url) throws IOException {
+        private String setFallback(ClusterDir cluster, ControlClient control, String url) throws IOException {
             if (title == null && !url.equals(OFF) && !url.contains(EACH_TITLE)) {
                 throw new BadInput("give --title, or put " + EACH_TITLE + " in the URL to set every title's fallback");
             }
+            Listing listing = control.listing();
             List<String> names = title != null
                     ? List.of(title)
-                    : control.listing().titles().stream().map(Title::name).toList();
+                    : listing.titles().stream().map(Title::name).toList();
             Map<String, String> urls = new HashMap<>();
             for (String name : names) {
                 String own = url.replace(EACH_TITLE, Uris.encodePath(name));
                 urls.put(name, url.equals(OFF) ? "" : FallbackUrl.parse(own).text());
+            }
+            if (!url.equals(OFF) && !new FallbackUrl(url).namesManifest()) {
+                TopManifests.complete(urls, listing, cluster);
             }
             control.fallbacks(urls);
             return "The fallback of %s is %s.".formatted(title != null ? title : names.size() + " titles", url);
