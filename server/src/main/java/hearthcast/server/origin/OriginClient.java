@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -291,13 +292,29 @@ public final class OriginClient implements AutoCloseable {
                 .orElseThrow();
     }
 
-    /** Whether every origin of the cluster answers, and holds some of this title. */
-    public boolean allHoldSome(int title) throws IOException {
+    /** A bit for each of the first origins that is out of reach, by its index. */
+    public int absent() throws InterruptedIOException {
+        watch.awaitFirstProbes();
+        List<Server> reachable = watch.reachable();
+        return watch.all().stream()
+                .filter(origin -> !reachable.contains(origin))
+                .mapToInt(OriginClient::bit)
+                .sum();
+    }
+
+    /** Whether every origin answers, and all but those that were {@link #absent} hold a segment of the title. */
+    public boolean allHoldSome(int title, int excused) throws IOException {
+        Call<Boolean> holds = origin -> {
+            byte[] json = call(origin, "GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0]);
+            return (excused & bit(origin)) != 0 || Json.MAPPER.readValue(json, long[].class).length > 0;
+        };
         return allAnswer()
-                && onEach("GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0]).stream()
-                                .filter(json -> Json.MAPPER.readValue(json, long[].class).length > 0)
-                                .count()
-                        == watch.all().size();
+                && Collections.frequency(onEach(holds), true) == watch.all().size()
+                && (excused == 0 || !newest(title).isEmpty());
+    }
+
+    private static int bit(Server origin) {
+        return origin.index() < Integer.SIZE ? 1 << origin.index() : 0;
     }
 
     /** The keys that the origins in reach hold of a title between them. */

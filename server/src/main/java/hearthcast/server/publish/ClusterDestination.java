@@ -2,6 +2,7 @@ package hearthcast.server.publish;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
 import hearthcast.core.catalog.Title;
@@ -57,7 +58,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     /**
      * An origin that is away, or has started on another disk, could hold other bytes under a draft's keys. So a draft is
-     * resumed only if every origin shows some of it. Each gets a fingerprint of its own, lest control resume it regardless.
+     * resumed only if every origin shows some of it, but for those that were down when it began. Each gets a fingerprint of its own, lest control resume it
+     * regardless, which ends with a mask of those origins.
      */
     @Override
     public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
@@ -73,10 +75,16 @@ public final class ClusterDestination implements Destination, AutoCloseable {
                 .orElse(null);
         return control.begin(
                 name,
-                draft != null && origins.allHoldSome(draft.getKey())
+                draft != null && origins.allHoldSome(draft.getKey(), absentAtFirst(draft.getValue()))
                         ? draft.getValue().fingerprint()
-                        : fingerprint + " " + Long.toHexString(random.nextLong()),
+                        : fingerprint + " " + Long.toHexString(random.nextLong()) + " "
+                                + Integer.toHexString(origins.absent()),
                 inPlace);
+    }
+
+    private static int absentAtFirst(Publication draft) {
+        String[] words = draft.fingerprint().split(" ", -1);
+        return words.length < 3 ? 0 : Integer.parseUnsignedInt(words[2], 16);
     }
 
     @Override
@@ -220,7 +228,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** Through control, which reaches origins that are down, and never discards an edition that has been committed. */
     @Override
     public void discard(int title) throws IOException {
-        control.discard(title);
+        // Two publishers of one package share a draft, and the other may have committed it.
+        CatalogPage page = control.listing().pageOf(title);
+        if (!page.replaced().containsKey(title) && !page.withdrawn().containsKey(title)) {
+            control.discard(title);
+        }
     }
 
     @Override

@@ -119,6 +119,34 @@ class OriginUploadsTest {
     }
 
     @Test
+    void aDraftThatBeganWhileAnOriginWasDownIsResumed() throws Exception {
+        cluster.stop(1);
+        assertThatThrownBy(() -> publish(edition(2, 1), "resumed", () -> {
+                    throw new IOException("killed");
+                }))
+                .hasRootCauseMessage("killed");
+        int killed = draft("resumed");
+        cluster.startBoth();
+
+        assertThat(publish(edition(2, 1), "resumed", () -> {}).id()).isEqualTo(killed);
+        assertThat(cluster.file(1, SegmentKey.of(killed, MEDIA, 1))).exists();
+    }
+
+    @Test
+    void aPublisherThatGivesUpDeletesNoEditionThatAnotherHasCommitted() throws Exception {
+        int shared = publish(edition(2, 1), "shared", () -> {}).id();
+        publish(edition(3, 1), "shared", () -> {});
+        try (ClusterDestination late = new ClusterDestination(cluster.dir, cluster.control)) {
+            late.discard(shared);
+            assertThat(cluster.control.listing().pageOf(shared).replaced()).containsKey(shared);
+
+            cluster.control.unpublish("shared");
+            late.discard(shared);
+            assertThat(cluster.control.listing().pageOf(shared).purged()).doesNotContain(shared);
+        }
+    }
+
+    @Test
     void hashesComeInAnswersOfABoundedSizeAndFromEachOriginApart() throws Exception {
         long first = SegmentKey.of(cluster.control.begin("long", "", false), 0, 0);
         List<Long> keys = LongStream.range(first, first + 110_000).boxed().toList();

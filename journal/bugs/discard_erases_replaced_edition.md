@@ -1,0 +1,13 @@
+# A publisher that gave up could delete an edition under its viewers
+
+**Found by** a model tester of clients and publishing, from reading.
+
+**How it showed.** Two publishes of one package share a draft. In a test, one committed it and was replaced, and the other's discard then erased it.
+
+**Cause.** `Discard` spares only the listed edition, since control's own housekeeping uses it too.
+
+**Fix.** The publisher first reads control's listing, and leaves an edition that is replaced or unpublished. The rule in the log is unchanged.
+
+**Test.** `OriginUploadsTest.aPublisherThatGivesUpDeletesNoEditionThatAnotherHasCommitted`, seen to fail first.
+
+**Left.** A commit and a replacement that both fall between that reading and the command. An earlier Ctrl-C still fails the other publish, which says so.
