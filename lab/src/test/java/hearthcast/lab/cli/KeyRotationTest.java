@@ -122,6 +122,29 @@ class KeyRotationTest {
     }
 
     @Test
+    void anUnpublishedTitleIsSignedAgainSinceARestoreMayListIt() throws Exception {
+        try (Resources running = new Resources()) {
+            TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
+            ClusterDir dir = cluster.dir();
+            operator = dir.path();
+            Server origin = dir.spec().origins().getFirst();
+            OriginClient origins = running.add(OriginClient.open(dir));
+            running.add(OriginProcess.start(dir, origin, dir.dataDir(origin), OriginProcess.Hooks.NONE));
+            origins.put(List.of(Signer.of(dir.manifestSigningKey()).sign(SEGMENT, new byte[1_000])));
+            cluster.control()
+                    .load(List.of(
+                            new Title(0, "film", List.of(new Track(8, 1_000, 1_000, 1, Track.NONE)), false, 0, 0)));
+            cluster.control().unpublish("film");
+            run("rotate-keys", "--manifest-key", "--force").output();
+            run("rotate-keys", "--manifest-key", "--retire", "--force").output();
+
+            Signer second = Signer.of(ClusterDir.open(operator).manifestSigningKey());
+            assertThat(origins.read(SEGMENT).manifest())
+                    .isEqualTo(second.sign(SEGMENT, new byte[1_000]).manifest());
+        }
+    }
+
+    @Test
     void segmentsFromABackupThatARetiredKeySignedAreReportedAndSignedAgain() throws Exception {
         try (Resources running = new Resources()) {
             TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));

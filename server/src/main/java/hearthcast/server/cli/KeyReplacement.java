@@ -176,11 +176,12 @@ final class KeyReplacement {
         }
     }
 
-    /** Whatever can be played or is being uploaded, by id. */
+    /** Whatever can be played, is being uploaded, or could be listed again by a restore of control, by id. */
     private static SortedMap<Integer, String> editions(Listing listing) {
         SortedMap<Integer, String> editions = new TreeMap<>();
         listing.catalog().titles().forEach(title -> editions.put(title.id(), title.name()));
         listing.pages().forEach(page -> page.drafts().forEach((id, draft) -> editions.put(id, draft.name())));
+        listing.pages().forEach(page -> editions.putAll(page.withdrawn()));
         return editions;
     }
 
