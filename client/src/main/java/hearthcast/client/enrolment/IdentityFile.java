@@ -57,12 +57,15 @@ final class IdentityFile {
     /** Repairs either copy from the other. */
     Stored read() {
         Stored stored = readEither();
-        if (stored.isChecked) {
-            try {
+        try {
+            if (stored.isChecked) {
                 write(stored.credentials);
-            } catch (IOException e) {
-                LOG.warn("cannot repair {} or its spare: {}", main, e.toString());
+            } else if (Files.notExists(spare)) {
+                // Control cannot vouch for a retired key, and the receipts that it earned still need it.
+                DurableFiles.write(spare, Files.readAllBytes(main));
             }
+        } catch (IOException e) {
+            LOG.warn("cannot repair {} or its spare: {}", main, e.toString());
         }
         return stored;
     }

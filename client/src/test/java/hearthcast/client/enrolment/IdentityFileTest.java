@@ -76,5 +76,10 @@ class IdentityFileTest {
 
         assertThat(new IdentityFile(folder, CLUSTER).read()).isEqualTo(new IdentityFile.Stored(ME, false));
         assertThat(main).hasContent(old);
+
+        Files.delete(main);
+        IdentityFile enrolling = new IdentityFile(folder, CLUSTER);
+        enrolling.keepAsFormer();
+        assertThat(enrolling.former(_ -> true)).containsExactly(ME);
     }
 }
