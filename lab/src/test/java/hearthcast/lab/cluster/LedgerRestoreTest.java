@@ -2,6 +2,7 @@ package hearthcast.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Server;
@@ -9,6 +10,7 @@ import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerServer;
+import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -107,6 +109,53 @@ class LedgerRestoreTest extends LedgerStories {
         }
         ledger("close", "2027-02");
         assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER);
+    }
+
+    @Test
+    void aPeriodWithNoRecordOfItsGroupsWritesNoGroupsCreditOffWithoutAWord() throws Exception {
+        start(2);
+        // As the first release closed it, before the second group was added.
+        try (AdminClient admin = AdminClient.operator(cluster)) {
+            TestCluster.eventually("it is closed", () -> {
+                for (Server replica : cluster.spec().ledgerGroup(0)) {
+                    try {
+                        admin.send(replica, "POST", "/ledger/v4/close?period=2027-01&groups=0&after=0", new byte[0]);
+                        return true;
+                    } catch (IOException ignored) {
+                        // Not the leader.
+                    }
+                }
+                return false;
+            });
+        }
+        credit(BEN, 0);
+        restoreOnEachHost(backup("nightly"));
+        assertThat(refusal("reconcile", "--paid", "2027-01")).contains("--closed-after-backup");
+        ledger("reconcile", "--paid", "2027-01", "--closed-after-backup", "no");
+        ledger("close", "2027-02");
+        assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER, BEN + ",1,1000");
+    }
+
+    @Test
+    void aStaleFolderDoesNotReconcileAGroupThatLacksAPeriodWhichAnotherHasClosed() throws Exception {
+        start(2);
+        String nightly = backup("nightly");
+        ledger("close", "2027-01");
+        copyFolder(cluster.payoutsDir(), dir.resolve("stale"));
+        ledger("close", "2027-02");
+        copyFolder(cluster.payoutsDir(), dir.resolve("current"));
+        copyFolder(dir.resolve("stale"), cluster.payoutsDir());
+        List<Server> replicas = cluster.spec().ledgerGroup(1);
+        replicas.parallelStream().map(server -> running.get(server.index())).forEach(LedgerServer::close);
+        replicas.forEach(server -> running.remove(server.index()));
+        replicas.forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
+        startLedger();
+        credit(BEN, 0);
+
+        assertThat(refusal("close", "2027-03")).contains("--paid");
+        copyFolder(dir.resolve("current"), cluster.payoutsDir());
+        ledger("close", "2027-03");
+        assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER, BEN + ",1,1000");
     }
 
     @Test

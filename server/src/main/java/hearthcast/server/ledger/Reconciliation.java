@@ -76,12 +76,22 @@ public final class Reconciliation {
         LatestClose latest = latest(groups);
         for (int group : ledger.allGroups().reversed()) {
             GroupStanding ours = groups.get(group);
-            if (ours.basis().isCaughtUp()
+            boolean isBehind = ours.basis().isCaughtUp()
                     || latest.isNewsTo(group, ours)
-                    || !files.unknownTo(group, ours.periods()).isEmpty()) {
+                    || !files.unknownTo(group, ours.periods()).isEmpty();
+            if (isBehind && !(ours.periods().inDoubt() && isStale(group, groups, latest))) {
                 settle(group, groups, latest, Word.NONE);
             }
         }
+    }
+
+    /** Whether the first group has closed a period of which neither this group nor the folder knows, as another folder's. */
+    private boolean isStale(int group, List<GroupStanding> groups, LatestClose latest) {
+        return groups.getFirst().periods().closed().stream()
+                .anyMatch(period -> group < period.groups()
+                        && !groups.get(group).periods().knows(period.name())
+                        && !latest.periods(0).knows(period.name())
+                        && !files.has(period.name()));
     }
 
     /** Why no period can be closed yet, if that is so. */
@@ -116,7 +126,7 @@ public final class Reconciliation {
         missed.addAll(files.unknownTo(group, ours.periods()));
         if (ours.recallsRestore()) {
             word.paid().stream()
-                    .filter(name -> !files.has(name) && maySpan(name, group, groups, latest))
+                    .filter(name -> !files.has(name) && maySpan(name, group, groups, latest, word))
                     .forEach(missed::add);
         }
         missed.removeIf(ours.periods()::knows);
@@ -209,11 +219,29 @@ public final class Reconciliation {
     }
 
     /** False only if the group is known to have been added after the period was closed. */
-    private static boolean maySpan(String name, int group, List<GroupStanding> groups, LatestClose latest) {
+    private static boolean maySpan(String name, int group, List<GroupStanding> groups, LatestClose latest, Word word) {
         if (latest.periods(0).knows(name)) {
             return latest.periods(group).knows(name) || group < new PeriodSpans(latest.periods()).span(name);
         }
-        int span = new PeriodSpans(groups.stream().map(GroupStanding::periods).toList()).span(name);
-        return span == 0 || group < span;
+        Periods first = groups.getFirst().periods();
+        Periods ours = groups.get(group).periods();
+        int period = first.find(name);
+        if (period < 0 || ours.knows(name)) {
+            return true;
+        }
+        int span = first.closed().get(period).groups();
+        if (span > 0) {
+            return group < span;
+        }
+        // The first release recorded no span. The group's own periods may show whether it came before or after.
+        if (ours.open() > 0) {
+            return first.closedNames().subList(0, period).stream().anyMatch(ours::knows);
+        }
+        if (word.carried() == Doubt.Carried.UNKNOWN) {
+            throw new BadInput("the release that closed " + name + " did not record whether ledger group " + group
+                    + " was there yet: give `hearthcast ledger reconcile` --closed-after-backup yes if it was closed"
+                    + " after that group's backup was taken, or no");
+        }
+        return word.carried() == Doubt.Carried.PAID;
     }
 }
