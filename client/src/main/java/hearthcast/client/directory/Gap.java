@@ -1,5 +1,6 @@
 package hearthcast.client.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,9 +12,20 @@ import java.util.TreeSet;
  * @param resumedIn the first version after it, which also names it
  * @param heard the newest version from before it that control has taken in
  * @param changed the settings that have been changed since, which no server from before overrules
+ * @param firstTitle where titles' ids went on, or 0 if that was not recorded
+ * @param firstSerial the same for homes
  */
-public record Gap(long resumedIn, long heard, Set<String> changed) {
+public record Gap(
+        long resumedIn,
+        long heard,
+        Set<String> changed,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int firstTitle,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstSerial) {
     public Gap {
         changed = Collections.unmodifiableSet(new TreeSet<>(changed));
+    }
+
+    public Gap with(long newestHeard, Set<String> allChanged) {
+        return new Gap(resumedIn, newestHeard, allChanged, firstTitle, firstSerial);
     }
 }

@@ -181,6 +181,12 @@ public final class ControlServer implements AutoCloseable {
         }
         ControlState.View view = view();
         vet(command, view, request.optional(STOPPED) != null);
+        if (command instanceof Command.Begin upload) {
+            List<Integer> doubted = state.losses().doubtedDrafts(upload, view);
+            if (!doubted.isEmpty()) {
+                log.commit(ControlEntry.REPEATABLE, new Command.Discard(doubted));
+            }
+        }
         return AdminReply.json(log.commit(request.number("request"), toLog(command, view.settings())));
     }
 

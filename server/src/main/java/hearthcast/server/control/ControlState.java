@@ -7,6 +7,7 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.SegmentKey;
@@ -87,13 +88,13 @@ final class ControlState implements StateMachine {
     static ControlState fromBackup(Image backup) {
         ControlState state = new ControlState(() -> {});
         state.backup = backup;
-        state.losses = Losses.NONE.setBack(0, backup.nextTitle);
+        state.losses = backup.losses.orElse(Losses.NONE).setBack(0, backup.nextTitle);
         return state;
     }
 
     /** Call on the apply thread, once there is a view. */
     Image toBackup(long nowMs) {
-        return image(Objects.requireNonNull(view), nowMs);
+        return image(Objects.requireNonNull(view), nowMs).with(List.of(), losses.setBack(0, 0));
     }
 
     /** What a backup or {@code recover} has left, until control has resumed from it. */
@@ -214,7 +215,7 @@ final class ControlState implements StateMachine {
                 case Command.Refresh theirs -> titles.apply(losses.sparing(theirs), entry.atMs());
                 case Command.TakeIn(long seen, ServerSettings theirs) -> {
                     version = Math.max(version, seen + SKIPPED_VERSIONS);
-                    ServerSettings spared = losses.sparing(theirs, Gaps.partedIn(settings, theirs));
+                    ServerSettings spared = losses.sparing(theirs, settings);
                     settings = Gaps.merged(settings, spared, seen, version);
                     old = null;
                 }
@@ -264,15 +265,17 @@ final class ControlState implements StateMachine {
         switch (entry.command()) {
             case Command.Resume at -> {
                 losses = losses.withUnheard(at.unheard());
-                View next = new View(at.version(), Gaps.opened(at.settings(), at.heard(), at.version()), was.pages);
-                return resume(image, entry, next, Math.max(image.nextTitle, at.nextTitle()), at.nextSerial());
+                int nextTitle = Math.max(image.nextTitle, at.nextTitle());
+                Gap gap = new Gap(at.version(), at.heard(), Set.of(), nextTitle, at.nextSerial());
+                View next = new View(at.version(), Gaps.opened(at.settings(), gap), was.pages);
+                return resume(image, entry, next, nextTitle, at.nextSerial());
             }
             case Command.Found _ -> {
                 return resume(image, entry, Math.max(was.version + 1, entry.atMs()), was.settings);
             }
             case Command.TakeIn(long seen, ServerSettings theirs) -> {
                 long version = Math.max(Math.max(was.version, seen) + SKIPPED_VERSIONS, entry.atMs());
-                return resume(image, entry, version, Gaps.opened(theirs, seen, version));
+                return resume(image, entry, version, Gaps.opened(theirs, new Gap(version, seen, Set.of(), 0, 0)));
             }
             case Command.CatchUp(long seen, ServerSettings theirs) -> {
                 View next = new View(Math.max(was.version, seen + SKIPPED_VERSIONS), theirs, was.pages);

@@ -37,9 +37,9 @@ final class Gaps {
         };
     }
 
-    static ServerSettings opened(ServerSettings settings, long heard, long version) {
-        return settings.withGaps(Stream.concat(settings.gaps().stream(), Stream.of(new Gap(version, heard, Set.of())))
-                .toList());
+    static ServerSettings opened(ServerSettings settings, Gap gap) {
+        return settings.withGaps(
+                Stream.concat(settings.gaps().stream(), Stream.of(gap)).toList());
     }
 
     /** Notes in each gap what a command has changed, and those other settings. */
@@ -55,8 +55,7 @@ final class Gaps {
         changed.addAll(others);
         return after.withGaps(each(
                 after.gaps(),
-                gap -> new Gap(
-                        gap.resumedIn(),
+                gap -> gap.with(
                         gap.heard(),
                         Stream.concat(gap.changed().stream(), changed.stream()).collect(Collectors.toSet()))));
     }
@@ -79,9 +78,7 @@ final class Gaps {
                 .change(settings.cap().bytesPerS(), settings.spec().origins().size(), version);
         List<Gap> gaps = each(
                 ours.gaps(),
-                gap -> crossed.contains(gap)
-                        ? new Gap(gap.resumedIn(), Math.max(gap.heard(), theirVersion), gap.changed())
-                        : gap);
+                gap -> crossed.contains(gap) ? gap.with(Math.max(gap.heard(), theirVersion), gap.changed()) : gap);
         return settings.with(cap)
                 .with(settings.keys().mergedWith(ours.keys()).mergedWith(theirs.keys()))
                 .withRotations(

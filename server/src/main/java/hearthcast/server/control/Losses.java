@@ -3,13 +3,17 @@ package hearthcast.server.control;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Keyring;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * What control keeps to itself about the changes that it has lost, to a restore or to {@code recover}.
@@ -17,10 +21,12 @@ import java.util.TreeMap;
  * @param recoveries the replica group's count when control last took note of it
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
- * @param changedIn the version in which each fallback, ladder, edition, purge or revocation was last made meanwhile, which they must not overrule
+ * @param changedIn the version in which each fallback, ladder, edition, purge, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
  */
 record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, Long> changedIn) {
     static final Losses NONE = new Losses(0, 0, List.of(), Map.of());
+
+    private static final String THEFT = "theft";
 
     Losses {
         unheard = List.copyOf(unheard);
@@ -44,6 +50,7 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
             case Command.Publish publish -> List.of(edition(publish.title().id()));
             case Command.Revoke(long home, boolean _) -> List.of(revocation(home));
             case Command.Purge(String name) -> List.of(purge(name));
+            case Command.RetireEpochs() -> List.of(THEFT);
             default -> List.of();
         };
         if (unheard.isEmpty() || changed.isEmpty()) {
@@ -66,9 +73,12 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
                         .toList());
     }
 
-    /** The same for its settings, of which {@link Gaps} would bring back every revocation. */
-    ServerSettings sparing(ServerSettings theirs, long since) {
-        AdmissionKeys keys = theirs.keys();
+    /** The same for its settings, of which {@link Gaps} would bring back every revocation, and a later epoch's keys whole. */
+    ServerSettings sparing(ServerSettings theirs, ServerSettings ours) {
+        long since = Gaps.partedIn(ours, theirs);
+        AdmissionKeys keys = changedIn.getOrDefault(THEFT, 0L) >= since
+                ? fromEpoch(ours.keys().epoch(), theirs.keys())
+                : theirs.keys();
         Set<Long> revoked = new LinkedHashSet<>(keys.revoked());
         revoked.removeIf(home -> changedIn.getOrDefault(revocation(home), 0L) >= since);
         return theirs.with(new AdmissionKeys(
@@ -89,9 +99,35 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
         return !unheard.isEmpty() && changedIn.getOrDefault(edition(title), 0L) < since;
     }
 
+    /** The unfinished uploads that this one would resume, though such a server may know of their purge. */
+    List<Integer> doubtedDrafts(Command.Begin upload, ControlState.View view) {
+        int firstSince =
+                view.settings().gaps().stream().mapToInt(Gap::firstTitle).max().orElse(0);
+        if (unheard.isEmpty() || upload.fingerprint().isEmpty()) {
+            return List.of();
+        }
+        return view.pages().values().stream()
+                .flatMap(page -> page.drafts().entrySet().stream())
+                .filter(draft -> draft.getKey() < firstSince
+                        && draft.getValue().name().equals(upload.name())
+                        && draft.getValue().fingerprint().equals(upload.fingerprint()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** No notes are kept once every server has been heard, so a disk that turns up after that overrules nothing. */
     private boolean isChanged(String what, long since) {
         return since != Gaps.NEVER && (unheard.isEmpty() || changedIn.getOrDefault(what, 0L) >= since);
+    }
+
+    private static AdmissionKeys fromEpoch(int first, AdmissionKeys keys) {
+        Predicate<Integer> isEarlier = epoch -> Math.floorMod(epoch - first, Keyring.EPOCHS) >= Keyring.EPOCHS / 2;
+        Map<Integer, Key> masters = new HashMap<>(keys.masters());
+        masters.keySet().removeIf(isEarlier);
+        return keys.withMasters(masters)
+                .withRetired(keys.retired().stream()
+                        .filter(key -> !isEarlier.test(key.epoch()))
+                        .toList());
     }
 
     private static String fallback(String name) {

@@ -116,7 +116,12 @@ final class Recall implements AutoCloseable {
             log.commit(
                     ControlEntry.REPEATABLE,
                     new Command.Resume(
-                            heard, settings, skips.version(heard), skips.nextTitle(), skips.nextSerial(), unheard));
+                            heard,
+                            settings,
+                            skips.version(heard),
+                            skips.nextTitle(),
+                            skips.nextSerial(settings),
+                            unheard));
         }
         quorum = new Quorum();
     }

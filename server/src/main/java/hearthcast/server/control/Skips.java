@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.auth.HomeId;
 import java.util.random.RandomGenerator;
@@ -43,8 +45,14 @@ final class Skips {
                 past(image.nextTitle(), SegmentKey.MAX_TITLES, TITLES));
     }
 
-    long nextSerial() {
-        return past(image.nextSerial(), HomeId.serial(-1), SERIALS + forAge(SERIALS, SERIALS_PER_S));
+    /** An earlier restore of an older backup skipped further, and only the servers' settings tell where to. */
+    long nextSerial(ServerSettings heard) {
+        long next = past(image.nextSerial(), HomeId.serial(-1), SERIALS + forAge(SERIALS, SERIALS_PER_S));
+        for (Gap earlier : heard.gapsSince(image.view().settings())) {
+            long since = (long) (SERIALS_PER_S * Math.max(0, nowMs - earlier.resumedIn()) / 1e3);
+            next = Math.max(next, past(earlier.firstSerial(), HomeId.serial(-1), SERIALS + since));
+        }
+        return next;
     }
 
     long version(long heard) {

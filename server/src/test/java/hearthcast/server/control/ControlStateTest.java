@@ -312,7 +312,7 @@ class ControlStateTest {
         Skips second = new Skips(backup, losses, backedUpMs + 660_000, random);
 
         assertThat(second.nextTitle()).isGreaterThan(first.nextTitle() + 2_000);
-        assertThat(second.nextSerial()).isGreaterThan(first.nextSerial() + 1_000_000);
+        assertThat(second.nextSerial(settings())).isGreaterThan(first.nextSerial(settings()) + 1_000_000);
         assertThat(second.version(0)).isGreaterThan(first.version(0) + 50_000);
     }
 

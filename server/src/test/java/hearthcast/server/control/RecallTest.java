@@ -342,6 +342,70 @@ class RecallTest {
     }
 
     @Test
+    void anUploadThatALateServerMayKnowAsPurgedIsNotResumed() throws Exception {
+        int draft = control.begin("film", "same bytes", false);
+        ControlBackup.save(control, backup);
+        cluster.restoreControl(backup);
+        control.resume();
+
+        int again = control.begin("film", "same bytes", false);
+        assertThat(again).isGreaterThan(draft);
+        assertThat(control.begin("film", "same bytes", false)).isEqualTo(again);
+    }
+
+    @Test
+    void aLateServerWithAForcedEpochBringsNoStolenKeyBack() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            long version = control.useEpoch(2, 0);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume();
+        control.retireEpochs(true);
+        // What was done while the origin was away must outlast another restore too.
+        Path second = temp.resolve("second");
+        ControlBackup.save(control, second);
+        cluster.restoreControl(second);
+        control.resume();
+
+        running.add(cluster.follow(origin));
+        eventually("it is heard", () -> control.listing().settings().keys().epoch() == 2);
+        assertThat(control.listing().settings().keys().masters()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    void homesIdsGoOnAboveThoseOfAnEarlierRestoreOfAnOlderBackup() throws Exception {
+        cluster.followAll(running);
+        ControlBackup.save(control, backup);
+        ControlState.Image image = ControlBackup.read(backup).state();
+        ControlState.Image older = new ControlState.Image(
+                image.format(),
+                image.view(),
+                image.nextTitle(),
+                image.nextSerial(),
+                image.enrolled(),
+                image.outcomes(),
+                image.backedUpMs() - Duration.ofDays(30).toMillis(),
+                image.losses());
+        cluster.restoreControl(Files.write(
+                temp.resolve("older"), ControlBackup.encode(cluster.dir().clusterId(), older)));
+        long first = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("first"))
+                .id();
+        inForce(control.setCap(1_000));
+
+        cluster.restoreControl(backup);
+        assertThat(Enrolment.credentials(cluster.dir().join(), null, temp.resolve("second"))
+                        .id())
+                .isGreaterThan(first);
+        control.revoke(first);
+    }
+
+    @Test
     void playersFinishEditionsThatARestoreUnlists() throws Exception {
         DirectorySync server = cluster.followAll(running).getFirst().sync();
         List<Track> ladder = TestCluster.title(0, "").tracks();
