@@ -35,12 +35,12 @@ final class Responder {
     private final Pilot pilot;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
-    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings) {
+    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, NumberingFile numberings) {
         this.pilot = pilot;
         admission = new Admission(settings.origins(), settings.hosts());
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
-        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS);
+        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, numberings);
     }
 
     Counters<GatewayCounter> counters() {
@@ -88,7 +88,7 @@ final class Responder {
             reply.headers().set("Cache-Control", "no-store");
             reply.text(
                     HttpResponseStatus.OK,
-                    Backups.steering(fallback != null && !titles.isShortage() && !titles.isRevoked()));
+                    Backups.steering(fallback != null && !titles.isOverloaded() && !titles.isRevoked()));
             return;
         }
         String elsewhere = fallback == null || titles.isReused(title, target) ? null : target.at(fallback);
@@ -101,6 +101,7 @@ final class Responder {
             send(titles.find(title, request), fallback, request, reply);
         } catch (Unavailable e) {
             if (reply.isStarted() || titles.isListed(title)) {
+                titles.onRefused(e);
                 throw e;
             }
             notFound(GONE, reply);

@@ -13,6 +13,7 @@ import java.util.List;
  * @param rotations all of them, or empty if the caller has as many
  * @param wantsHead the caller's version is later than any that this server has seen
  * @param uncheckedMs how long ago control confirmed this server's version, itself or through other servers
+ * @param calendarMs the server's, since 1970, or 0 if it does not say
  */
 public record DirectoryOffer(
         byte[] head,
@@ -22,7 +23,8 @@ public record DirectoryOffer(
         List<Rotation> rotations,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wantsHead,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long uncheckedMs) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long uncheckedMs,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long calendarMs) {
     public static final String HEAD = "/directory/head";
     public static final String LATER = "/directory/later";
     public static final String PART = "/directory/part";

@@ -64,6 +64,6 @@ class SourceRationTest {
     }
 
     private static DirectoryOffer offer(long pollAfterMs, long uncheckedMs) {
-        return new DirectoryOffer(new byte[0], pollAfterMs, List.of(), false, uncheckedMs);
+        return new DirectoryOffer(new byte[0], pollAfterMs, List.of(), false, uncheckedMs, 0);
     }
 }

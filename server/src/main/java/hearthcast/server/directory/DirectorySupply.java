@@ -115,7 +115,8 @@ public final class DirectorySupply {
                 pollAfterMs,
                 lacksSome ? rotations : List.of(),
                 request.number("after") > Math.max(listing.version(), newestAtHomes.get()),
-                unchecked));
+                unchecked,
+                System.currentTimeMillis()));
     }
 
     private AdminReply isRevoked(AdminRequest request) throws IOException {
