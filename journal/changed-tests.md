@@ -52,3 +52,10 @@ No seed changed, and no deadline was lengthened. One pair of limits rose, as a f
 The forms that give `--accept-replays` cannot run on 32fec20, which lacks the option, but would catch the bug's return.
 Five other scripts had no original to compare with. The cases copied to `tools/known-issues` differ from their originals only in layout and
 opening comment; top_rung_returns_late is new.
+
+## Later changes
+
+| Test | Change |
+|---|---|
+| `KeyRotationTest.everyKeyIsRetired...` | The thief's old certificate is tried as soon as it is retired, and no longer four commands later. The check needs the connection that the thief already has, which the server closes after 30 idle seconds; on a very busy machine it had. The assertion is the same, and earlier. |
+| `DashTest.playsInDashJs` | See [its entry](bugs/dash_js_end_is_missed.md). |

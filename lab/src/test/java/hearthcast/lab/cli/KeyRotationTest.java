@@ -90,6 +90,11 @@ class KeyRotationTest {
                 assertThat(waiting.err()).contains("needs a copy of", "control-2");
                 copy(operator.resolve("keys"), servers.path().resolve("keys"));
                 run("rotate-keys", key).output();
+                if (key.equals("--certificate")) {
+                    // Now, on the connection that it still has. The server closes that after 30 idle seconds.
+                    assertThatThrownBy(() -> intruder.get(origin, "/status", ServerStatus.class))
+                            .hasMessageContaining("does not accept");
+                }
             }
             run("rotate-keys", "--manifest-key").output();
             assertThat(awake.verifier().isGenuine(SEGMENT, before)).isTrue();
@@ -97,8 +102,6 @@ class KeyRotationTest {
             run("rotate-keys", "--over-s", "0").output();
             long version = cluster.control().popularity(Map.of("film", 0.7));
 
-            assertThatThrownBy(() -> intruder.get(origin, "/status", ServerStatus.class))
-                    .hasMessageContaining("does not accept");
             assertThatThrownBy(() -> origins.put(
                             List.of(Signer.of(thief.manifestSigningKey()).sign(SEGMENT + 1, new byte[1]))))
                     .hasMessageContaining("not signed with this cluster's key");
