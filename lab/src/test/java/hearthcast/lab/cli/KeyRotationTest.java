@@ -90,6 +90,11 @@ class KeyRotationTest {
                 assertThat(waiting.err()).contains("needs a copy of", "control-2");
                 copy(operator.resolve("keys"), servers.path().resolve("keys"));
                 run("rotate-keys", key).output();
+                if (key.equals("--certificate")) {
+                    // Now, on the connection that it still has. The server closes that after 30 idle seconds.
+                    assertThatThrownBy(() -> intruder.get(origin, "/status", ServerStatus.class))
+                            .hasMessageContaining("does not accept");
+                }
             }
             run("rotate-keys", "--manifest-key").output();
             assertThat(awake.verifier().isGenuine(SEGMENT, before)).isTrue();
@@ -97,8 +102,6 @@ class KeyRotationTest {
             run("rotate-keys", "--over-s", "0").output();
             long version = cluster.control().popularity(Map.of("film", 0.7));
 
-            assertThatThrownBy(() -> intruder.get(origin, "/status", ServerStatus.class))
-                    .hasMessageContaining("does not accept");
             assertThatThrownBy(() -> origins.put(
                             List.of(Signer.of(thief.manifestSigningKey()).sign(SEGMENT + 1, new byte[1]))))
                     .hasMessageContaining("not signed with this cluster's key");
@@ -118,6 +121,29 @@ class KeyRotationTest {
                 assertThat(home.verifier().isGenuine(SEGMENT, after)).isTrue();
             }
             assertThat(run("status").output()).contains("All servers are healthy");
+        }
+    }
+
+    @Test
+    void anUnpublishedTitleIsSignedAgainSinceARestoreMayListIt() throws Exception {
+        try (Resources running = new Resources()) {
+            TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
+            ClusterDir dir = cluster.dir();
+            operator = dir.path();
+            Server origin = dir.spec().origins().getFirst();
+            OriginClient origins = running.add(OriginClient.open(dir));
+            running.add(OriginProcess.start(dir, origin, dir.dataDir(origin), OriginProcess.Hooks.NONE));
+            origins.put(List.of(Signer.of(dir.manifestSigningKey()).sign(SEGMENT, new byte[1_000])));
+            cluster.control()
+                    .load(List.of(
+                            new Title(0, "film", List.of(new Track(8, 1_000, 1_000, 1, Track.NONE)), false, 0, 0)));
+            cluster.control().unpublish("film");
+            run("rotate-keys", "--manifest-key", "--force").output();
+            run("rotate-keys", "--manifest-key", "--retire", "--force").output();
+
+            Signer second = Signer.of(ClusterDir.open(operator).manifestSigningKey());
+            assertThat(origins.read(SEGMENT).manifest())
+                    .isEqualTo(second.sign(SEGMENT, new byte[1_000]).manifest());
         }
     }
 
