@@ -78,7 +78,7 @@ final class OpenTitles {
         List<Piece> pieces = contents.index().files().get(target.file());
         if (document != null) {
             Numbering.Shown shown = title.live()
-                            && document.isMediaPlaylist()
+                            && !document.listsPlaylists()
                             && target.edition().isEmpty()
                     ? numbered(opened.numbering(), contents, request)
                     : new Numbering.Shown(document, title.id());

@@ -217,6 +217,24 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aGatewaysPlayersKeepTheirTimelineWhenTheChannelIsPublishedAnew() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        start("a", false);
+        cluster.get("tv/m.mpd");
+        running.clear();
+        nowMs += 6000;
+        serve(() -> mpd(period("p", set("video", runs(0, 2, s -> s)))).replace("01T00:00:00Z", "02T03:46:44Z"));
+        start("b", false);
+
+        SeenMpd sent = SeenMpd.of(cluster.text("tv/m.mpd"));
+        assertThat(sent.root().getAttribute("availabilityStartTime")).isEqualTo("1970-01-01T00:00:00Z");
+        assertThat(sent.segments())
+                .map(one -> one.period() + " " + one.startMs())
+                .containsExactly("1 100004000");
+        assertThat(cluster.text("tv/" + sent.segments().getFirst().uri())).isEqualTo(media("/b/video-0.m4s"));
+    }
+
+    @Test
     void oneFailedRequestAtTheStartLeavesNoGap() throws Exception {
         files = ask -> ask.name().equals("video-99994.m4s") && cdn.count(ask.name()) == 1
                 ? status(503)
