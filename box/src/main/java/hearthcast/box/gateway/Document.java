@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.hls.GatewayLink;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Document {
     private static final int LINK_BYTES = 32;
+    private static final String EDITION = TrackLayout.EDITION_PARAMETER + "=";
 
     /** Bounds the copies of the text. */
     private static final int PART_CHARS = 8 << 10;
@@ -110,8 +112,10 @@ final class Document {
 
         private byte[] make(@Nullable String own) {
             Set<String> present = own == null ? Set.of() : Set.copyOf(Arrays.asList(own.split("&(amp;)?", -1)));
-            String missing =
-                    pairs.stream().filter(pair -> !present.contains(pair)).collect(Collectors.joining("&"));
+            boolean isPinned = isXml && own != null && own.startsWith(EDITION);
+            String missing = pairs.stream()
+                    .filter(pair -> !present.contains(pair) && !(isPinned && pair.startsWith(EDITION)))
+                    .collect(Collectors.joining("&"));
             String added = missing.isEmpty() ? "" : (own == null ? "?" : "&") + missing;
             return (isXml ? added.replace("&", "&amp;").replace("$", "%24").replace("'", "%27") : added)
                     .getBytes(UTF_8);

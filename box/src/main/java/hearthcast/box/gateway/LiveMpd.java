@@ -6,6 +6,7 @@ import hearthcast.client.hls.Dom;
 import hearthcast.client.hls.MpdEvents;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -139,6 +140,26 @@ final class LiveMpd {
         }
     }
 
+    /** Has the period's URIs lead to this edition, whichever MPD it is put in. */
+    static void pin(Period period, int edition) {
+        period.templates()
+                .forEach(template -> Stream.of("media", "initialization")
+                        .filter(name -> template.hasAttribute(name)
+                                && !template.getAttribute(name).contains("?"))
+                        .forEach(name -> template.setAttribute(
+                                name,
+                                template.getAttribute(name) + "?" + TrackLayout.EDITION_PARAMETER + "=" + edition)));
+    }
+
+    /** Puts another MPD's period before those that start later, if there are any. */
+    void insert(Period other) {
+        periods().stream()
+                .filter(period -> period.startMs > other.startMs)
+                .findFirst()
+                .ifPresent(next ->
+                        root.insertBefore(root.getOwnerDocument().importNode(other.element, true), next.element));
+    }
+
     /** Drops the segments whose middle is no later than this media time. */
     private static void dropBefore(Element run, long time, boolean keepsOne) {
         long length = number(run, "d");
@@ -154,10 +175,9 @@ final class LiveMpd {
 
     /** @param shiftMs by how much its periods have been moved */
     String text(long startMs, long shiftMs, long publishedMs) {
-        if (root.hasAttribute(LENGTH)) {
+        if (hasEnded()) {
             root.setAttribute(LENGTH, duration(millis(root, LENGTH) + shiftMs));
-        }
-        if (!hasEnded()) {
+        } else {
             root.setAttribute(START, Instant.ofEpochMilli(startMs).toString());
         }
         root.setAttribute("publishTime", Instant.ofEpochMilli(publishedMs).toString());

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timeline that this gateway's players have of one live MPD, through all its editions. A time may not name a second
@@ -15,6 +16,9 @@ import java.util.Objects;
 final class ShownMpd {
     /** A new edition that ends more segments than this before what was shown has another clock. */
     private static final int BEHIND_SEGMENTS = 5;
+
+    /** For so long after its end, the period that players were in is still listed. dash.js learns of that end no other way. */
+    private static final long LEFT_STAYS_MS = 30_000;
 
     /** Where players have a published period, and how much of its start they lack. */
     private record Place(long id, long startMs, long cutMs) {}
@@ -34,6 +38,9 @@ final class ShownMpd {
 
     /** Whether it has had one edition only, or later ones that carried on from that. */
     private boolean isAsPublished = true;
+
+    /** The last period that was shown of an earlier edition, unless this one has it too. */
+    private @Nullable Period left;
 
     private long startMs;
     private long publishedMs;
@@ -69,6 +76,10 @@ final class ShownMpd {
             mpd.place(period, place.id, place.startMs, place.cutMs);
         }
         if (!mpd.periods().isEmpty()) {
+            left = mpd.periods().getLast().endMs() > floorMs + LEFT_STAYS_MS ? null : left;
+            if (left != null) {
+                mpd.insert(left);
+            }
             publishedMs = Math.max(publishedMs + 1, mpd.publishedMs());
             shown = new Shown(Document.of(mpd.text(startMs, shiftMs, publishedMs)), now.edition());
         } else if (mpd.hasEnded()) {
@@ -103,6 +114,9 @@ final class ShownMpd {
             long behindMs = floorMs - (last.endMs() + shiftMs);
             shiftMs += behindMs > BEHIND_SEGMENTS * last.segmentMs() ? behindMs : 0;
         }
+        Period current = had.periods().getLast();
+        left = known.values().stream().anyMatch(place -> place.id == current.id()) ? null : current;
+        LiveMpd.pin(current, shown.edition());
         List<Period> news = after.periods().stream()
                 .filter(period -> !known.containsKey(period.id()))
                 .filter(period -> period.equals(last) || period.endMs() + shiftMs > floorMs)
@@ -110,7 +124,8 @@ final class ShownMpd {
         long firstId = news.stream().mapToLong(Period::id).min().orElse(last.id() + 1);
         long usedId = had.periods().stream().mapToLong(Period::id).max().orElse(0);
         moreId = Math.max(moreId, usedId + 1 - firstId);
-        isAsPublished &= moreId == 0
+        isAsPublished &= left == null
+                && moreId == 0
                 && shiftMs == 0
                 && (after.hasEnded() || after.startMs() == startMs)
                 && after.publishedMs() >= publishedMs

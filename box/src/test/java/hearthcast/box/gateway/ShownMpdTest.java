@@ -46,7 +46,7 @@ class ShownMpdTest {
         show(0, 0, new Period(0, "a", 0, 10), new Period(1, "c", 10, 20));
 
         assertThat(show(1, 0, new Period(0, "a", 0, 10), new Period(1, "b", 10, 24)))
-                .isEqualTo("0@0 0:0-10, 2@20 20:20-24");
+                .isEqualTo("0@0 0:0-10, 1@10 10:10-20, 2@20 20:20-24");
     }
 
     @Test
@@ -54,8 +54,10 @@ class ShownMpdTest {
         show(0, 0, new Period(0, "a", 0, 30));
         Shown shown = numbering.show(contents(1, 37, new Period(0, "b", 0, 4)), PATH);
 
-        assertThat(periods(shown)).isEqualTo("1@37 0:0-4");
-        assertThat(shown.document().text()).contains("availabilityStartTime=\"1970-01-01T00:00:00Z\"");
+        assertThat(periods(shown)).isEqualTo("0@0 0:0-30, 1@37 0:0-4");
+        assertThat(shown.document().text())
+                .contains("availabilityStartTime=\"1970-01-01T00:00:00Z\"", "0/$Time$.m4s?hearthcast-edition=0");
+        assertThat(show(1, 37, new Period(0, "b", 0, 30))).isEqualTo("1@37 0:0-30");
     }
 
     @Test
@@ -66,7 +68,7 @@ class ShownMpdTest {
                         .edition())
                 .isZero();
 
-        assertThat(show(1, 0, new Period(0, "b", 0, 6))).isEqualTo("1@30 4:4-6");
+        assertThat(show(1, 0, new Period(0, "b", 0, 6))).isEqualTo("0@0 0:0-30, 1@30 4:4-6");
     }
 
     @Test

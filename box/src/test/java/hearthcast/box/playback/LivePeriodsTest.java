@@ -179,7 +179,7 @@ class LivePeriodsTest {
     }
 
     private void runToTheEnd() throws Exception {
-        pass(packager.endMs() + 6000 - nowMs);
+        pass(packager.endMs() + 4000 - nowMs);
     }
 
     /** Control takes up to a second to list a track. */

@@ -121,15 +121,22 @@ class LiveTimelineTest {
 
         serve(() -> mpd(period("p", set("video", runs(100_030, 100_040, s -> s)) + sound))
                 .replace("dynamic", "static"));
-        List<String> kinds = new ArrayList<>();
-        for (int second = 0; second < 6; second++) {
-            pass(1);
-            Element root = seen().root();
-            kinds.add(root.getAttribute("type") + " " + root.getAttribute("minimumUpdatePeriod") + " "
-                    + root.getAttribute("mediaPresentationDuration"));
-        }
-        assertThat(kinds.stream().distinct())
-                .containsExactly("dynamic PT1S ", "dynamic  PT100040S", "static  PT100040S");
+        pass(6);
+        assertThat(SeenMpd.millis(seen().root(), "mediaPresentationDuration")).isEqualTo(100_040_000);
+    }
+
+    @Test
+    void aStreamWhoseSoundIsAMomentLongerEndsWhereBothHaveMedia() throws Exception {
+        String sound = runs(0, 4, s -> s).replace("<SegmentTemplate", "<SegmentTemplate timescale='48000'");
+        serve(() -> mpd(period(
+                        "p",
+                        set("video", runs(0, 4, s -> s))
+                                + set("audio", sound.replaceFirst("<S .*/>", "<S t='0' d='96256' r='1'/>"))))
+                .replace("dynamic", "static"));
+        start("a", false);
+        pass(2);
+
+        assertThat(SeenMpd.millis(seen().root(), "mediaPresentationDuration")).isEqualTo(4000);
     }
 
     @Test
@@ -230,8 +237,46 @@ class LiveTimelineTest {
         assertThat(sent.root().getAttribute("availabilityStartTime")).isEqualTo("1970-01-01T00:00:00Z");
         assertThat(sent.segments())
                 .map(one -> one.period() + " " + one.startMs())
-                .containsExactly("1 100004000");
-        assertThat(cluster.text("tv/" + sent.segments().getFirst().uri())).isEqualTo(media("/b/video-0.m4s"));
+                .endsWith("0 99998000", "1 100004000");
+        List<Listed> pinned =
+                SeenMpd.of(new String(cluster.get("tv/m.mpd").body(), UTF_8)).segments();
+        assertThat(cluster.text("tv/" + pinned.getFirst().uri())).isEqualTo(media("/a/video-99990.m4s"));
+        assertThat(cluster.text("tv/" + pinned.getLast().uri())).isEqualTo(media("/b/video-0.m4s"));
+    }
+
+    @Test
+    void aMirrorThatLagsIsNoRestart() throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set(
+                        "video",
+                        nowMs > 100_005_000 && nowMs < 100_009_000
+                                ? runs(99_990, 100_000, s -> s)
+                                : timeline(s -> s)))));
+        start("a", false);
+        pass(12);
+
+        assertThat(played("video")).doesNotHaveDuplicates().endsWith("/a/video-100010.m4s");
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void segmentsThatGetLongerAreListedAsSuch() throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set(
+                        "video",
+                        runs(99_998, 100_000, s -> s)
+                                .replace(
+                                        "</SegmentTimeline>",
+                                        nowMs < 100_010_000
+                                                ? "</SegmentTimeline>"
+                                                : "<S d='10' r='" + (nowMs / 10_000 - 10_001)
+                                                        + "'/></SegmentTimeline>")))));
+        start("a", false);
+        pass(60);
+
+        assertThat(cluster.titles.get("tv").tracks()).allMatch(track -> track.segmentMs() > 7000);
     }
 
     @Test

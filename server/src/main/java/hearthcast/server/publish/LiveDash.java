@@ -132,12 +132,6 @@ final class LiveDash implements LiveManifest {
     }
 
     @Override
-    public long close() {
-        players.close();
-        return segmentMs();
-    }
-
-    @Override
     public void adopt(TitleIndex index) {
         String text = index.playlists().get(file.file().path());
         if (text != null) {
@@ -164,6 +158,9 @@ final class LiveDash implements LiveManifest {
             if (writtenMs <= first.writtenMs || nowMs - first.readMs < (long) PlayersMpd.DELAY_SEGMENTS * segmentMs()) {
                 return false;
             }
+        }
+        if (content.url() != null && timeline.isBehind(mpd)) {
+            return false;
         }
         oldCopy = null;
         List.of("suggestedPresentationDelay", "timeShiftBufferDepth").forEach(name -> mpd.millis(mpd.root(), name, 0));

@@ -4,6 +4,7 @@ import hearthcast.server.publish.Mpd.Period;
 import hearthcast.server.publish.Representation.Slot;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Function;
@@ -97,6 +98,9 @@ final class LiveEdge {
         ends.stream()
                 .filter(end -> end.hasGrown && !isFar(end.ms(), nowMs))
                 .findFirst()
+                .flatMap(grown -> ends.stream()
+                        .filter(end -> end.source == grown.source && !isFar(end.ms(), nowMs))
+                        .max(Comparator.comparingLong(End::ms)))
                 .ifPresent(end -> observe(end.ms(), nowMs));
         for (End end : ends) {
             Period period = end.one.period();

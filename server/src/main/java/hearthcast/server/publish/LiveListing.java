@@ -2,6 +2,7 @@ package hearthcast.server.publish;
 
 import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex.Rung;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Rendition.Grade;
@@ -77,7 +78,7 @@ final class LiveListing {
             if (track != null) {
                 tracks.add(track.describe(
                         ladder.lower(number, other -> track.isInStepWith(running.getOrDefault(other, track)))));
-            } else if (number < listed.size()) {
+            } else if (number < listed.size() && (number >= TrackLayout.FIRST_MEDIA_TRACK || running.isEmpty())) {
                 Track old = listed.get(number);
                 tracks.add(Edition.track(old.segmentBytes(), old.largestBytes(), old.segmentMs(), 0, Track.NONE));
             } else {
@@ -94,7 +95,9 @@ final class LiveListing {
         }
         nextCheckMs = nowMs + CHECK_EVERY_MS;
         List<Track> tracks = describe(count, current, listed.tracks());
-        boolean agrees = shape(tracks).equals(shape(listed.tracks()));
+        // Origins go by the listed pace when they look for channels that stand still.
+        boolean agrees = shape(tracks).equals(shape(listed.tracks()))
+                && tracks.getFirst().segmentMs() <= listed.tracks().getFirst().segmentMs() * 3L / 2;
         agreedAtMs = agrees ? nowMs : Math.min(agreedAtMs, nowMs);
         if (count > listed.tracks().size() || nowMs - agreedAtMs > (long) STEADY_SEGMENTS * segmentMs) {
             committing = true;

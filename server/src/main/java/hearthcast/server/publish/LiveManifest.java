@@ -50,11 +50,6 @@ interface LiveManifest {
      */
     Map<String, String> render(boolean ended, int listedTracks);
 
-    /** The end has come. Tells how long players are to get the next {@link #render} before the one that has ended. */
-    default long close() {
-        return 0;
-    }
-
     /** Carries on from what another publisher last gave players. Called before the first refresh. */
     void adopt(TitleIndex index);
 }

@@ -57,8 +57,10 @@ final class LivePeriod {
             return Math.round((double) (time - timeOffset) * 1000 / (double) timescale);
         }
 
+        /** Rounded down, so that there is media up to it. */
         long endMs() {
-            return millis(cuts.getLast().time + cuts.getLast().duration);
+            long end = cuts.getLast().time + cuts.getLast().duration - timeOffset;
+            return Math.floorDiv(end, timescale) * 1000 + Math.floorMod(end, timescale) * 1000 / timescale;
         }
     }
 

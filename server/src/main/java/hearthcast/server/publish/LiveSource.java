@@ -111,11 +111,6 @@ final class LiveSource {
                 .toList();
     }
 
-    /** See {@link LiveManifest#close}. */
-    long close() {
-        return manifests.values().stream().mapToLong(LiveManifest::close).max().orElse(0);
-    }
-
     /** See {@link LiveManifest#render}. */
     Map<String, String> render(boolean ended, int listedTracks) {
         Map<String, String> texts = new HashMap<>();

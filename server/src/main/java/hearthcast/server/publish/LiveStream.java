@@ -71,7 +71,6 @@ public final class LiveStream {
 
     private long sentAtMs;
     private long trimmedAtMs;
-    private long endsAtMs = Long.MAX_VALUE;
     private boolean dirty;
     private boolean ended;
 
@@ -250,17 +249,11 @@ public final class LiveStream {
         if (ended) {
             return false;
         }
-        if (endsAtMs == Long.MAX_VALUE) {
-            refresh(nowMs);
-            if (isEnding(nowMs)) {
-                endsAtMs = nowMs + source.close();
-                dirty = true;
-                if (source.hasUntaken()) {
-                    untold.add("The stream ends without its last segments, which could not be read");
-                }
-            }
+        refresh(nowMs);
+        ended = isEnding(nowMs);
+        if (ended && source.hasUntaken()) {
+            untold.add("The stream ends without its last segments, which could not be read");
         }
-        ended = nowMs >= endsAtMs;
         if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
             flush(destination, nowMs);

@@ -89,6 +89,30 @@ final class LiveTimeline {
         }
     }
 
+    /** Whether it ends before what has been taken, on a segment that players have with the same bytes, as a mirror's that lags does. */
+    boolean isBehind(Mpd mpd) {
+        Representation one = mpd.paced().getLast();
+        SourcePeriod source = sources.get(one.period().key());
+        Series series = source == null || source.carrier == null ? null : source.carrier.series.get(one.key());
+        if (series == null
+                || one.isOpenEnded()
+                || mpd.isEnded()
+                || Math.abs(mpd.startMs() - edge.startMs()) > SAME_START_MS) {
+            return false;
+        }
+        long takenMs = reachedMs - shiftMs - players.segmentMs() / 2;
+        List<Slot> slots = one.liveSlots(Long.MIN_VALUE, 0);
+        return !slots.isEmpty()
+                && mpd.paced().stream().allMatch(other -> !other.isOpenEnded() && endsBefore(other, takenMs))
+                && series.cuts.stream()
+                        .anyMatch(cut ->
+                                cut.time() == slots.getLast().time() && isSame(one, slots.getLast(), series, cut));
+    }
+
+    private static boolean endsBefore(Representation one, long timeMs) {
+        return one.liveSlots(timeMs - one.period().startMs(), 0).stream().allMatch(slot -> one.endMs(slot) < timeMs);
+    }
+
     /** Takes a later one. False if the encoder has started over. */
     boolean carryOn(Mpd mpd, long nowMs) {
         if (keepsTimeline(mpd)) {
@@ -367,7 +391,11 @@ final class LiveTimeline {
     }
 
     private static boolean isNewest(Representation one, Slot slot, Series series) {
+        return isSame(one, slot, series, series.cuts.getLast());
+    }
+
+    private static boolean isSame(Representation one, Slot slot, Series series, LivePeriod.Cut cut) {
         Content content = series.lane.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT));
-        return content != null && series.cuts.getLast().placed().seemsToBegin(content.bytes());
+        return content != null && cut.placed().seemsToBegin(content.bytes());
     }
 }

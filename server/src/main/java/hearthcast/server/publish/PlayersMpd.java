@@ -27,6 +27,7 @@ final class PlayersMpd {
 
     private static final long CATCH_UP_MS = 30_000;
     private static final long LONGEST_ROUND_MS = 1000;
+    private static final long UNEVEN_END_MS = 500;
 
     /** A long segment sets the pace for this long at least, and for twice as long at most. */
     private static final long PACE_LASTS_MS = 120_000;
@@ -43,7 +44,6 @@ final class PlayersMpd {
 
     private long startMs = Mpd.UNKNOWN;
     private int nextId;
-    private boolean isClosed;
 
     /** How deep the window may be, once it has been too deep. */
     private long boundMs = Long.MAX_VALUE;
@@ -120,14 +120,6 @@ final class PlayersMpd {
                 || (!periods.isEmpty() && !waits(periods.getFirst(), Integer.MAX_VALUE));
     }
 
-    /**
-     * From now on it says how long it is and promises no update, but stays dynamic for a moment. Players that are watching
-     * end on that, whereas Shaka takes a static MPD for a recording that starts afresh, and loses its place.
-     */
-    void close() {
-        isClosed = true;
-    }
-
     /** Starts from the text that another publisher gave players, whose files have been adopted. */
     void adopt(String text, LiveLanes lanes) {
         Mpd published = new Mpd(path, text.getBytes(UTF_8), new PublishedNames(path), null);
@@ -176,7 +168,7 @@ final class PlayersMpd {
         Element root = (Element) mpd.root().cloneNode(true);
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), (long) DELAY_SEGMENTS * segmentMs());
         long wantedMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
-        offer(ended || isClosed, listedTracks);
+        offer(ended, listedTracks);
         bound();
         long depthMs = boundMs == Long.MAX_VALUE
                 ? wantedMs
@@ -209,11 +201,7 @@ final class PlayersMpd {
         root.setAttribute("minimumUpdatePeriod", Mpd.duration(Math.max(1000, segmentMs() / 2)));
         root.removeAttribute("mediaPresentationDuration");
         if (ended) {
-            Mpd.makeStatic(root, shown.getLast().lastMs());
-        } else if (isClosed) {
-            root.setAttribute(
-                    "mediaPresentationDuration", Mpd.duration(shown.getLast().lastMs()));
-            root.removeAttribute("minimumUpdatePeriod");
+            Mpd.makeStatic(root, lengthMs(shown.getLast()));
         }
         return withPublishTime(root);
     }
@@ -228,6 +216,12 @@ final class PlayersMpd {
             title.onWindowFull();
             boundMs = (long) most * segmentMs();
         }
+    }
+
+    /** Sound and pictures seldom end at the same instant, and Shaka waits for good for the little that one of them lacks. */
+    private long lengthMs(LivePeriod last) {
+        long allMs = last.endMs(segmentMs());
+        return last.lastMs() - allMs <= UNEVEN_END_MS ? allMs : last.lastMs();
     }
 
     /** Never none. */
