@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -48,6 +50,15 @@ public final class OriginClient implements AutoCloseable {
 
     /** An origin that has failed an upload comes last for this long. */
     private static final Duration TRIED_LAST = Duration.ofMinutes(1);
+
+    /** Writes that take longer than this cannot keep up with a live ladder. */
+    private static final Duration SLOW_WRITE = Duration.ofMillis(250);
+
+    /** A call is taken from an origin whose write has taken this long, if another can have it. */
+    private static final Duration HUNG_WRITE = Duration.ofSeconds(2);
+
+    /** A disk is to blame only if another's is so many times quicker. Under load, all are slow. */
+    private static final int QUICKER = 4;
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int TITLES_PER_CALL = 200;
@@ -106,7 +117,7 @@ public final class OriginClient implements AutoCloseable {
 
     /** {@code progress} hears how many bytes have arrived, manifests included. Repeating the call resumes it. */
     public void put(List<Segment> signed, LongConsumer progress) throws IOException {
-        put(signed, "", progress, this::onAny);
+        put(signed, "", progress, call -> onAny(HUNG_WRITE, call));
     }
 
     /** Stores them at the origin of this name, whatever the others hold. */
@@ -126,7 +137,7 @@ public final class OriginClient implements AutoCloseable {
      */
     public void putInTerm(List<Segment> signed, int term) throws IOException {
         try {
-            put(signed, "&listed=1&term=" + term, _ -> {}, this::onAny);
+            put(signed, "&listed=1&term=" + term, _ -> {}, call -> onAny(SLOW_WRITE, call));
             secondCopies.keep(signed);
         } catch (IOException e) {
             String failures = String.valueOf(e.getMessage());
@@ -199,7 +210,7 @@ public final class OriginClient implements AutoCloseable {
     /** With {@code areMoreToCome}, the title's other links keep the access that they came with. */
     public void link(int title, SourceAccess access, List<SourceLink> links, boolean areMoreToCome) throws IOException {
         byte[] json = linksToJson(title, access, links);
-        onAny(origin -> call(origin, "PUT", OriginRoutes.LINKS + (areMoreToCome ? "?more=1" : ""), json));
+        onAny(HUNG_WRITE, origin -> call(origin, "PUT", OriginRoutes.LINKS + (areMoreToCome ? "?more=1" : ""), json));
         headway.onStored();
     }
 
@@ -342,12 +353,14 @@ public final class OriginClient implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Deletes the segments that have left a live track's window. An origin that misses this gets the next. */
+    /** Deletes the segments that have left a live track's window. An origin that misses this gets the next, and a slow disk is not waited for. */
     public void trim(int title, int track, int beforeSequence) throws IOException {
         String query = "?title=" + title + "&track=" + track + "&before=" + beforeSequence;
         long floor = SegmentKey.of(title, track, beforeSequence);
         secondCopies.forget(key -> SegmentKey.rendition(key) == SegmentKey.rendition(floor) && key < floor);
-        onEach("DELETE", OriginRoutes.SEGMENTS + query, new byte[0]);
+        onEach(
+                origin -> call(origin, "DELETE", OriginRoutes.SEGMENTS + query, new byte[0]),
+                origin -> lags(origin, SLOW_WRITE));
     }
 
     @Override
@@ -379,16 +392,31 @@ public final class OriginClient implements AutoCloseable {
 
     /** While no origin answers probes, the line may only be full, so the call is left to run. */
     private byte[] call(Server origin, String method, String path, byte[] body) throws IOException {
-        return watch.call(origin, method, path, body, () -> watch.isDown(origin));
+        boolean stores = method.equals("PUT");
+        return watch.call(
+                origin, method, path, body, () -> watch.isDown(origin) || (stores && lags(origin, HUNG_WRITE)));
     }
 
-    /** Tries origins in the cluster's order, so that two publishers of one stream meet at the same one. */
-    private <T> T onAny(Call<T> call) throws IOException {
+    /** Whether its disk takes longer than this for a write, while an origin that has not failed is much quicker. */
+    private boolean lags(Server origin, Duration most) {
+        long writeMs = watch.writeMs(origin);
+        return writeMs > most.toMillis()
+                && watch.standings().entrySet().stream()
+                        .anyMatch(other -> !failedNs.containsKey(other.getKey())
+                                && other.getValue().writeMs() * QUICKER < writeMs);
+    }
+
+    /** Tries origins in the cluster's order, so that two publishers of one stream meet at the same one. A disk that lags comes late. */
+    private <T> T onAny(Duration slowWrite, Call<T> call) throws IOException {
         return onceStarted(() -> {
             failedNs.values().removeIf(atNs -> System.nanoTime() - atNs > TRIED_LAST.toNanos());
             List<Exception> failures = new ArrayList<>();
-            for (Server origin : candidates().stream()
-                    .sorted(Comparator.comparing(failedNs::containsKey))
+            List<Server> usable = candidates();
+            List<Server> lagging =
+                    usable.stream().filter(origin -> lags(origin, slowWrite)).toList();
+            for (Server origin : usable.stream()
+                    .sorted(Comparator.<Server, Boolean>comparing(failedNs::containsKey)
+                            .thenComparing(lagging::contains))
                     .toList()) {
                 try {
                     return call.on(origin);
@@ -409,18 +437,21 @@ public final class OriginClient implements AutoCloseable {
         return onEach(origin -> call(origin, method, path, body));
     }
 
-    /** Asks all at once, and returns the answers of those that gave one. */
     private <T> List<T> onEach(Call<T> call) throws IOException {
+        return onEach(call, _ -> false);
+    }
+
+    /** Asks all at once, and returns the answers of those that gave one. */
+    private <T> List<T> onEach(Call<T> call, Predicate<Server> isLeftToRun) throws IOException {
         return onceStarted(() -> {
-            List<FutureTask<T>> calls = candidates().stream()
-                    .map(origin -> new FutureTask<>(() -> call.on(origin)))
-                    .toList();
-            calls.forEach(Thread::startVirtualThread);
+            Map<Server, FutureTask<T>> calls = new LinkedHashMap<>();
+            candidates().forEach(origin -> calls.put(origin, new FutureTask<>(() -> call.on(origin))));
+            calls.values().forEach(Thread::startVirtualThread);
             List<T> answers = new ArrayList<>();
             List<Exception> failures = new ArrayList<>();
-            for (FutureTask<T> each : calls) {
+            for (Map.Entry<Server, FutureTask<T>> each : calls.entrySet()) {
                 try {
-                    answers.add(OriginWatch.await(each, () -> false));
+                    answers.add(OriginWatch.await(each.getValue(), () -> isLeftToRun.test(each.getKey())));
                 } catch (InterruptedIOException e) {
                     throw e;
                 } catch (IOException | Unauthorized e) {

@@ -82,7 +82,7 @@ public final class OriginProcess implements AutoCloseable {
     private final Sources sources;
     private final ReadThrough reads;
     private final Janitor janitor;
-    private final DiskWatch disk = new DiskWatch(System::nanoTime);
+    private final DiskWatch disk;
     private final StalledChannels channels = new StalledChannels(this::content);
     private final PartialUploads partials =
             new PartialUploads(Runtime.getRuntime().maxMemory() / 4);
@@ -106,6 +106,7 @@ public final class OriginProcess implements AutoCloseable {
         Verifier verifier = directory.verifier();
         store = resources.add(
                 new OriginStore(dataDir.resolve("segments"), verifier, directory::manifestKeys, directory::isPurged));
+        disk = store.disk();
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), () -> othersThan(me)));
         OtherOrigins peers = new OtherOrigins(watch);
         repair = new Repair(store, directory::listing, peers, this::onStored);

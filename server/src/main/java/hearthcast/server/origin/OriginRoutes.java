@@ -297,7 +297,7 @@ final class OriginRoutes {
     }
 
     private AdminReply claim(AdminRequest request) throws IOException {
-        fence.claim(Arguments.title(request), term(request));
+        disk.write(() -> fence.claim(Arguments.title(request), term(request)));
         return word(request);
     }
 
@@ -326,8 +326,8 @@ final class OriginRoutes {
     }
 
     private AdminReply standing() {
-        return AdminReply.json(
-                new OriginWatch.Standing(repair.lacking(), peers.unshared(), peers.relinked(), disk.isStuck()));
+        return AdminReply.json(new OriginWatch.Standing(
+                repair.lacking(), peers.unshared(), peers.relinked(), disk.isStuck(), disk.writeMs()));
     }
 
     private static int term(AdminRequest request) {

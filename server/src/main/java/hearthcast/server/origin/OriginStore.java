@@ -65,6 +65,7 @@ final class OriginStore implements AutoCloseable {
     private final Path tombstones;
 
     private final Path terms;
+    private final DiskWatch disk = new DiskWatch(System::nanoTime);
     private final Verifier verifier;
     private final IntPredicate purgedByControl;
     private final Thread sweeper;
@@ -95,6 +96,10 @@ final class OriginStore implements AutoCloseable {
         sweeper = Thread.ofPlatform().daemon().name("origin-sweep").start(() -> sweep(abandonedBefore));
     }
 
+    DiskWatch disk() {
+        return disk;
+    }
+
     /**
      * Stores all of them durably, or none if one is not the publisher's. Putting again mends a damaged file. Returns the
      * keys that it had to write.
@@ -110,16 +115,18 @@ final class OriginStore implements AutoCloseable {
         }
         for (Segment segment : segments) {
             long key = SegmentCodec.key(segment);
-            synchronized (lock(key)) {
-                Segment stored = files.read(key);
-                if (stored == null) {
-                    files.write(key, segment);
-                    written.add(key);
-                } else if (!Manifest.stateTheSame(stored.manifest(), segment.manifest())) {
-                    throw taken(key);
+            disk.write(() -> {
+                synchronized (lock(key)) {
+                    Segment stored = files.read(key);
+                    if (stored == null) {
+                        files.write(key, segment);
+                        written.add(key);
+                    } else if (!Manifest.stateTheSame(stored.manifest(), segment.manifest())) {
+                        throw taken(key);
+                    }
+                    damaged.remove(key);
                 }
-                damaged.remove(key);
-            }
+            });
             refuseIfPurged(SegmentKey.title(key));
         }
         return written;
@@ -186,8 +193,10 @@ final class OriginStore implements AutoCloseable {
                     newer.add(new SourceLink(link.manifest(), old.location(), old.stamp()));
                 }
             }
-            takeNewer(sent.title(), sent.permit());
-            links.write(newer);
+            disk.write(() -> {
+                takeNewer(sent.title(), sent.permit());
+                links.write(newer);
+            });
         }
         refuseIfPurged(sent.title());
     }
@@ -379,7 +388,7 @@ final class OriginStore implements AutoCloseable {
         floors.merge(SegmentKey.rendition(floor), beforeSequence, Math::max);
         for (int sequence : files.sequences(title, track)) {
             if (sequence < beforeSequence) {
-                files.delete(SegmentKey.of(title, track, sequence));
+                disk.write(() -> files.delete(SegmentKey.of(title, track, sequence)));
             }
         }
         damaged(title).subSet(SegmentKey.of(title, track, 0), floor).forEach(damaged::remove);

@@ -42,12 +42,14 @@ final class OriginWatch implements AutoCloseable {
      * @param unshared changes whenever it takes an upload that some other origin did not get
      * @param relinked changes whenever its links or headers change and some other origin's may not have
      * @param stuck whether its disk has stopped answering
+     * @param writeMs see {@link DiskWatch#writeMs}
      */
     record Standing(
             long lacking,
             long unshared,
             long relinked,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean stuck) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean stuck,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long writeMs) {
         /** What an origin of an earlier version has for {@code relinked}. */
         static final long NOT_KEPT = 0;
     }
@@ -103,6 +105,12 @@ final class OriginWatch implements AutoCloseable {
     boolean isDown(Server origin) {
         Long round = silentIn.get(origin);
         return round != null && answeringSince.values().stream().anyMatch(since -> since <= round);
+    }
+
+    /** How long its disk took for a write, at its last probe. Zero if that is not known. */
+    long writeMs(Server origin) {
+        Standing standing = standings.get(origin);
+        return standing == null ? 0 : standing.writeMs();
     }
 
     /** Of those that answered their last probe. */

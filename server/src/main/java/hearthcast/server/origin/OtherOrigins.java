@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,9 +74,8 @@ final class OtherOrigins {
      * @throws BadInput if one holds other bytes under its keys, as when two publishers of a stream use different origins
      */
     void share(String path, byte[] body, Duration patience) throws IOException {
-        long untilNs = System.nanoTime() + patience.toNanos();
         List<FutureTask<Boolean>> sends = watch.all().stream()
-                .map(peer -> new FutureTask<>(() -> send(peer, path, body, untilNs)))
+                .map(peer -> new FutureTask<>(() -> send(peer, path, body, patience)))
                 .toList();
         sends.forEach(Thread::startVirtualThread);
         for (FutureTask<Boolean> sent : sends) {
@@ -139,13 +139,15 @@ final class OtherOrigins {
         return segments;
     }
 
-    private boolean send(Server peer, String path, byte[] body, long untilNs) {
+    private boolean send(Server peer, String path, byte[] body, Duration patience) {
+        long untilNs = System.nanoTime() + patience.toNanos();
+        BooleanSupplier isOut = () -> watch.isSilent(peer) || watch.writeMs(peer) > patience.toMillis();
         Long restingUntil = restingUntilNs.get(peer);
-        if (watch.isSilent(peer) || (restingUntil != null && System.nanoTime() - restingUntil < 0)) {
+        if (isOut.getAsBoolean() || (restingUntil != null && System.nanoTime() - restingUntil < 0)) {
             return false;
         }
         try {
-            watch.call(peer, "PUT", path, body, () -> watch.isSilent(peer) || System.nanoTime() - untilNs > 0);
+            watch.call(peer, "PUT", path, body, () -> isOut.getAsBoolean() || System.nanoTime() - untilNs > 0);
             return true;
         } catch (IOException | BadInput e) {
             if (e instanceof BadInput refusal && String.valueOf(e.getMessage()).endsWith(OriginStore.TAKEN)) {

@@ -28,6 +28,25 @@ class OriginHealthTest {
     }
 
     @Test
+    void aWriteSaysHowSlowTheDiskIsAndOneThatDoesNotReturnIsAProblem() throws IOException {
+        AtomicLong nowNs = new AtomicLong();
+        DiskWatch disk = new DiskWatch(nowNs::get);
+
+        disk.write(() -> {
+            nowNs.set(Duration.ofSeconds(3).toNanos());
+            assertThat(disk.writeMs()).isEqualTo(3_000);
+            assertThat(disk.isStuck()).isFalse();
+            nowNs.set(Duration.ofSeconds(11).toNanos());
+            assertThat(disk.problem()).contains("a write has not returned");
+        });
+
+        assertThat(disk.problem()).isNull();
+        assertThat(disk.writeMs()).isEqualTo(11_000);
+        nowNs.set(Duration.ofSeconds(21).toNanos());
+        assertThat(disk.writeMs()).isZero();
+    }
+
+    @Test
     void aChoreThatKeepsFailingIsAProblemUntilItSucceeds() throws Exception {
         AtomicBoolean isBroken = new AtomicBoolean(true);
         try (Chores chores = new Chores()) {
@@ -50,6 +69,6 @@ class OriginHealthTest {
     @Test
     void anOriginOfAnEarlierVersionIsNotStuck() {
         assertThat(Json.MAPPER.readValue("{\"lacking\":1,\"unshared\":2,\"relinked\":3}", OriginWatch.Standing.class))
-                .isEqualTo(new OriginWatch.Standing(1, 2, 3, false));
+                .isEqualTo(new OriginWatch.Standing(1, 2, 3, false, 0));
     }
 }
