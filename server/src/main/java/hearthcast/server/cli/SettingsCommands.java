@@ -3,8 +3,11 @@ package hearthcast.server.cli;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
@@ -18,7 +21,6 @@ import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlClient;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -74,24 +76,57 @@ public final class SettingsCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
-            ClusterSpec was = control.listing().settings().spec();
+            ServerSettings settings = control.listing().settings();
+            ClusterSpec was = settings.spec();
             ClusterSpec spec = cluster.spec();
             if (spec.equals(was)) {
-                return settle(control, "Nothing has changed.");
+                return settle(
+                        control,
+                        updateJoinFile(cluster)
+                                ? "It was in force already. Rewrote " + cluster.joinFile() + "."
+                                : "Nothing has changed.");
             }
-            control.apply(spec, stopped);
-            for (Server ledger :
-                    spec.ledgers().subList(was.ledgers().size(), spec.ledgers().size())) {
-                if (!Files.exists(Replicas.dir(cluster.dataDir(ledger)))) {
-                    Replicas.create(cluster.clusterId(), ledger, cluster.dataDir(ledger));
-                    say("Made " + cluster.dataDir(ledger) + ": start " + ledger.name() + " from it.");
+            checkRegionsKeepAScheduler(settings, spec);
+            // First, since a group that control lists may have run, and can then no longer be founded.
+            for (Server ledger : spec.ledgers()) {
+                if (ledger.index() >= was.ledgers().size()
+                        && Replicas.createAdded(cluster, ledger, cluster.dataDir(ledger))) {
+                    say("Made " + cluster.dataDir(ledger) + ": start " + ledger.name()
+                            + " from it, unless it is running.");
                 }
             }
+            control.apply(spec, stopped);
             cluster.join().with(spec, cluster.join().enrolmentToken()).write(cluster.joinFile());
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
             String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
             return settle(control, "Applied " + cluster.specFile() + "." + cap);
+        }
+
+        /** Returns whether it was out of date. */
+        private static boolean updateJoinFile(ClusterDir cluster) throws IOException {
+            JoinFile was = cluster.join();
+            JoinFile now = was.with(cluster.spec(), was.enrolmentToken());
+            boolean differs = !now.controls().equals(was.controls())
+                    || !now.regions().equals(was.regions())
+                    || !now.regionNames().equals(was.regionNames());
+            if (differs) {
+                now.write(cluster.joinFile());
+            }
+            return differs;
+        }
+
+        private static void checkRegionsKeepAScheduler(ServerSettings settings, ClusterSpec spec) {
+            List<Server> drained = settings.spec().servers().stream()
+                    .filter(server -> settings.drained().contains(server.name()))
+                    .toList();
+            for (RegionSpec region : spec.regions()) {
+                if (region.schedulers().stream()
+                        .allMatch(kept -> drained.stream().anyMatch(kept::isSameAs))) {
+                    throw new BadInput("region " + region.name()
+                            + " would have only drained schedulers; run `drain --undo` first");
+                }
+            }
         }
 
         private void list(String heading, List<Server> these, List<Server> except) {
@@ -201,6 +236,7 @@ public final class SettingsCommands {
             description = "Moves a scheduler's boxes and viewers to the others, and waits until it is idle.")
     public static final class Drain extends OperatorCommand {
         private static final Duration DRAIN_LIMIT = Duration.ofMinutes(5);
+        private static final Duration ASK_LIMIT = Duration.ofSeconds(10);
         private static final int LOOKS_PER_REPORT = 20;
 
         @Option(names = "--region", required = true, paramLabel = "NAME", description = "The scheduler's region.")
@@ -214,31 +250,61 @@ public final class SettingsCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
-            Server scheduler = control.listing().settings().spec().server(Role.SCHEDULER, region, index);
-            long version = control.drain(scheduler, !undo);
+            ServerSettings settings = control.listing().settings();
+            Server scheduler = settings.spec().server(Role.SCHEDULER, region, index);
             if (undo) {
-                return spread(control, version, scheduler.name() + " is back at work.");
+                return spread(control, control.drain(scheduler, false), scheduler.name() + " is back at work.");
             }
-            long untilNs = System.nanoTime() + DRAIN_LIMIT.toNanos();
+            List<Server> others =
+                    settings.spec().regions().get(settings.spec().regionIndex(region)).schedulers().stream()
+                            .filter(other -> !other.equals(scheduler)
+                                    && !settings.drained().contains(other.name()))
+                            .toList();
             try (AdminClient client = AdminClient.operator(cluster)) {
+                // Control itself refuses where there are no others.
+                if (!others.isEmpty() && !isAnyAtWork(client, others)) {
+                    warn("nothing could take over from " + scheduler.name() + "; first start or mend " + names(others));
+                    return INCOMPLETE;
+                }
+                if (!awaitIdle(client, scheduler, control.drain(scheduler, true))) {
+                    warn(scheduler.name() + " still has boxes, and goes on draining");
+                    return INCOMPLETE;
+                }
+                if (!isAnyAtWork(client, others)) {
+                    warn(scheduler.name() + " is drained, but no other has taken over; start " + names(others)
+                            + ", or run `drain --undo`");
+                    return INCOMPLETE;
+                }
+            }
+            say(scheduler.name() + " is drained and can be stopped. `drain --undo` puts it back to work.");
+            return DONE;
+        }
+
+        private static boolean isAnyAtWork(AdminClient client, List<Server> schedulers) {
+            return ServerSurvey.of(client, schedulers, ASK_LIMIT).answers().values().stream()
+                    .anyMatch(ServerStatus::isAtWork);
+        }
+
+        private boolean awaitIdle(AdminClient client, Server scheduler, long version)
+                throws IOException, InterruptedException {
+            long untilNs = System.nanoTime() + DRAIN_LIMIT.toNanos();
+            try {
                 for (int look = 1; System.nanoTime() - untilNs < 0; look++) {
                     ServerStatus status = client.get(scheduler, "/status", ServerStatus.class);
                     long boxes = (long) status.sum("scheduler_boxes");
                     if (boxes == 0 && status.sum("directory_version") >= (double) version) {
-                        say(scheduler.name() + " is drained and can be stopped. `drain --undo` puts it back to work.");
-                        return DONE;
+                        return true;
                     }
                     if (look % LOOKS_PER_REPORT == 0) {
                         warn(scheduler.name() + " has " + boxes + " boxes left");
                     }
                     Thread.sleep(LOOK_EVERY);
                 }
+                return false;
             } catch (IOException e) {
                 throw new IOException(
                         scheduler.name() + " is marked as drained but does not answer: " + e.getMessage(), e);
             }
-            warn(scheduler.name() + " still has boxes, and goes on draining");
-            return INCOMPLETE;
         }
     }
 }
