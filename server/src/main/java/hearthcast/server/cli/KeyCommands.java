@@ -27,9 +27,14 @@ public final class KeyCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            return undo
-                    ? spread(control, control.reinstate(box), "Box " + box + " is let in again.")
-                    : spread(control, control.revoke(box), "Box " + box + " is revoked.");
+            if (!undo) {
+                return spread(control, control.revoke(box), "Box " + box + " is revoked.");
+            }
+            long version = control.reinstate(box);
+            String caveat = control.listing().settings().keys().masters().containsKey(0)
+                    ? ""
+                    : " If keys were retired while it was revoked, it has none, and must delete identity.json to enrol again.";
+            return spread(control, version, "Box " + box + " is let in again." + caveat);
         }
     }
 

@@ -76,12 +76,19 @@ final class KeyReplacement {
         requireReady("is down, or runs a version that cannot rotate keys", lacking(spec.servers(), _ -> true));
         boolean onlyRetire =
                 kind != KeyKind.MANIFEST && trust().accepted(kind).size() > 1 && newest().equals(trust().inUse(kind));
-        if (kind != KeyKind.MANIFEST && trust().accepted(kind).size() > 1) {
+        boolean isUnfinished = !newest().equals(trust().inUse(kind));
+        boolean isLost = isUnfinished && !cluster.keys().holds(kind, newest());
+        if (isLost && !force) {
+            throw new BadInput(
+                    newFile()
+                            + " is missing: finish the rotation in the folder in which it began, or if the file is lost, add --force to make another");
+        }
+        if (kind != KeyKind.MANIFEST && trust().accepted(kind).size() > 1 && !isLost) {
             command.warn("carrying on with " + newFile()
                     + " from an earlier run; if a server has been taken since, replace that key too");
         }
         if (!onlyRetire) {
-            if (newest().equals(trust().inUse(kind))) {
+            if (!isUnfinished || isLost) {
                 take(
                         Rotation.Step.ADD,
                         cluster.keys()
@@ -92,9 +99,6 @@ final class KeyReplacement {
             requireReady(
                     "needs a copy of " + newFile() + " and " + cluster.joinFile(),
                     lacking(spec.servers(), status -> status.sum(KeyWatch.MISSING, label) == 0));
-            if (!cluster.keys().holds(kind, newest())) {
-                throw new BadInput(newFile() + " is missing: finish the rotation in the folder in which it began");
-            }
             take(Rotation.Step.USE, new byte[0]);
         }
         if (kind == KeyKind.MANIFEST) {
@@ -163,6 +167,7 @@ final class KeyReplacement {
                 throw new IOException("an earlier key is still signing " + String.join(", ", signed)
                         + "; give its publisher " + newFile() + " and run this again, or add --force");
             }
+            resigning.countEachOnce();
             int segmentMs = listing.titles().stream()
                     .filter(title -> title.live() && signed.contains(title.name()))
                     .flatMap(title -> title.tracks().stream())

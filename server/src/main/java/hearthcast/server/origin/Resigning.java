@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -29,6 +31,11 @@ public final class Resigning {
     private final Signer signer;
     private final List<Verifier> earlier;
 
+    private record Stored(Server origin, long segment) {}
+
+    private final Set<Stored> seen = ConcurrentHashMap.newKeySet();
+    private boolean remembers;
+
     public Resigning(ClusterDir cluster, AdminClient client) {
         Trust trust = cluster.trust().now();
         Trust.Numbered inUse = trust.inUse(KeyKind.MANIFEST);
@@ -38,6 +45,14 @@ public final class Resigning {
                 .filter(key -> !key.equals(inUse))
                 .map(key -> Verifier.of(key.bytes()))
                 .toList();
+    }
+
+    /**
+     * From now on each segment counts once. One that keeps its signature has rotted, so that the origin cannot write it
+     * again, and says nothing of publishers. A whole library is too much to remember, so call this after a first pass.
+     */
+    public void countEachOnce() {
+        remembers = true;
     }
 
     /** Signs only what an earlier key had signed, and returns how many manifests that was. */
@@ -59,6 +74,7 @@ public final class Resigning {
         List<byte[]> fresh = manifests.parallelStream()
                 .flatMap(signed -> Stream.ofNullable(Manifest.parse(signed))
                         .filter(claim -> earlier.stream().anyMatch(key -> key.verify(signed, claim.segment()) != null)))
+                .filter(claim -> !remembers || seen.add(new Stored(origin, claim.segment())))
                 .map(signer::sign)
                 .toList();
         for (List<byte[]> batch :
