@@ -13,8 +13,9 @@ A box that was off while both schedulers moved never found them, even with the n
 so followers need not name the leader. A home whose listed schedulers are all silent tries the join file's, and then control.
 
 **A trap.** With every scheduler down, a whole fleet would fall on control's TLS port. So a running home first waits for a random time of up to 100 polls, which the schedulers have spaced by the size of the fleet:
-under a minute in a small one, and hours in the largest. One that has just started asks at once.
+under a minute in a small one, and hours in the largest. One that has just started asks at once, and up to eight times.
 
 **Cost.** About 100 bytes in each head. A box that has never enrolled still needs one address in its join file to be right.
 
 **Tests.** The stories of moves in `DirectorySyncTest` and `HomeSourcesTest`, seen to fail first. `SourceRationTest` bounds the load.
+The test of a change of key first failed by chance: it polled through `Enrolment.credentials`, which repairs the files that it reads, and so raced with the home.

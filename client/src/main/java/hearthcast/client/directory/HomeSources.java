@@ -30,6 +30,9 @@ final class HomeSources {
     private long searchAtMs = Long.MIN_VALUE;
     private long controlAtMs = Long.MIN_VALUE;
 
+    /** A home that has just started, and has heard nobody, asks control so many times without waiting. */
+    private int promptRounds = 8;
+
     HomeSources(JoinFile join, int region, RandomGenerator random) {
         this.join = join;
         this.region = region;
@@ -65,7 +68,8 @@ final class HomeSources {
             searchAtMs = nowMs + SEARCHES_APART_MS;
         }
         // The wait runs from the start of the trouble, so that homes do not all turn to control together.
-        if (hasAskedControl || (freshest != null && !freshest.mayBeOld())) {
+        promptRounds = freshest == null ? Math.max(0, promptRounds - 1) : 0;
+        if (promptRounds == 0 && (hasAskedControl || (freshest != null && !freshest.mayBeOld()))) {
             controlAtMs = nowMs + random.nextLong(MOST_POLLS_BETWEEN_CONTROLS * pollAfterMs);
         }
         return freshest;

@@ -54,6 +54,18 @@ class SourceRationTest {
         assertThat(asked).hasSizeLessThan(1_100);
     }
 
+    @Test
+    void aHomeThatHasJustStartedTriesControlAgainAtOnce() {
+        for (int poll = 0; poll < 3; poll++) {
+            sources.poll(HEAD, 0, source -> {
+                asked.add(source);
+                return null;
+            });
+        }
+
+        assertThat(Collections.frequency(asked, CONTROL)).isEqualTo(3);
+    }
+
     private void pollEvery(long apartMs, long fromMs, Function<URI, DirectoryOffer> servers) {
         for (int poll = 0; poll < 1_000; poll++) {
             sources.poll(HEAD, fromMs + poll * apartMs, source -> {
