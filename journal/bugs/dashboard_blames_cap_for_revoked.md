@@ -8,4 +8,6 @@
 
 **Fix.** It lists the two that are one. The header names a revoked home or a lost segment, and the chart has every reason. The demo's player no longer names the cap for a lost segment.
 
-**Tests.** `DashboardPageTest.aRevokedHomeIsNoShortage` and `aLostSegmentIsNoShortage`, seen to fail first.
+**Failed try.** That alone left the case broken: a gateway now refuses a revoked home's player before any fetch, so no reason was counted. It counts those as `gateway_revoked`.
+
+**Tests.** `DashboardPageTest.aRevokedHomeIsNoShortage` and `aLostSegmentIsNoShortage`, seen to fail first, and `aRevokedGatewayRefusesWithoutAFetch`.

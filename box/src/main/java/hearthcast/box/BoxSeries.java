@@ -59,6 +59,7 @@ final class BoxSeries {
             case LEFT_OUT ->
                 counter("gateway_left_out", "Requests sent to a fallback, since this home is outside the share.");
             case UNAVAILABLE -> counter("gateway_unavailable", "Answers of 503.");
+            case REVOKED -> counter("gateway_revoked", "Those of them while this home was revoked.");
             case STEERED_DOWN ->
                 counter("gateway_steered_down", "Segments handed over slowly, to keep a player off the upper rungs.");
             case FORBIDDEN ->

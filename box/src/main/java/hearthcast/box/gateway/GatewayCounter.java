@@ -13,6 +13,7 @@ public enum GatewayCounter {
     LEFT_OUT,
     /** Answers of 503. */
     UNAVAILABLE,
+    REVOKED,
     /** Segments handed over slowly, to keep a player off the upper rungs. */
     STEERED_DOWN,
     /** Requests from a web page, or for a host name, that is not listed. */

@@ -165,6 +165,7 @@ final class Responder {
             return;
         }
         count(GatewayCounter.UNAVAILABLE, 1);
+        count(GatewayCounter.REVOKED, titles.isRevoked() ? 1 : 0);
         if (reply.isStarted()) {
             throw new IOException(cause);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.box.gateway.GatewayCounter;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.hls.FallbackUrl;
@@ -103,6 +104,7 @@ class FallbackTest {
         assertThat(cluster.text("film/0.ts")).contains("REVOKED");
         assertThat(cluster.get("film/master.m3u8").statusCode()).isEqualTo(503);
         assertThat(cluster.text("film/hearthcast-steering.json")).contains("[\"hearthcast\"]");
+        assertThat(cluster.count(GatewayCounter.REVOKED)).isEqualTo(2);
     }
 
     @Test

@@ -61,6 +61,7 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             rate("viewer_requests").as("now_"),
             rate("viewer_refusals").as("now_"),
             new Figure("gateway_unavailable", Kind.SLOW_RATE),
+            new Figure("gateway_revoked", Kind.SLOW_RATE),
             new Figure("gateway_cut_off", Kind.SLOW_RATE),
             new Figure("gateway_left_out", Kind.SLOW_RATE),
             new Figure("viewer_bytes", Kind.SLOW_RATE, "source"),

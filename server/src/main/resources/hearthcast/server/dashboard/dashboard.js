@@ -1,7 +1,7 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
 import {
-  BUDGET_MS, MOST_LOWERED, capUsed, capWords, connections, decisionMs, follow, lagMs, loweredShare, played, refusedShare,
-  shareFrom, strains, supply,
+  BUDGET_MS, MOST_LOWERED, capUsed, capWords, connections, decisionMs, follow, lagMs, loweredShare, played, refusals,
+  refusedShare, shareFrom, strains, supply,
 } from "./verdict.js";
 
 const LEAST_SPAN_S = 120;
@@ -143,9 +143,9 @@ function drawCharts(region) {
 
   draw("sources", ["peer", "central", "fallback", "cache"].map((source) =>
     line(source, source, local, (f) => mbps(f[`viewer_bytes.${source}`]))));
-  const met = Object.keys(REASONS).filter((reason, at) => at < 3 || local.some((f) => f[`viewer_refusals.${reason}`] > 0));
+  const met = Object.keys(REASONS).filter((reason, at) => at < 3 || local.some((f) => refusals(f, reason) > 0));
   draw("refusals", met.map((reason) =>
-    line(reason.replace("_", " "), REASONS[reason], local, (f) => f[`viewer_refusals.${reason}`])));
+    line(reason.replace("_", " "), REASONS[reason], local, (f) => refusals(f, reason))));
   draw("rungs", rungLines(local));
   draw("decision", [
     line("p50", "cache", local, (f) => decisionMs(f, "p50")),

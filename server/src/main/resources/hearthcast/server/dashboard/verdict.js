@@ -12,6 +12,10 @@ export const BUDGET_MS = 30;
 const total = (f, metric) =>
   Object.keys(f).filter((key) => key.startsWith(`${metric}.`)).reduce((sum, key) => sum + f[key], 0);
 
+/** A gateway that knows of its revocation refuses before any fetch begins. */
+export const refusals = (f, reason) =>
+  (reason === "revoked" && f.gateway_revoked > 0 ? f.gateway_revoked : f[`viewer_refusals.${reason}`]);
+
 /** Of the sampled homes' requests that have ended. In a shortage a gateway refuses its player long before its own fetch ends. */
 export function refusedShare(f) {
   const served = Math.max(0, f.viewer_requests - total(f, "viewer_refusals"));
@@ -89,7 +93,8 @@ function alarms(view, { all, regions }) {
   const short = supplied("short");
   const refused = refusedShare(all);
   const noOrigin = all.origin_cap_bytes_per_second === undefined;
-  const reasons = Object.keys(all).filter((key) => key.startsWith("viewer_refusals.") && all[key] > 0).map((key) => key.split(".")[1]);
+  const reasons = [...new Set(["revoked", ...Object.keys(all).filter((key) => key.startsWith("viewer_refusals.")).map((key) => key.split(".")[1])])]
+    .filter((reason) => refusals(all, reason) > 0);
   const isShort = !unscheduled && reasons.every((reason) => SHORTAGES.includes(reason));
   const isOver = all.now_viewer_requests > 0 && all.now_viewer_refusals === 0;
   const cap = noOrigin ? "" : `: boxes cannot send it, and central's cap is ${capWords(all)}`;

@@ -139,6 +139,15 @@ class DashboardPageTest {
     }
 
     @Test
+    void aRevokedGatewayRefusesWithoutAFetch() throws Exception {
+        playNothing();
+        rates.putAll(Map.of("viewer_requests", 0.0, "gateway_unavailable", 2.0, "gateway_revoked", 2.0));
+        show();
+        assertThat(header()).isEqualTo("bad: Every sampled request is refused: a sampled home is revoked");
+        assertThat(tab.text("#home-charts")).contains("revoked");
+    }
+
+    @Test
     void aLostSegmentIsNoShortage() throws Exception {
         rates.put("viewer_refusals:reason=unavailable", 0.5);
         show();
