@@ -54,7 +54,7 @@ final class LogRepair {
     LogRepair(Path dir, TermIndex snapshot) throws IOException {
         this.dir = dir;
         this.snapshot = snapshot;
-        List<Segment> segments = list();
+        List<Segment> segments = list(dir);
         while (segments.size() > 1 && segments.get(1).first <= snapshot.getIndex()) {
             covered.add(segments.removeFirst());
         }
@@ -89,6 +89,19 @@ final class LogRepair {
             Files.move(run.segment.file, dir.resolve("log_" + run.segment.first + "-" + run.last.getIndex()));
         }
         DurableFiles.sync(dir);
+    }
+
+    /**
+     * Writes the newest segment over itself. Linux marks pages clean when their flush fails, so entries that read back sound may
+     * be in memory only, and another flush would skip them.
+     */
+    static void rewriteNewest(Path dir) throws IOException {
+        List<Segment> segments = list(dir);
+        if (!segments.isEmpty()) {
+            Path newest = segments.getLast().file;
+            Files.write(newest, Files.readAllBytes(newest), WRITE);
+            DurableFiles.sync(newest);
+        }
     }
 
     private void keepUnbrokenRun(List<Segment> segments) throws IOException {
@@ -143,7 +156,22 @@ final class LogRepair {
      */
     private static boolean isTorn(byte[] bytes, int start, int written, long index) throws IOException {
         long end = claimedEnd(bytes, start);
-        return hasHole(bytes, start, end, written) || (end > written && !holdsEntryAfter(bytes, start, written, index));
+        return hasHole(bytes, start, end, written)
+                || (isCutShort(bytes, start, end, written) && !holdsEntryAfter(bytes, start, written, index));
+    }
+
+    /** A checksum may end in zeros, so if any of it is there, that much must be right. */
+    private static boolean isCutShort(byte[] bytes, int start, long end, int written) {
+        if (end <= written || end - Integer.BYTES >= written) {
+            return end > written;
+        }
+        int checksumAt = (int) end - Integer.BYTES;
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, start, checksumAt - start);
+        byte[] right = ByteBuffer.allocate(Integer.BYTES)
+                .putInt((int) checksum.getValue())
+                .array();
+        return Arrays.equals(bytes, checksumAt, written, right, 0, written - checksumAt);
     }
 
     private static long claimedEnd(byte[] bytes, int start) throws IOException {
@@ -217,7 +245,7 @@ final class LogRepair {
         }
     }
 
-    private List<Segment> list() throws IOException {
+    private static List<Segment> list(Path dir) throws IOException {
         List<Segment> segments = new ArrayList<>();
         try (Stream<Path> files = Files.list(dir)) {
             for (Path file : files.toList()) {

@@ -64,6 +64,7 @@ final class RatisSession {
     /** A beat in a new term waits for the disk, and more must not pile up behind it. */
     private final ReentrantLock beats = new ReentrantLock();
 
+    private final LogHold hold = new LogHold();
     private final Stall stall = new Stall();
     private final Map<Integer, Long> storedAtFollowers = new ConcurrentHashMap<>();
     private volatile long mayStandAtNs = System.nanoTime();
@@ -84,13 +85,18 @@ final class RatisSession {
 
     /** The machine must hold the state of the snapshot with this head. */
     RatisSession(
-            ReplicaConfig config, StateMachine machine, Head snapshot, TermIndex floor, AtomicLong snapshotsWritten)
+            ReplicaConfig config,
+            StateMachine machine,
+            SnapshotFile file,
+            Head snapshot,
+            TermIndex floor,
+            AtomicLong snapshotsWritten)
             throws IOException {
         this.floor = floor;
         purgedIndex = snapshot.last().getIndex() - 1;
         lineage = snapshot.lineage();
         dir = new DataDir(config.dir(), config.group(), config.index());
-        snapshotter = new Snapshotter(config, machine, new SnapshotFile(dir.snapshot()), snapshot, snapshotsWritten);
+        snapshotter = new Snapshotter(config, machine, file, snapshot, snapshotsWritten);
         applier = new Applier(machine, requests, snapshotter, dir.segments(), this);
         List<RaftPeer> members = IntStream.range(0, ReplicaConfig.MEMBERS)
                 .mapToObj(index ->
@@ -309,7 +315,9 @@ final class RatisSession {
         return alone(peerCalls, () -> {
             AppendEntriesReplyProto reply = server.appendEntries(request);
             // Ratis acknowledges a resent entry that it has in memory, even if writing it failed or has not finished.
-            if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
+            // After a truncation that failed, the flush index is too high as well.
+            if (diskFault.get() != null
+                    || reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
                 throw new IOException("entry " + reply.getMatchIndex() + " is not on disk");
             }
             return reply;
@@ -328,6 +336,12 @@ final class RatisSession {
 
     void onFollowerStored(int follower, long index) {
         storedAtFollowers.put(follower, index);
+        hold.onStored(follower, index, System.nanoTime());
+    }
+
+    /** Call before the snapshot is opened, which is then no older. */
+    void onSnapshotAsked() {
+        hold.onSnapshotSent(snapshotter.latest().getIndex(), System.nanoTime());
     }
 
     void onDiskFault(Throwable cause) {
@@ -367,7 +381,11 @@ final class RatisSession {
 
     /** Ratis deletes segments on the thread that writes the log, so they are handed to it a few at a time. */
     private void purgeALittle() {
-        long left = snapshotter.purgeableIndex() - purgedIndex;
+        long limit = hold.limit(
+                snapshotter.latest().getIndex(),
+                () -> info.isLeader() && snapshotter.hasRoomToSpare(),
+                System.nanoTime());
+        long left = Math.min(snapshotter.purgeableIndex(), limit) - purgedIndex;
         purgeStride = left <= 0 ? 0 : Math.max(purgeStride, Math.ceilDiv(left, PURGE_STEPS));
         if (left > 0) {
             purgedIndex += Math.min(left, purgeStride);

@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -40,6 +42,7 @@ final class SnapshotFile {
     private final Path file;
     private final Path draft;
     private final Path retiring;
+    private final AtomicInteger readers = new AtomicInteger();
 
     /**
      * @param last the last entry in the snapshot
@@ -91,6 +94,9 @@ final class SnapshotFile {
 
     private int write(TermIndex last, IntUnaryOperator lineageFromChecksum, Content state) throws IOException {
         try {
+            if (readers.get() > 0) {
+                Files.deleteIfExists(draft); // A slow peer may still be reading it, from when it was the snapshot.
+            }
             int lineage;
             try (OutputStream out = new SyncingStream(draft)) {
                 CRC32C checksum = new CRC32C();
@@ -141,7 +147,15 @@ final class SnapshotFile {
 
     /** The whole file, for a peer. */
     InputStream open() throws IOException {
-        return new FileInputStream(file.toFile());
+        InputStream in = new FileInputStream(file.toFile());
+        readers.incrementAndGet();
+        return new FilterInputStream(in) {
+            @Override
+            public void close() throws IOException {
+                readers.decrementAndGet();
+                super.close();
+            }
+        };
     }
 
     /** Hands the state, which {@link #inspect} has checked, to the machine. */

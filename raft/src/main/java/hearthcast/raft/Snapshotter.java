@@ -55,6 +55,11 @@ final class Snapshotter {
         return purgeableIndex;
     }
 
+    /** Whether the disk could take another snapshot, and the log up to it. */
+    boolean hasRoomToSpare() {
+        return config.dir().toFile().getUsableSpace() > file.bytes() + config.snapshotEveryBytes();
+    }
+
     /** Why the last attempt failed, or empty. */
     String trouble() {
         return trouble;

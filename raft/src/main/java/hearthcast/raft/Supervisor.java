@@ -109,6 +109,10 @@ final class Supervisor {
     }
 
     InputStream openSnapshot() throws IOException {
+        RatisSession current = session;
+        if (current != null) {
+            current.onSnapshotAsked();
+        }
         return snapshots.open();
     }
 
@@ -254,12 +258,13 @@ final class Supervisor {
             throws IOException, InterruptedException {
         dir.writeTerm(term, OtherReplicas.id(config.index()).toString());
         provenance.markRunIn(config.cluster());
+        LogRepair.rewriteNewest(dir.segments());
         try {
             snapshots.restore(machine);
         } catch (IOException e) {
             throw new IllegalStateException("cannot restore " + dir.snapshot() + ": " + e, e);
         }
-        RatisSession current = new RatisSession(config, machine, snapshot, floor, snapshotsWritten);
+        RatisSession current = new RatisSession(config, machine, snapshots, snapshot, floor, snapshotsWritten);
         try {
             atRest = null;
             current.start();

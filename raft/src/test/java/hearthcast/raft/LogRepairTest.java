@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -87,6 +88,17 @@ class LogRepairTest {
     }
 
     @Example
+    void lastEntryThatHasGoneBadIsALossEvenIfItsChecksumEndsInZero() throws IOException {
+        Path open = dir.resolve("log_inprogress_21");
+        byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);
+        bytes[HEADER_BYTES + 9 * ENTRY_BYTES + 20] ^= 1;
+        bytes[HEADER_BYTES + 10 * ENTRY_BYTES - 1] = 0;
+        Files.write(open, bytes);
+
+        expect(GENESIS, 29, true);
+    }
+
+    @Example
     void unflushedWriteOfWhichOnlyALaterSectorWasKeptIsTorn() throws IOException {
         Path open = dir.resolve("log_inprogress_21");
         int flushed = HEADER_BYTES + 8 * ENTRY_BYTES;
@@ -96,6 +108,17 @@ class LogRepairTest {
         Files.write(open, bytes);
 
         expect(GENESIS, 28, false);
+    }
+
+    @Example
+    void theNewestSegmentIsWrittenAgainInPlaceSinceItsFlushMayHaveFailed() throws IOException {
+        Path open = Files.setLastModifiedTime(dir.resolve("log_inprogress_21"), FileTime.fromMillis(0));
+        Path sameFile = Files.createLink(dir.resolve("link"), open);
+        byte[] before = Files.readAllBytes(open);
+        LogRepair.rewriteNewest(dir);
+
+        assertThat(Files.getLastModifiedTime(sameFile).toMillis()).isPositive();
+        assertThat(open).hasBinaryContent(before);
     }
 
     @Example
