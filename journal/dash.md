@@ -21,6 +21,29 @@ The manifest is read with the JDK's DOM. Everything that is not understood has t
 A restart becomes a new period on the first encoder's timeline. dash.js 5.2.1 plays across one, with and without a timeline at the
 source. ffmpeg 5.1 played 14 s of a live Shaka Packager 3.4.2 stream through the gateway without a jump.
 
+## Periods
+
+Thirteen bugs came from treating a live MPD as one series for each id. These rules replaced that.
+
+| Rule | Where | Why not otherwise |
+|---|---|---|
+| What has been taken is marked for each period and representation, in media time. | `SourcePeriod` | Times on the manifest's timeline move when a packager rewrites its start. |
+| A track carries one representation of each period, and sees all their untaken segments as one list. | `LiveLane` | The rules for gaps, memory and pace then hold across periods with no case of their own. |
+| An ad that is listed ahead is taken as its time comes. | `LiveTimeline.isDue` | Taken at once, it slides the programme out of the window, outruns relays, and then looks like a frozen channel. |
+| The present is where a listing last grew. | `LiveEdge` | By the calendar alone, an encoder whose clock is fast would never be published. |
+| Periods are offered in order, and whole. | `PlayersMpd` | Players settle on what they first see. |
+
+`LivePeriodsTest` runs 48 seeded schedules, half of them with outages and takeovers; 200 of each held once.
+
+In Chromium, on real processes, dash.js 5.2.1 and Shaka 5.3.8 each played these through a gateway with no error. One run each, on an overloaded machine.
+
+| Source | Result |
+|---|---|
+| Real video with two ads of their own ids, announced early, one of them an indexed file, and boundaries inside segments | Both played through, and ended. |
+| ffmpeg, live to its end | Both ended. |
+| Shaka Packager 3.4.2, live from UDP | 96 s without a stall. |
+| ffmpeg and its publisher restarted together | Both went on. dash.js stood still for about 16 s, and Shaka for under 4. |
+
 ## Wrong guesses
 
 - That ffmpeg reading the package from disk would be the reference for tests. It never ends on a `SegmentList` of byte ranges in a

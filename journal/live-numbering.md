@@ -32,4 +32,4 @@ One run of the audit's `takeovers`, on three cores: every rule held, and all 534
 - After a seam the playlist is shorter than the RFC's three target durations for up to two segments, and that home cannot seek back past it, even in an `EVENT` playlist.
 - A player may get up to three segments of a time that it has seen from the other encoder.
 - The numbers are in memory. They are lost when the gateway restarts, opens eight other editions between two reloads, or is not asked for the channel for five minutes.
-- An MPD is sent as published.
+- For an MPD, see [known_dash_timeline_rewritten](bugs/known_dash_timeline_rewritten.md).

@@ -10,6 +10,5 @@
 
 **Test:** `LiveFieldTest.aBackupWhoseSegmentsHangHoldsUpNoRoundOfThePrimary`.
 
-**Left:** an MPD's representations are still taken in turn, and a top playlist that hangs still holds its round up.
-
-`LiveFieldTest.aRepresentationWhoseSegmentHangsHoldsUpNoOther` shows the first, and is expected to fail.
+**Later:** an MPD's representations, and a top playlist that is read again, go through the same rounds. Only the requests run on other threads, since a DOM is not thread-safe.
+`LiveFieldTest.aRepresentationWhoseSegmentHangsHoldsUpNoOther` and `LiveAdsTest.aTopPlaylistThatHangsHoldsUpNoRung` failed before.

@@ -10,6 +10,5 @@
 
 **Test:** `LiveFieldTest.aRungThatARestartAddsHasTheOthersDiscontinuityNumber` and `aRungThatWasOutOfReachRejoinsTheOthersWithoutADiscontinuity`.
 
-**Left:** a backup stream whose own encoder restarts still counts one more than the primary.
-
-`LiveFieldTest.aBackupWhoseEncoderRestarts...` shows that, and is expected to fail.
+**Later:** a backup stream whose own encoder restarted still counted one more than the primary. Now a playlist that goes on marks a discontinuity too, at its next new segment.
+Having the backup jump without one would break its own players. The two marks may lie a segment apart. `LiveFieldTest.aBackupWhoseEncoderRestarts...` failed before.

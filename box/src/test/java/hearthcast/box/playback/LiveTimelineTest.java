@@ -245,6 +245,21 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aPeriodsLastSegmentThatFailsOnceIsNotPassedOverForTheNextPeriod() throws Exception {
+        files = ask -> ask.name().equals("video-100000.m4s") && cdn.count(ask.name()) == 1
+                ? status(503)
+                : ok(media(ask.path()));
+        serve(() -> nowMs < 100_004_000
+                ? mpd(period("one", set("video", runs(99_998, 100_000, s -> s))))
+                : mpd(period("one", set("video", runs(99_998, 100_002, s -> s)))
+                        + period("two", set("video", runs(0, 2, s -> s))).replace("PT0S", "PT100002S")));
+        start("a", false);
+        pass(6);
+
+        assertThat(played("video")).containsExactly("/a/video-99998.m4s", "/a/video-100000.m4s", "/a/video-0.m4s");
+    }
+
+    @Test
     void aMirrorThatLagsIsNoRestart() throws Exception {
         serve(() -> mpd(period(
                 "p",

@@ -168,11 +168,9 @@ final class LiveTags {
         for (Item item : source.items().reversed()) {
             if (item.line().isUri()) {
                 number--;
-            } else if (number > Math.max(until, first)) {
-                continue;
-            } else if (endsKeys(item.line())) {
+            } else if (endsKeys(item.line()) && number <= Math.max(until, first)) {
                 clearFrom = number;
-            } else if (item.reference() != null) {
+            } else if (item.reference() != null && number <= Math.max(until, first)) {
                 String role = role(item.line());
                 long end = Objects.requireNonNullElse(nextOfRole.put(role, number), until);
                 if (number > start || replaced.add(role) || number == start) {

@@ -1,0 +1,37 @@
+# Leads on live channels
+
+| Lead | Verdict |
+|---|---|
+| A live DASH channel never ends in real players | Fixed: [dash_end_cut_short](../bugs/dash_end_cut_short.md). dash.js 5.2.1 and Shaka 5.3.8 end. |
+| dash.js stutters after a plain `--live` restart | Fixed: [known_dash_timeline_rewritten](../bugs/known_dash_timeline_rewritten.md). Tried with the encoder restarted too. |
+| Live DASH never reads an initialisation segment again | Fixed: it is read after a pause, and other bytes start a new period. `LiveTimelineTest.anEncoderThatRestartsOnTheSameTimeline...` |
+| One 503 at a publisher's start makes a gap | Fixed: a failure that may pass gets half a segment. `LiveTimelineTest.oneFailedRequestAtTheStartLeavesNoGap` |
+| A DASH packager that lags counts as restarted | Fixed: an MPD that ends on a segment that players have, with the same bytes, is an old copy. `LiveTimelineTest.aMirrorThatLagsIsNoRestart` |
+| The frozen alarm keeps the segment length of the start | Fixed: segments half as long again are listed anew. `LiveTimelineTest.segmentsThatGetLongerAreListedAsSuch` |
+| One long DASH segment sets the delay for good | Fixed: it counts for four minutes at most. `LiveTimelineTest.oneLongSegmentDoesNotSetTheDelayForGood` |
+| Live thumbnails are served as `video/mp4` | Fixed. `LiveTimelineTest.thumbnailsKeepTheirType...` No player was tried on their timeline. |
+| `S@n` is ignored | Fixed. `LiveTimelineTest.aRunThatStatesItsNumberIsFetchedByIt` |
+| A period that never opens blocks the next | Fixed: [old_ad_files_left_out](../bugs/old_ad_files_left_out.md) |
+| A new edition with higher numbers gets no discontinuity | Fixed: [new_edition_has_no_discontinuity](../bugs/new_edition_has_no_discontinuity.md) |
+| A spliced window forgets its map's key, or keeps an old format's | Fixed: [restart_forgets_key_of_map](../bugs/restart_forgets_key_of_map.md) |
+| A top playlist that hangs holds up its round | Fixed: [hung_backup_stalls_primary](../bugs/hung_backup_stalls_primary.md) |
+| An `EVENT` index grows without bound | Fixed: [event_index_grows](../bugs/event_index_grows.md) |
+| A takeover took 12.5 s | A call to a leader that was cut off took 6 s. `ControlClient` now leaves it once another leads (`ControlClientTest`). The takeover was not timed again. |
+| A replaced live event gets a pause of 5 minutes | Fixed, by reading: every replaced edition now gets the longest pause. |
+| A frozen audio rendition never pages | Fixed earlier: `LiveFieldTest.separateAudioIsWatchedLikeARung` |
+| A spliced window loses unknown header tags | Not so in `LiveFieldTest.aLongWindowKeepsItsDateAndTheCuesAtItsHead`, for `EXT-X-IMAGES-ONLY`. Other tags were not tried. |
+| A crash on a window of gaps | By reading, an empty playlist now counts as behind. Not tried. |
+| The library may step down to a gap | Fixed earlier: [library_steps_down_to_a_gap](../bugs/library_steps_down_to_a_gap.md) |
+| An origin added later is never trimmed | By reading, a publisher now follows the list of origins. Not tried. |
+| A channel without a publisher loses inherited segments | Not tried. |
+| An unpublished channel can come back | Not tried. |
+| A clocked MPD freezes if the clocks differ by more than its depth | Not tried. `UTCTiming` is still ignored. |
+| An expired name answers with the next run's bytes | Not tried. |
+| A single playlist that becomes a top playlist freezes | Not tried. |
+| The wait for the manifest needs its folder | Not tried. |
+| A source's steering server can lead players astray | Not tried. |
+| A timeline that counts from 1970 ends as a static MPD of 57 years | Not tried. |
+| A fractional `duration` is cut to a whole number | Not tried. |
+| With ffmpeg, a playlist that joins gets a discontinuity count that the others lack | Not tried. |
+| A 307's `hearthcast-waited-ms` stays in a live player's URL | Not tried. |
+| An emptied origin counts nothing of a live title as lacking | Not tried. |
