@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -120,8 +121,15 @@ class LiveTimelineTest {
 
         serve(() -> mpd(period("p", set("video", runs(100_030, 100_040, s -> s)) + sound))
                 .replace("dynamic", "static"));
-        pass(6);
-        assertThat(SeenMpd.millis(seen().root(), "mediaPresentationDuration")).isEqualTo(100_040_000);
+        List<String> kinds = new ArrayList<>();
+        for (int second = 0; second < 6; second++) {
+            pass(1);
+            Element root = seen().root();
+            kinds.add(root.getAttribute("type") + " " + root.getAttribute("minimumUpdatePeriod") + " "
+                    + root.getAttribute("mediaPresentationDuration"));
+        }
+        assertThat(kinds.stream().distinct())
+                .containsExactly("dynamic PT1S ", "dynamic  PT100040S", "static  PT100040S");
     }
 
     @Test
@@ -209,6 +217,24 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aGatewaysPlayersKeepTheirTimelineWhenTheChannelIsPublishedAnew() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        start("a", false);
+        cluster.get("tv/m.mpd");
+        running.clear();
+        nowMs += 6000;
+        serve(() -> mpd(period("p", set("video", runs(0, 2, s -> s)))).replace("01T00:00:00Z", "02T03:46:44Z"));
+        start("b", false);
+
+        SeenMpd sent = SeenMpd.of(cluster.text("tv/m.mpd"));
+        assertThat(sent.root().getAttribute("availabilityStartTime")).isEqualTo("1970-01-01T00:00:00Z");
+        assertThat(sent.segments())
+                .map(one -> one.period() + " " + one.startMs())
+                .containsExactly("1 100004000");
+        assertThat(cluster.text("tv/" + sent.segments().getFirst().uri())).isEqualTo(media("/b/video-0.m4s"));
+    }
+
+    @Test
     void oneFailedRequestAtTheStartLeavesNoGap() throws Exception {
         files = ask -> ask.name().equals("video-99994.m4s") && cdn.count(ask.name()) == 1
                 ? status(503)
@@ -245,6 +271,23 @@ class LiveTimelineTest {
 
         pass(250);
         assertThat(SeenMpd.millis(seen().root(), "suggestedPresentationDelay")).isEqualTo(6000);
+    }
+
+    @Test
+    void aWindowThatNeverSlidesDoesOnceAnIndexWouldGrowTooLarge() throws Exception {
+        String rungs = IntStream.range(0, 250)
+                .mapToObj(n -> "<Representation id='" + n + "' bandwidth='9000'/>")
+                .collect(Collectors.joining());
+        String lone =
+                "<SegmentTemplate media='lone.m4s'><SegmentTimeline><S t='100000' d='2'/></SegmentTimeline></SegmentTemplate>";
+        String idle = "<AdaptationSet mimeType='text/mp4'>" + lone + rungs + "</AdaptationSet>";
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)) + (nowMs < 100_002_000 ? idle : "")))
+                .replace(" timeShiftBufferDepth='PT10S'", ""));
+        start("a", false);
+        pass(220);
+
+        assertThat(seen().segments()).hasSizeBetween(95, 105);
+        assertThat(notices).singleElement().asString().contains("slides from now on");
     }
 
     @Test
