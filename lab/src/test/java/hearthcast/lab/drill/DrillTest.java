@@ -88,6 +88,9 @@ class DrillTest {
         assertThat(originCount("origin_leases_shed")).isPositive();
         // Its writes allow about a fifth to play. One that sheds nearly all would keep the ratio below too.
         assertThat(report.get("refused_per_100k").asDouble()).as("%s", output).isLessThanOrEqualTo(95_000);
+        assertThat(played * report.get("central_played_share").asDouble())
+                .as("segments played from the origin, and not from the boxes that are left")
+                .isGreaterThan(150);
         assertThat(originCount("origin_uploads")).as("%s", output).isLessThan(5 * played);
     }
 
