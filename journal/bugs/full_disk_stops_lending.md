@@ -4,8 +4,7 @@
 
 **How it showed.** In a test, a box that could not write its receipts kept its whole cache. It had no slots, so nothing was written to the cache, which alone noticed a full disk.
 
-**Fix.** While the receipts or a limited box's count cannot be written, the cache deletes 4 MiB every 10 s and offers less. It does not ask the file system for its free space, which a quota would not show in.
+**Fix.** While the receipts or a limited box's count cannot be written and the disk is full, the cache deletes 4 MiB every 10 s and offers less.
+Full means under 4 MiB free, or that a byte cannot be written in the cache's folder, as under a quota. A first version did not ask, and a review found that any lasting error would have emptied the cache.
 
-**Test.** `RolesTest.aBoxThatCannotWriteItsReceiptsGivesUpSomeOfItsCache`, seen to fail first.
-
-**Cost.** A lasting write error of another kind slowly empties the cache of a box that lends nothing anyway.
+**Test.** `RolesTest.aBoxWhoseDiskIsTooFullForItsReceiptsGivesUpSomeOfItsCache`, seen to fail first.

@@ -14,6 +14,7 @@ import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -27,8 +28,8 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A box's segments: shelves and runs on disk, within a hard limit, and relayed parts in memory. Thread-safe, and only opening and
- * closing block.
+ * A box's segments: shelves and runs on disk, within a hard limit, and relayed parts in memory. Thread-safe, and only opening,
+ * closing and giving way block.
  *
  * <p>What is in memory is the truth, and the disk follows it. Nothing on disk is trusted. Opening drops whatever a shelf or run
  * no longer has complete, except for {@link OldShelves}, and every read is checked against the signed manifest, so a failing disk costs the box its copy
@@ -44,6 +45,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     private static final long GIVEN_UP_BYTES = 4 << 20;
 
     private final SegmentFiles files;
+    private final Path probe;
     private final Supplier<Catalog> catalog;
     private final CacheRoom room;
     private final SavedShelves shelves;
@@ -66,6 +68,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         Path shelfFile = folder.resolve("shelves");
         Path runFile = folder.resolve("runs");
         files = new SegmentFiles(folder.resolve("segments"), verifier);
+        probe = folder.toAbsolutePath().resolve("probe");
         room = new CacheRoom(limitBytes);
         shelves = new SavedShelves(ShelfFile.read(shelfFile), ShelfFile.read(runFile), catalog);
         writer = new CacheWriter(
@@ -171,8 +174,24 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         relayed.remove(segment, first);
     }
 
-    /** Frees some of the disk for a file that cannot be fetched again, and offers less so that it stays free. */
-    synchronized void giveWay() {
+    /** If the disk is full, frees some for a file that cannot be fetched again, and offers less so that it stays free. Blocks. */
+    void giveWayIfFull() {
+        if (isDiskFull()) {
+            giveWay();
+        }
+    }
+
+    /** A quota, or a lack of inodes, shows only in a write. */
+    private boolean isDiskFull() {
+        try {
+            Files.delete(Files.write(probe, new byte[1]));
+            return Files.getFileStore(probe.resolveSibling("")).getUsableSpace() < GIVEN_UP_BYTES;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    private synchronized void giveWay() {
         long keptBytes = room.usedBytes() - GIVEN_UP_BYTES;
         while (room.usedBytes() > keptBytes && dropSpares()) {}
         for (long key : room.keys().toArray()) {

@@ -153,7 +153,7 @@ final class Lender implements Source {
         if (reviews % REVIEWS_PER_USAGE_SAVE == 0) {
             if (receipts.isFailing() || allowance.trouble() != null) {
                 // Without slots the cache is not written to, so it would never learn that the disk is full.
-                cache.giveWay();
+                saver.offer(cache::giveWayIfFull);
             }
             allowance.checkpoint();
         }

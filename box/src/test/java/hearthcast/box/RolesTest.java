@@ -330,7 +330,7 @@ class RolesTest {
     }
 
     @Test
-    void aBoxThatCannotWriteItsReceiptsGivesUpSomeOfItsCache() throws Exception {
+    void aBoxWhoseDiskIsTooFullForItsReceiptsGivesUpSomeOfItsCache() throws Exception {
         Path data = folder.resolve("crowded");
         Path segments = cacheFilm(data);
         Path receipts = data.resolve("receipts");
@@ -355,6 +355,9 @@ class RolesTest {
             Files.createDirectories(receipts.resolve("obstacle"));
             lender.box().receipts().add(new Receipt(home.id(), 1, 1, 1, 0, 1, 1, 1, Receipt.SINGLE));
             eventually("the write fails", lender::cannotKeepReceipts);
+            lender.cache().giveWayIfFull();
+            assertThat(lender.cache().segments()).as("while the disk has room").isEqualTo(3);
+            Files.createDirectories(data.resolve("cache/probe/obstacle"));
             lender.start();
 
             eventually("the cache makes room", () -> lender.cache().segments() == 0);
