@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.server.source.Cdn.Reply;
@@ -164,15 +165,43 @@ class LiveCdnTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "what a file gains goes to track 1, which only the index tells",
-            withExceptions = AssertionError.class)
     void theTrackThatTheLibraryReadsHasAllOfASegmentThatWasListedUnfinished() throws Exception {
         cdn.script = ask -> ask.name().equals("s-505.ts") && nowMs < 1_011_500 ? ok(media("vid")) : plain(ask, 0);
         start("/v.m3u8");
         run(14);
 
         assertThat(String.join("", track(0))).contains("video 505");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the rest would put the rung out of step", withExceptions = AssertionError.class)
+    void soHasTheTrackOfARungThatViewersStepTo() throws Exception {
+        runLadder(media("vid"), media("video 505"));
+
+        assertThat(String.join("", track(0))).contains("video 505");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSegmentThatIsPlainlyUnfinishedIsWaitedFor(boolean isMp4) throws Exception {
+        String whole = isMp4 ? "\0\0\0\tmoof.\0\0\0\rmdatvideo" : ("G" + "\0".repeat(187)).repeat(4);
+        runLadder(whole.substring(0, whole.length() - 2), whole);
+
+        assertThat(cluster.stored.values())
+                .map(bytes -> new String(bytes, UTF_8))
+                .contains(whole);
+    }
+
+    private void runLadder(String atFirst, String whole) throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" ->
+                ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na/v.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2000\nb/v.m3u8\n");
+            case "s-505.ts" -> ok(nowMs < 1_011_500 ? atFirst : whole);
+            default -> plain(ask, 0);
+        };
+        start("/top.m3u8");
+        run(14);
+        assertThat(cluster.text("tv/a/s-505.ts")).isEqualTo(whole);
     }
 
     @Test

@@ -23,7 +23,15 @@ class TemplatesTest extends PackageStage {
     TemplatesTest() throws IOException {}
 
     @ParameterizedTest
-    @CsvSource({"Episode #1, Episode #1", "Who?, Who?", "v\\s, v/s", "50%25, 50%25", "a%2Fb, a%2Fb", "a%20b, a b"})
+    @CsvSource({
+        "Episode #1, Episode #1",
+        "Who?, Who?",
+        "v\\s, v/s",
+        "50%25, 50%25",
+        "a%2Fb, a%2Fb",
+        "a%20b, a b",
+        "a ~1~, a ~1~"
+    })
     void aLocalOneMayNameItsFilesUnescaped(String written, String onDisk) throws Exception {
         write(onDisk + "_1.m4s", "one");
         write(onDisk + "_2.m4s", "two");

@@ -61,6 +61,10 @@ final class LiveFiles {
         private byte[] sha256 = new byte[0];
 
         private int hashedBytes;
+
+        /** The sequence after its rest on its own track, if it has one. */
+        private int trackEnd;
+
         private int version;
         private long keepMs = LEAST_RETENTION_MS;
         private long listedIn = -1;
@@ -250,6 +254,23 @@ final class LiveFiles {
         while (nextSequence[track] < untilSequence) {
             send(track, 0, FILLER);
         }
+    }
+
+    /**
+     * Puts what the content has beyond a segment's placed bytes next on its track too, for whoever reads that in order. No
+     * index lists this copy. It is too late once the track has gone on.
+     */
+    synchronized void continueTrack(Placed placed, byte[] content) {
+        int track = placed.first().track();
+        if (track < TrackLayout.FIRST_MEDIA_TRACK
+                || nextSequence[track]
+                        != Math.max(placed.trackEnd, placed.first().sequence() + 1)) {
+            return;
+        }
+        for (int at = placed.size(); at < content.length; at += MAX_PIECE_BYTES) {
+            send(track, at, Arrays.copyOfRange(content, at, Math.min(content.length, at + MAX_PIECE_BYTES)));
+        }
+        placed.trackEnd = nextSequence[track];
     }
 
     /** Adds what the content has beyond the bytes that are placed. */

@@ -202,7 +202,7 @@ final class LiveTrack {
                     ? null
                     : read(segment, isLeftOver, newest && isYoung(segment, nowMs));
             failingMs = content != null ? Long.MAX_VALUE : mayPass() ? Math.min(failingMs, nowMs) : failingMs;
-            if (content != null && content.bytes().length == 0 && newest && isYoung(segment, nowMs)) {
+            if (content != null && newest && isYoung(segment, nowMs) && isUnfinished(segment, content.bytes())) {
                 break;
             }
             if (content == null && !segment.optional()) {
@@ -423,6 +423,9 @@ final class LiveTrack {
         if (content == null || !placed.begins(content.bytes())) {
             return false;
         }
+        if (grade == null) { // A rung has to stay in step with its ladder.
+            title.files.continueTrack(placed, content.bytes());
+        }
         title.files.extend(placed, content.bytes());
         taken.stat = content.stat();
         settleMs = Math.max(settleMs, Math.min(2 * (nowMs - taken.listedMs), taken.segment.durationMs()));
@@ -465,6 +468,12 @@ final class LiveTrack {
                 && stat != null
                 && !isLeftOver.test(segment, stat)
                 && file.offset() + file.length() <= stat.size();
+    }
+
+    /** A range has the length that was listed, and cannot grow. */
+    private static boolean isUnfinished(Segment segment, byte[] content) {
+        Reference file = segment.reference();
+        return content.length == 0 || (file != null && file.isWhole() && Containers.isCutShort(content));
     }
 
     private boolean isYoung(Segment segment, long nowMs) {

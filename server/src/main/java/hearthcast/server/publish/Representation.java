@@ -406,16 +406,22 @@ final class Representation {
     /** Changes its template as {@code rename} changes the URL of any one segment. */
     String renamedTemplate(UnaryOperator<String> rename) {
         List<String> held = new ArrayList<>();
-        String plain = IDENTIFIER.matcher(Objects.requireNonNull(template())).replaceAll(found -> {
+        String written = Objects.requireNonNull(template());
+        String mark = Stream.iterate("~", more -> more + "x")
+                .filter(one ->
+                        !Pattern.compile(one + "[0-9]+~").matcher(written).find())
+                .findFirst()
+                .orElseThrow();
+        String plain = IDENTIFIER.matcher(written).replaceAll(found -> {
             if (!"Number".equals(found.group(1)) && !"Time".equals(found.group(1))) {
                 return Matcher.quoteReplacement(fill(found.group(), 0, 0));
             }
             held.add(found.group());
-            return "~" + held.size() + "~";
+            return mark + held.size() + "~";
         });
         String renamed = rename.apply(plain).replace("$", "$$");
         for (int i = 0; i < held.size(); i++) {
-            renamed = renamed.replace("~" + (i + 1) + "~", held.get(i));
+            renamed = renamed.replace(mark + (i + 1) + "~", held.get(i));
         }
         return renamed;
     }
