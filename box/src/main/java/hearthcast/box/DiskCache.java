@@ -202,6 +202,28 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         room.onFull();
     }
 
+    synchronized long[] keys() {
+        return room.keys().toArray();
+    }
+
+    /** Blocks, to read the segment's manifest. */
+    void loseUnlessAccepted(long segment, Verifier verifier) {
+        Segment waiting = writer.waiting(segment);
+        try {
+            byte[] signed = waiting != null ? waiting.manifest() : files.manifest(segment);
+            if (signed != null && verifier.verify(signed, segment) != null) {
+                return;
+            }
+        } catch (IOException unreadable) {
+            // That is no copy either.
+        }
+        synchronized (this) {
+            if (has(segment)) {
+                lose(segment);
+            }
+        }
+    }
+
     /** Deletes the segments of titles that have left the catalogue, whatever the core thinks of them. */
     void dropUnpublished() {
         int[] titles;
