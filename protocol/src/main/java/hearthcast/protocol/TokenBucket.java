@@ -17,7 +17,7 @@ public final class TokenBucket {
 
     /** The whole bytes in hand. */
     public long bytes() {
-        return (long) tokens;
+        return (long) Math.max(0, tokens);
     }
 
     /** Takes up to {@code wanted} bytes, and returns how many. */
@@ -25,6 +25,11 @@ public final class TokenBucket {
         long taken = Math.min(wanted, bytes());
         tokens -= (double) taken;
         return taken;
+    }
+
+    /** Takes these bytes, in debt if need be. */
+    public void charge(long bytes) {
+        tokens -= (double) bytes;
     }
 
     /** Forfeits all that was earned until now. */

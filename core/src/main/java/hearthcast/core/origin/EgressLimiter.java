@@ -12,8 +12,16 @@ public final class EgressLimiter {
     private static final double BURST_SHARE = 0.01;
     private static final double RATE_SHARE = 0.975;
 
+    /** Under a tiny cap, pieces are smaller than their headers. Some requests must still be let in. */
+    private static final double MOST_CHARGED_SHARE = 0.9;
+
     private final TokenBucket bucket;
     private long capBytesPerS;
+
+    // Of about the last second's worth of the cap.
+    private double takenBytes;
+    private double chargedBytes;
+    private volatile double chargedShare;
 
     public EgressLimiter(long capBytesPerS, long nowUs) {
         this.capBytesPerS = capBytesPerS;
@@ -25,8 +33,13 @@ public final class EgressLimiter {
         capBytesPerS = bytesPerS;
     }
 
-    /** The rate that can be sustained. */
+    /** The rate that can be sustained, beside what has lately been {@link #charge charged}. */
     public long bytesPerS() {
+        return (long) (capBytesPerS * RATE_SHARE * (1 - chargedShare));
+    }
+
+    /** The same with that included. */
+    public long wholeBytesPerS() {
         return (long) (capBytesPerS * RATE_SHARE);
     }
 
@@ -37,16 +50,29 @@ public final class EgressLimiter {
     /** Takes up to {@code wanted} bytes and returns how many may be sent now. */
     public long take(long wanted, long nowUs) {
         fill(nowUs);
-        return bucket.take(wanted);
+        long taken = bucket.take(wanted);
+        takenBytes += (double) taken;
+        return taken;
     }
 
     /** Takes all of these bytes, or none. */
     public boolean tryTake(long bytes, long nowUs) {
         fill(nowUs);
-        return bucket.bytes() >= bytes && bucket.take(bytes) == bytes;
+        return bucket.bytes() >= bytes && take(bytes, nowUs) == bytes;
+    }
+
+    /** For bytes that have left unasked, such as headers and retransmissions. Nothing more is taken until they are earned. */
+    public void charge(long bytes, long nowUs) {
+        fill(nowUs);
+        bucket.charge(bytes);
+        chargedBytes += (double) bytes;
+        double all = Math.max(takenBytes + chargedBytes, (double) Math.max(1, capBytesPerS));
+        chargedShare = Math.min(MOST_CHARGED_SHARE, chargedBytes / all);
+        takenBytes *= (double) capBytesPerS / all;
+        chargedBytes *= (double) capBytesPerS / all;
     }
 
     private void fill(long nowUs) {
-        bucket.fill((double) bytesPerS(), (double) burstBytes(), nowUs);
+        bucket.fill((double) wholeBytesPerS(), (double) burstBytes(), nowUs);
     }
 }

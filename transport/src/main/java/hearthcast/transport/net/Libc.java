@@ -17,6 +17,14 @@ final class Libc {
     private static final long SIOCOUTQNSD = 0x894B;
     private static final long SIOCGSTAMP = 0x8906;
     private static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_INFO = 11;
+
+    // Places in struct tcp_info, which has had both since Linux 4.19.
+    private static final int DATA_SEGS_OUT = 156;
+    private static final int BYTES_RETRANS = 208;
+    private static final int TCP_INFO_BYTES = BYTES_RETRANS + Long.BYTES;
+
     static final short AF_INET = 2;
     static final short AF_INET6 = 10;
     private static final int SOCK_DGRAM_NONBLOCK_CLOEXEC = 2 | 0x800 | 0x80000;
@@ -38,8 +46,11 @@ final class Libc {
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(2));
 
+    private static final MethodHandle GETSOCKOPT =
+            link("getsockopt", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+
     private static final ThreadLocal<ByteBuffer> RESULT = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder()));
+            () -> ByteBuffer.allocateDirect(TCP_INFO_BYTES + Integer.BYTES).order(ByteOrder.nativeOrder()));
 
     private Libc() {}
 
@@ -82,6 +93,19 @@ final class Libc {
     static int unsentBytes(int fd) {
         ByteBuffer result = RESULT.get();
         return ioctl(fd, SIOCOUTQNSD, result) ? result.getInt(0) : 0;
+    }
+
+    /** What a TCP socket has sent beside its stream so far: its data packets' headers, and retransmissions. 0 if unknown. */
+    static long addedBytes(int fd, int headerBytes) {
+        ByteBuffer info = RESULT.get().putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
+        info.putInt(DATA_SEGS_OUT, 0).putLong(BYTES_RETRANS, 0);
+        long at = BufferUtil.address(info);
+        try {
+            var _ = (int) GETSOCKOPT.invokeExact(fd, IPPROTO_TCP, TCP_INFO, at, at + TCP_INFO_BYTES);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+        return Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT)) * headerBytes + info.getLong(BYTES_RETRANS);
     }
 
     /** How long ago the datagram that was read last arrived, by the calendar. The first call starts the stamping. */

@@ -16,6 +16,7 @@ public final class Pacer {
     static final int TICK_US = 2_000;
 
     private static final int LEAST_PIECES = 8;
+    private static final int PACKET_BYTES = 1_400;
 
     private final Loop clock;
     private final EgressLimiter limiter;
@@ -29,7 +30,8 @@ public final class Pacer {
     private int slowFlows;
     private boolean ticking;
     private long servedUs;
-    private long paidBytes;
+    private long writtenBytes;
+    private long addedBytes;
 
     /** How long the cap would have taken for all that was paid. Waiting that long is no fault of the machine's. */
     private double paidUs;
@@ -47,8 +49,20 @@ public final class Pacer {
         limiter.setCap(bytesPerS, Loop.nowUs());
     }
 
+    /** All that counts against the cap. */
     public synchronized long paidBytes() {
-        return paidBytes;
+        return writtenBytes + addedBytes;
+    }
+
+    synchronized long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** The kernel has sent this much beside the pieces. */
+    synchronized void onAdded(long bytes) {
+        addedBytes += bytes;
+        paidUs += timeUs(bytes);
+        limiter.charge(bytes, Loop.nowUs());
     }
 
     synchronized long bytesPerS() {
@@ -97,7 +111,9 @@ public final class Pacer {
     }
 
     private int pay(Flow flow, long nowUs) {
-        long share = (limiter.burstBytes() - slowBytes) / Math.max(LEAST_PIECES, 2L * slowFlows);
+        // Each piece pays for a packet's headers, so a small burst is cut into fewer.
+        long pieces = Math.clamp(limiter.burstBytes() / PACKET_BYTES, 2, LEAST_PIECES);
+        long share = (limiter.burstBytes() - slowBytes) / Math.max(pieces, 2L * slowFlows);
         int piece = (int) Math.min(flow.wantedBytes, Math.max(1, share));
         if (heldBytes + piece > limiter.burstBytes() || !limiter.tryTake(piece, nowUs)) {
             return 0;
@@ -105,10 +121,14 @@ public final class Pacer {
         flow.begun = true;
         flow.heldBytes = piece;
         heldBytes += piece;
-        paidBytes += piece;
-        paidUs += piece * 1e6 / (double) limiter.bytesPerS();
+        writtenBytes += piece;
+        paidUs += timeUs(piece);
         meter.accept(piece);
         return piece;
+    }
+
+    private double timeUs(long bytes) {
+        return (double) bytes * 1e6 / (double) Math.max(1, limiter.wholeBytesPerS());
     }
 
     private void planTick() {

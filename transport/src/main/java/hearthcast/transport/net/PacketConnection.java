@@ -9,6 +9,8 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,6 +23,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * entries.
  */
 abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    // With TCP's own, and its timestamps.
+    private static final int IPV4_HEADER_BYTES = 52;
+    private static final int IPV6_HEADER_BYTES = 72;
+
     final Loop loop;
     final Channel channel;
 
@@ -74,11 +80,21 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Bytes that were written and have not left this machine. */
-    final long unsentBytes() {
+    long unsentBytes() {
         return queuedBytes()
                 + (channel.isOpen() && channel instanceof UnixChannel unix
                         ? Libc.unsentBytes(unix.fd().intValue())
                         : 0);
+    }
+
+    /** See {@link Libc#addedBytes}. */
+    final long addedBytes() {
+        if (!channel.isOpen() || !(channel instanceof UnixChannel unix)) {
+            return 0;
+        }
+        boolean isIpv6 =
+                channel.remoteAddress() instanceof InetSocketAddress to && to.getAddress() instanceof Inet6Address;
+        return Libc.addedBytes(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
     }
 
     final void drop() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Uploader {
     private static final long IDLE_US = OriginDialer.KEEP_US * 3 / 2;
+    private static final long CHARGE_AGAIN_US = 1_000_000;
     private static final long SWEEP_EVERY_US = 1_000_000;
     private static final int LONGEST_REQUEST_BYTES = 256;
 
@@ -98,6 +99,8 @@ final class Uploader {
     final class Holder extends PacketConnection {
         private @Nullable Flow answer;
         private long idleSinceUs;
+        private long chargedBytes;
+        private boolean chargesAgain;
 
         Holder(Channel channel) {
             super(turns.loop, channel);
@@ -115,6 +118,29 @@ final class Uploader {
                 turnAway(false);
             } else {
                 serve(packet);
+            }
+        }
+
+        /** Asked after each piece, and for as long as one waits. The last packets may be sent again after that. */
+        @Override
+        long unsentBytes() {
+            long unsent = super.unsentBytes();
+            chargeAdded();
+            if (!chargesAgain) {
+                chargesAgain = true;
+                loop.after(CHARGE_AGAIN_US, () -> {
+                    chargesAgain = false;
+                    chargeAdded();
+                });
+            }
+            return unsent;
+        }
+
+        private void chargeAdded() {
+            long added = addedBytes() / all.headDivisor;
+            if (added > chargedBytes) {
+                all.pacer.onAdded(added - chargedBytes);
+                chargedBytes = added;
             }
         }
 

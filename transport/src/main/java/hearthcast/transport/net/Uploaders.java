@@ -15,7 +15,7 @@ public final class Uploaders {
     final int headDivisor;
     final List<Uploader> uploaders;
 
-    private final Pacer pacer;
+    final Pacer pacer;
     private final LongAdder turnedAway = new LongAdder();
     private int next;
 
@@ -82,7 +82,7 @@ public final class Uploaders {
                 .sorted()
                 .toArray();
         long usualUs = Math.max(lateUs[lateUs.length / 2], sharedLateUs());
-        bytesPerS.accept(capacity.onReading(Loop.nowUs(), pacer.paidBytes(), usualUs, pacer.bytesPerS()));
+        bytesPerS.accept(capacity.onReading(Loop.nowUs(), pacer.writtenBytes(), usualUs, pacer.bytesPerS()));
         loop.after(Capacity.EVERY_US, () -> read(loop, capacity, bytesPerS));
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
+import hearthcast.core.origin.EgressLimiter;
 import hearthcast.protocol.transfer.Transfer.End;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.TestSegments;
@@ -93,6 +94,35 @@ class PacerTest {
             assertThat(counted.sum()).isEqualTo(heard.size() + frames * Short.BYTES);
             assertThat(heard.toString(ISO_8859_1)).doesNotContain("filmfilm");
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theHeadersOfEveryPacketAreChargedToTheCap() throws Exception {
+        List<Long> pieces = new CopyOnWriteArrayList<>();
+        try (OriginRig rig = origin(1, pieces::add)) {
+            rig.segments.put(KEY, segment(KEY, 100_000));
+            assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.COMPLETE);
+            Pacer pacer = rig.uploaders.pacer;
+            long paid = rig.uploaders.uploaders.getFirst().turns.loop.call(pacer::paidBytes);
+            long written = pieces.stream().mapToLong(Long::longValue).sum();
+            assertThat(paid - written).isGreaterThanOrEqualTo(40L * pieces.size() / 2);
+        }
+    }
+
+    @Test
+    void whatTheKernelAddsIsPaidForBeforeMoreIsSentAndLowersThePlannedRate() {
+        EgressLimiter limiter = new EgressLimiter(CAP, 0);
+        long whole = limiter.bytesPerS();
+        long sent = 0;
+        for (long nowUs = 0; nowUs < 10_000_000; nowUs += 1_000) {
+            if (limiter.tryTake(2_000, nowUs)) {
+                limiter.charge(500, nowUs);
+                sent += 2_500;
+            }
+        }
+        assertThat(sent).isBetween(whole * 99 / 10, whole * 10);
+        assertThat(limiter.bytesPerS()).isBetween(whole * 79 / 100, whole * 82 / 100);
     }
 
     @Test
