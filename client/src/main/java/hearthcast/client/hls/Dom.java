@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -22,6 +24,12 @@ import org.xml.sax.helpers.DefaultHandler;
 
 /** Reads and writes an MPD's XML, for the publisher and the gateway. Prefixes are not resolved. */
 public final class Dom {
+    private static final String XMLNS = "xmlns:";
+
+    /** Players look these up by namespace. */
+    private static final Map<String, String> USUAL_NAMESPACES = Map.of(
+            "cenc", "urn:mpeg:cenc:2013", "mspr", "urn:microsoft:playready", "xlink", "http://www.w3.org/1999/xlink");
+
     private Dom() {}
 
     /** A document type is refused, so that no entity can name a file or a host. */
@@ -42,12 +50,38 @@ public final class Dom {
         }
     }
 
+    /** Declares any prefix that the packager forgot, since the writer insists on that. */
     public static String text(Element root) throws TransformerException {
+        declarePrefixes(root, Set.of("xml", "xmlns"));
         Transformer writer = TransformerFactory.newDefaultInstance().newTransformer();
         writer.setOutputProperty(OutputKeys.OMIT_XML_DECLARATION, "yes");
         StringWriter text = new StringWriter().append("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
         writer.transform(new DOMSource(root), new StreamResult(text));
         return text.append('\n').toString();
+    }
+
+    private static void declarePrefixes(Element element, Set<String> inherited) {
+        List<String> names = new ArrayList<>(List.of(element.getTagName()));
+        for (int at = 0; element.hasAttributes() && at < element.getAttributes().getLength(); at++) {
+            names.add(element.getAttributes().item(at).getNodeName());
+        }
+        Set<String> known = inherited;
+        for (String name : names) {
+            String prefix = name.startsWith(XMLNS)
+                    ? name.substring(XMLNS.length())
+                    : name.substring(0, Math.max(0, name.indexOf(':')));
+            if (!prefix.isEmpty() && !known.contains(prefix)) {
+                known = new HashSet<>(known);
+                known.add(prefix);
+                if (!element.hasAttribute(XMLNS + prefix)) {
+                    element.setAttribute(
+                            XMLNS + prefix, USUAL_NAMESPACES.getOrDefault(prefix, "urn:undeclared:" + prefix));
+                }
+            }
+        }
+        for (Element child : children(element)) {
+            declarePrefixes(child, known);
+        }
     }
 
     public static String name(Element element) {
