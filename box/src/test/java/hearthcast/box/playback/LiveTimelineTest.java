@@ -260,6 +260,16 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aRunThatStatesItsNumberIsFetchedByIt() throws Exception {
+        serve(() -> mpd(period("p", set("video", runs(99_994, 100_000, s -> s))))
+                .replace("$Time$", "$Number$")
+                .replace("t='99996'", "t='99996' n='7'"));
+        start("a", false);
+
+        assertThat(played("video")).containsExactly("/a/video-1.m4s", "/a/video-7.m4s", "/a/video-8.m4s");
+    }
+
+    @Test
     void aMirrorThatLagsIsNoRestart() throws Exception {
         serve(() -> mpd(period(
                 "p",

@@ -351,7 +351,7 @@ final class Representation {
         List<Element> urls = inherited("SegmentURL");
         List<Element> runs = runs();
         long number = number(addressing, "startNumber", 1);
-        Listing listing = new Listing(urls, number, Math.max(Long.MIN_VALUE / 2, ticks(fromMs)));
+        Listing listing = new Listing(urls, number, ticks(fromMs));
         if (inherited("SegmentTimeline").isEmpty()) {
             long duration = number(addressing, "duration", 0);
             if (duration <= 0 && urls.size() != 1 && varies(template())) {
@@ -383,6 +383,7 @@ final class Representation {
             if (sinceStepBack && time < lastStart) {
                 listing.slots.clear();
             }
+            listing.firstNumber = number(run, "n", listing.firstNumber + listing.index) - listing.index;
             listing.add(time, duration, count);
             time += Math.max(0, count) * duration;
             lastStart = time - duration;
@@ -505,7 +506,8 @@ final class Representation {
     }
 
     private long ticks(long millisInPeriod) {
-        return timeOffset() + Math.round((double) millisInPeriod * (double) timescale() / 1000);
+        return timeOffset()
+                + Math.max(Long.MIN_VALUE / 2, Math.round((double) millisInPeriod * (double) timescale() / 1000));
     }
 
     private long number(List<Element> elements, String name, long absent) {
@@ -525,7 +527,7 @@ final class Representation {
     private final class Listing {
         private final List<Slot> slots = new ArrayList<>();
         private final List<Element> urls;
-        private final long firstNumber;
+        private long firstNumber;
         private final long from;
         private long index;
 
