@@ -6,6 +6,6 @@
 
 **Cause.** `WebFolder` remembered one form for the whole package.
 
-**Fix.** On demand it remembers the form that each file accepted.
+**Fix.** On demand it remembers the form that each file accepted. A link is also made only once its file has been read, so a URL that was renewed meanwhile is not stored expired.
 
 **Test.** `InPlaceLinksTest`, seen to fail first.

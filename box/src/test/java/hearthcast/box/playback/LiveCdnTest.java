@@ -174,6 +174,19 @@ class LiveCdnTest extends CdnStage {
     }
 
     @Test
+    void soHasThatOfAnOnlyRung() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n");
+            case "s-505.ts" -> ok(media(nowMs < 1_011_500 ? "vid" : "video 505"));
+            default -> plain(ask, 0);
+        };
+        start("/top.m3u8");
+        run(14);
+
+        assertThat(String.join("", track(0))).contains("video 505video 506");
+    }
+
+    @Test
     @ExpectedToFail(value = "the rest would put the rung out of step", withExceptions = AssertionError.class)
     void soHasTheTrackOfARungThatViewersStepTo() throws Exception {
         runLadder(media("vid"), media("video 505"));

@@ -57,16 +57,22 @@ public final class Edition {
     /**
      * One segment to send. Its content is read only when asked for.
      *
-     * @param location null unless it is media that was fetched over HTTP
+     * @param place null unless it is media that was fetched over HTTP
      */
     record Part(
             int track,
             int sequence,
             int length,
             Supplier<byte[]> content,
-            @Nullable Location location) {
+            @Nullable Supplier<Location> place) {
         Part(int track, int sequence, byte[] content) {
             this(track, sequence, content.length, () -> content, null);
+        }
+
+        /** As it was last read, since a URL may be renewed. */
+        @Nullable
+        Location location() {
+            return place == null ? null : place.get();
         }
     }
 
@@ -161,7 +167,7 @@ public final class Edition {
 
     /** Null unless some of it is fetched over HTTP. */
     public @Nullable SourceAccess access() {
-        return parts.stream().anyMatch(part -> part.location != null) ? source.access() : null;
+        return parts.stream().anyMatch(part -> part.place != null) ? source.access() : null;
     }
 
     /**
@@ -366,10 +372,15 @@ public final class Edition {
 
     private void cut(Reference file, long from, long to, int track, boolean split) {
         long step = split ? FILLER_BYTES : to - from;
-        URI url = source.url(file);
         for (long at = from; at < to; at += step) {
             Piece piece = new Piece(at, (int) Math.min(step, to - at), track, segments[track]);
-            addPart(track, piece.length(), () -> readAlike(file, piece), url == null ? null : new Location(url, at));
+            addPart(
+                    track,
+                    piece.length(),
+                    () -> readAlike(file, piece),
+                    file.url() == null
+                            ? null
+                            : () -> new Location(Objects.requireNonNull(source.url(file)), piece.offset()));
             piecesOf(file.path()).put(at, piece);
             readFrom.put(piece, file);
         }
@@ -433,7 +444,7 @@ public final class Edition {
         return content.bytes();
     }
 
-    private int addPart(int track, int length, Supplier<byte[]> content, @Nullable Location location) {
+    private int addPart(int track, int length, Supplier<byte[]> content, @Nullable Supplier<Location> location) {
         int place = parts.size();
         contents.add(content);
         parts.add(new Part(track, segments[track], length, () -> readings.checked(place, content.get()), location));

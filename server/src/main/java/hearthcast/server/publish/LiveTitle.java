@@ -6,6 +6,7 @@ import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.Reference.Kind;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -138,6 +139,11 @@ final class LiveTitle {
                 : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
         onSequence(track, ladder, number, sequence);
         return sequence;
+    }
+
+    /** Whether no viewer can step to this track, or from it, so that its numbers need not stay in step. */
+    synchronized boolean isOnlyRung(int track) {
+        return Collections.frequency(ladders.values(), ladders.get(track)) == 1;
     }
 
     synchronized void onSequence(int track, String ladder, long number, int sequence) {

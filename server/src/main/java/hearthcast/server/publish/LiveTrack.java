@@ -423,7 +423,7 @@ final class LiveTrack {
         if (content == null || !placed.begins(content.bytes())) {
             return false;
         }
-        if (grade == null) { // A rung has to stay in step with its ladder.
+        if (title.isOnlyRung(track)) {
             title.files.continueTrack(placed, content.bytes());
         }
         title.files.extend(placed, content.bytes());

@@ -52,7 +52,7 @@ record PackageLocator(
     @Override
     public WaysOut waysOut(Stream<String> uris) {
         List<String> listed = uris.toList();
-        List<String> own = Stream.ofNullable(url).map(URI::toString).toList();
+        List<String> own = url == null ? List.of() : List.of(url.toString());
         boolean isSecret = mayFetch() && !web.input().hasPublicUrls();
         return new WaysOut(
                 this,

@@ -9,6 +9,7 @@ import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class InPlaceLinksTest {
@@ -27,6 +28,22 @@ class InPlaceLinksTest {
             assertThat(edition.parts().stream().map(Edition.Part::location).filter(Objects::nonNull))
                     .map(location -> location.url())
                     .containsExactly(cdn.url("/a.ts?token=top"), cdn.url("/ad.ts?sig=own"));
+        }
+    }
+
+    @Test
+    void aLinkHasTheSignatureThatWasRenewedWhileItsFileWasRead() throws IOException {
+        try (Cdn cdn = new Cdn()) {
+            AtomicInteger signature = new AtomicInteger(1);
+            cdn.script = ask -> ask.name().equals("v.m3u8")
+                    ? ok("#EXTM3U\n#EXTINF:2,\na.ts?sig=" + signature + "\n")
+                    : ask.query().equals("sig=" + signature) ? ok(media("video")) : status(403);
+            Edition edition = new Edition(new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access()));
+            signature.set(2);
+            Edition.Part part = edition.parts().getFirst();
+
+            assertThat(part.content().get()).hasSize(6);
+            assertThat(part.location().url()).isEqualTo(cdn.url("/a.ts?sig=2"));
         }
     }
 }
