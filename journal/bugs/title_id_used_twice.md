@@ -21,6 +21,10 @@ Ids also index an array in every node, so the range cannot be wide.
 **Left.** Ids can still meet if, between two restores of one backup, more titles are published than that distance, and every server's directory is
 lost too. Nothing in reach then knows of them. Ruling it out needs a mark of the edition in each signed manifest, which changes the wire.
 
+No rule for skipping can rule it out: the second restore has the same backup, calendar and empty servers however many titles the first gave out. Larger skips would pass the test
+and only move the limit. Holding allocation to the skip's growth would allow one title every two seconds after restoring a day-old backup, and fewer for an older one. A salt in the signed statement would work, but
+homes of earlier releases could play no title that had one; it was not built. Retiring the manifest key has the same effect today, and the manual says when to.
+
 **Tests.** `ControlStateTest.aSecondRestoreOfOneBackupStartsAboveAllThatTheFirstGaveOut` and `aWrongCalendarNeitherRepeatsIdsNorUsesThemUp`.
 
 `aSecondRestoreStartsAboveALargeLibrary...` shows what is left, and is expected to fail.

@@ -15,7 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -42,7 +43,7 @@ final class SnapshotFile {
     private final Path file;
     private final Path draft;
     private final Path retiring;
-    private final AtomicInteger readers = new AtomicInteger();
+    private final Set<InputStream> readers = ConcurrentHashMap.newKeySet();
 
     /**
      * @param last the last entry in the snapshot
@@ -94,7 +95,7 @@ final class SnapshotFile {
 
     private int write(TermIndex last, IntUnaryOperator lineageFromChecksum, Content state) throws IOException {
         try {
-            if (readers.get() > 0) {
+            if (!readers.isEmpty()) {
                 Files.deleteIfExists(draft); // A slow peer may still be reading it, from when it was the snapshot.
             }
             int lineage;
@@ -148,11 +149,11 @@ final class SnapshotFile {
     /** The whole file, for a peer. */
     InputStream open() throws IOException {
         InputStream in = new FileInputStream(file.toFile());
-        readers.incrementAndGet();
+        readers.add(in);
         return new FilterInputStream(in) {
             @Override
             public void close() throws IOException {
-                readers.decrementAndGet();
+                readers.remove(in);
                 super.close();
             }
         };
