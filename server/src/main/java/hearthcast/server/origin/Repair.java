@@ -56,6 +56,10 @@ final class Repair {
     private final OtherOrigins peers;
     private final LongConsumer onStored;
     private final Map<Integer, Long> lackingByTitle = new ConcurrentHashMap<>();
+
+    /** What it has yet to copy of live titles. Viewers get that through it, so it counts only against its health. */
+    private final Map<Integer, Long> uncopiedByTitle = new ConcurrentHashMap<>();
+
     private final Map<Integer, List<Long>> keysByTitle = new ConcurrentHashMap<>();
     private final Set<Integer> due = ConcurrentHashMap.newKeySet();
     private final LongAdder repaired = new LongAdder();
@@ -111,7 +115,9 @@ final class Repair {
     /** For the health check. */
     @Nullable
     String problem() {
-        long lacking = lacking();
+        Map<Integer, Long> byTitle = new HashMap<>(lackingByTitle);
+        uncopiedByTitle.forEach((title, count) -> byTitle.merge(title, count, Math::max));
+        long lacking = byTitle.values().stream().mapToLong(Long::longValue).sum();
         if (lacking == 0) {
             return null;
         }
@@ -123,7 +129,7 @@ final class Repair {
             outlook += "; some are signed with a retired key, which `rotate-keys --manifest-key --retire` mends";
         }
         return "%,d missing or damaged in %,d titles; %s%s"
-                .formatted(lacking, lackingByTitle.size(), outlook, isFarBehind() ? "; taking no requests" : "");
+                .formatted(lacking, byTitle.size(), outlook, isFarBehind() ? "; taking no requests" : "");
     }
 
     /** Has the next round look at this title. */
@@ -134,7 +140,12 @@ final class Repair {
     /** Counts what is lacking of a title now, and has the next round look at it. */
     void check(Title title) {
         try {
-            count(title, store.stock(title.id()));
+            NavigableSet<Long> held = store.stock(title.id());
+            count(title, held);
+            if (held.isEmpty() && peers.exist()) {
+                // Only another origin can say how much there is.
+                countUncopied(title, 1);
+            }
         } catch (IOException | DirectoryIteratorException e) {
             onUnreadable(title, e);
         }
@@ -172,6 +183,7 @@ final class Repair {
         long before = repaired();
         Catalog now = listing.get().catalog();
         lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
+        uncopiedByTitle.keySet().removeIf(id -> !isCurrent(id));
         due.removeIf(id -> now.title(id) == null);
         keysByTitle.keySet().removeIf(id -> now.title(id) == null);
         List<Callable<Boolean>> jobs = due.stream()
@@ -233,6 +245,10 @@ final class Repair {
                 obstacle = Objects.requireNonNullElse(failure, "the other origins lack some of them too");
             } else {
                 settled = compared && failure == null;
+                obstacle = failure == null ? obstacle : failure;
+            }
+            if (compared && failure == null) {
+                countUncopied(title, 0);
             }
         } catch (IOException | DirectoryIteratorException e) {
             onUnreadable(title, e);
@@ -274,6 +290,7 @@ final class Repair {
                 .filter(key -> !held.contains(key) && !store.isTrimmed(key))
                 .toList();
         while (!wanted.isEmpty() && listing.get().catalog().title(title.id()) != null) {
+            countUncopied(title, wanted.size());
             List<Long> asked = wanted.subList(0, Math.min(wanted.size(), KEYS_PER_CALL));
             obstacle = null;
             Links links = peers.links(peer, title.id(), asked);
@@ -317,6 +334,14 @@ final class Repair {
             lackingByTitle.put(title.id(), lacking);
         }
         return lacking;
+    }
+
+    private void countUncopied(Title title, long segments) {
+        if (segments > 0 && title.live() && isCurrent(title.id())) {
+            uncopiedByTitle.put(title.id(), segments);
+        } else {
+            uncopiedByTitle.remove(title.id());
+        }
     }
 
     /** A replaced edition is repaired too, but is not counted: publishing again is the cure for a lost title. */

@@ -180,6 +180,26 @@ class OriginsTest {
     }
 
     @Test
+    void anEmptyOriginIsUnhealthyUntilItHasALiveTitlesRecording() throws Exception {
+        int match = publish("match", 4, true);
+        long last = SegmentKey.of(match, 0, 3);
+        awaitCopies(1, last);
+        cluster.stop(1);
+        cluster.stopAndWipe(0);
+        Files.createDirectories(cluster.data(0, "segments/" + match));
+        Path fullDisk = Files.createFile(cluster.data(0, "segments/" + match + "/0"));
+
+        cluster.start(0);
+        cluster.awaitProblem(0, "1 missing or damaged in 1 titles; no other origin is in reach");
+        cluster.start(1);
+        cluster.awaitProblem(0, "4 missing or damaged in 1 titles; cannot repair");
+
+        Files.delete(fullDisk);
+        cluster.awaitHealthy(0);
+        assertThat(cluster.file(0, last)).exists();
+    }
+
+    @Test
     void twoOriginsThatHaveEachLostADifferentHalfBothBecomeWhole() throws Exception {
         long first = SegmentKey.of(publish("film", 2, false), 0, 0);
         awaitCopies(1, first, first + 1);
@@ -205,6 +225,7 @@ class OriginsTest {
         rot(0, key);
 
         eventually("a viewer meets the damage", () -> {
+            cluster.changeViewer();
             assertThat(cluster.play(key)).isEqualTo(content(key));
             return isSound(0, key);
         });
