@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class FileSenderTest {
@@ -52,7 +53,7 @@ class FileSenderTest {
             if (!hasRival.getAndSet(true)) {
                 Thread.ofVirtual().start(rival);
                 while (!memory.isWanted()) {
-                    Thread.yield();
+                    LockSupport.parkNanos(1_000_000);
                 }
             }
             if (message instanceof DefaultHttpContent) {
