@@ -13,4 +13,8 @@ Having the standby begin at its newest segment was set aside: it puts a hole in 
 
 **Wrong first:** dash.js froze at the seam when the period that it was in vanished, since it learns of a period's end only from the next one's start. That period now stays for 30 s, with URIs of its own edition.
 
-**Left:** this is in memory only. A gateway that restarts sends the MPD as published, and its players may have to reload.
+A model tester of these fixes then found two more. The shift was only in memory, so a box's restart moved the timeline of players that had tuned in later, which had worked before
+(gateway_restart_moves_dash_timeline). It is now in the numbering file. And after an outage of 40 s the period that dash.js was in had slid out at once, at the publisher and at the gateway
+(long_outage_freezes_dashjs). A period now lasts until the next starts. `ShownMpdTest` and `LiveTimelineTest.afterALongOutage...` cover both; they were not run on the code before.
+
+**Left:** a gateway that is down while the edition changes sends the new MPD as published, and its players may have to reload.

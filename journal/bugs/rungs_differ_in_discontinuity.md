@@ -12,3 +12,6 @@
 
 **Later:** a backup stream whose own encoder restarted still counted one more than the primary. Now a playlist that goes on marks a discontinuity too, at its next new segment.
 Having the backup jump without one would break its own players. The two marks may lie a segment apart. `LiveFieldTest.aBackupWhoseEncoderRestarts...` failed before.
+
+At first that counted a restart twice where one encoder marked it by itself, as a model tester of these fixes found (marked_restart_counted_twice). A playlist now follows only if its count is lower.
+`LiveAdsTest.aRestartThatOneEncoderMarksItselfIsCountedOnce` was written with that fix.

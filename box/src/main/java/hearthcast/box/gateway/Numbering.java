@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.LiveList.Entry;
 import hearthcast.box.gateway.LiveList.View;
+import hearthcast.box.gateway.ShownMpd.Layout;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,8 +35,8 @@ final class Numbering {
     record Shown(Document document, int edition) {}
 
     /** All that has to be remembered of the edition that was shown last. */
-    record Shifts(int edition, Map<String, View> views, long moreDiscontinuities) {
-        static final Shifts NONE = new Shifts(-1, Map.of(), 0);
+    record Shifts(int edition, Map<String, View> views, long moreDiscontinuities, Map<String, Layout> layouts) {
+        static final Shifts NONE = new Shifts(-1, Map.of(), 0, Map.of());
     }
 
     private final IntPredicate isListed;
@@ -43,6 +44,7 @@ final class Numbering {
     private final Map<String, Document> documents = new HashMap<>();
     private int edition;
     private final Map<String, ShownMpd> mpds = new HashMap<>();
+    private final Map<String, Layout> layouts;
     private Map<String, View> views;
     private long moreDiscontinuities;
     private @Nullable Contents shown;
@@ -57,6 +59,7 @@ final class Numbering {
         this.keeper = keeper;
         edition = kept.edition;
         views = kept.views;
+        layouts = new HashMap<>(kept.layouts);
         moreDiscontinuities = kept.moreDiscontinuities;
         askedNs = nowNs;
     }
@@ -78,6 +81,10 @@ final class Numbering {
         if (nowNs - askedNs > FORGOTTEN_AFTER.toNanos()) {
             forget();
             mpds.clear();
+            if (!layouts.isEmpty()) {
+                layouts.clear();
+                keep();
+            }
         }
         askedNs = nowNs;
     }
@@ -100,7 +107,7 @@ final class Numbering {
                 join(lists(last), lists(now));
             }
             edition = now.edition();
-            keeper.accept(new Shifts(edition, Map.copyOf(views), moreDiscontinuities));
+            keep();
         }
         if (last == null || now.key() != last.key()) {
             documents.clear();
@@ -118,17 +125,26 @@ final class Numbering {
     }
 
     private Shown showMpd(Contents contents, String path) {
-        ShownMpd mpd = mpds.computeIfAbsent(path, _ -> new ShownMpd(contents, path));
+        ShownMpd mpd = mpds.computeIfAbsent(path, _ -> new ShownMpd(contents, path, layouts.get(path)));
         Contents last = mpd.contents();
         if (contents.key() != last.key() && !isOvertaken(contents, last)) {
             if (last.index().hasEnded()) {
-                mpd = new ShownMpd(contents, path);
+                mpd = new ShownMpd(contents, path, null);
                 mpds.put(path, mpd);
             } else {
                 mpd.update(contents);
             }
         }
+        Layout layout = mpd.layout();
+        if (!Objects.equals(layout, layouts.get(path))) {
+            layouts.compute(path, (_, _) -> layout);
+            keep();
+        }
         return mpd.shown();
+    }
+
+    private void keep() {
+        keeper.accept(new Shifts(edition, Map.copyOf(views), moreDiscontinuities, Map.copyOf(layouts)));
     }
 
     private boolean isOvertaken(Contents contents, Contents last) {

@@ -17,38 +17,46 @@ final class ShownMpd {
     /** A new edition that ends more segments than this before what was shown has another clock. */
     private static final int BEHIND_SEGMENTS = 5;
 
-    /** For so long after its end, the period that players were in is still listed. dash.js learns of that end no other way. */
+    /** For so long, the period that players were in is still listed. dash.js learns of its end no other way. */
     private static final long LEFT_STAYS_MS = 30_000;
 
     /** Where players have a published period, and how much of its start they lack. */
-    private record Place(long id, long startMs, long cutMs) {}
+    record Place(long id, long startMs, long cutMs) {}
+
+    /**
+     * How an edition is laid over the players' timeline.
+     *
+     * @param kept the periods that came from an earlier edition, by their published ids; the next three place the others
+     * @param startMs the date at which the players' timeline starts
+     * @param laterMs what is added to the time of publishing, which may not go back
+     */
+    record Layout(
+            int edition, Map<Long, Place> kept, long moreId, long shiftMs, long floorMs, long startMs, long laterMs) {}
 
     private final String path;
     private Contents contents;
     private Shown shown;
 
-    /** Of the periods that came from an earlier edition, by their published ids. */
-    private Map<Long, Place> kept = Map.of();
-
-    /** These place the others. */
-    private long moreId;
-
-    private long shiftMs;
-    private long floorMs = Long.MIN_VALUE;
-
-    /** Whether it has had one edition only, or later ones that carried on from that. */
-    private boolean isAsPublished = true;
+    /** Null while it has had one edition only, or later ones that carried on from that. */
+    private @Nullable Layout layout;
 
     /** The last period that was shown of an earlier edition, unless this one has it too. */
     private @Nullable Period left;
 
-    private long startMs;
-    private long publishedMs;
+    private long leftUntilMs;
 
-    ShownMpd(Contents first, String path) {
+    /** @param remembered what {@link #layout} gave before the gateway restarted */
+    ShownMpd(Contents first, String path, @Nullable Layout remembered) {
         this.path = path;
         this.contents = first;
         this.shown = new Shown(published(first), first.edition());
+        this.layout = remembered != null && remembered.edition == first.edition() ? remembered : null;
+        update(first);
+    }
+
+    @Nullable
+    Layout layout() {
+        return layout;
     }
 
     /** The latest that it has been given. */
@@ -66,7 +74,8 @@ final class ShownMpd {
             join(now);
         }
         contents = now;
-        if (isAsPublished) {
+        Layout laid = layout;
+        if (laid == null) {
             shown = new Shown(published(now), now.edition());
             return;
         }
@@ -76,61 +85,68 @@ final class ShownMpd {
             mpd.place(period, place.id, place.startMs, place.cutMs);
         }
         if (!mpd.periods().isEmpty()) {
-            left = mpd.periods().getLast().endMs() > floorMs + LEFT_STAYS_MS ? null : left;
+            Period last = mpd.periods().getLast();
+            if (left != null && last.startMs() > left.startMs()) {
+                leftUntilMs = Math.min(leftUntilMs, last.endMs() + LEFT_STAYS_MS);
+                left = last.endMs() > leftUntilMs ? null : left;
+            }
             if (left != null) {
                 mpd.insert(left);
             }
-            publishedMs = Math.max(publishedMs + 1, mpd.publishedMs());
-            shown = new Shown(Document.of(mpd.text(startMs, shiftMs, publishedMs)), now.edition());
+            shown = new Shown(
+                    Document.of(mpd.text(laid.startMs, laid.shiftMs, mpd.publishedMs() + laid.laterMs)), now.edition());
         } else if (mpd.hasEnded()) {
             shown = new Shown(published(now), now.edition());
         }
     }
 
     private Place placeOf(Period period) {
-        long ownMs = period.startMs() + shiftMs;
-        long atMs = Math.max(ownMs, floorMs);
-        return kept.getOrDefault(period.id(), new Place(period.id() + moreId, atMs, atMs - ownMs));
+        Layout laid = layout;
+        if (laid == null) {
+            return new Place(period.id(), period.startMs(), 0);
+        }
+        long ownMs = period.startMs() + laid.shiftMs;
+        long atMs = Math.max(ownMs, laid.floorMs);
+        return laid.kept.getOrDefault(period.id(), new Place(period.id() + laid.moreId, atMs, atMs - ownMs));
     }
 
     private void join(Contents now) {
         LiveMpd had = new LiveMpd(shown.document().text());
         LiveMpd before = new LiveMpd(published(contents).text());
         LiveMpd after = new LiveMpd(published(now).text());
+        long movedMs = after.hasEnded() ? 0 : after.startMs() - before.startMs();
         Map<Long, Place> known = new HashMap<>();
         for (Period old : before.periods()) {
             after.periods().stream()
-                    .filter(period -> period.id() == old.id() && isSame(old, period, now))
+                    .filter(period -> movedMs == 0 && period.id() == old.id() && isSame(old, period, now))
                     .forEach(period -> known.put(period.id(), placeOf(old)));
         }
-        Period last = after.periods().getLast();
-        startMs = had.startMs();
-        publishedMs = had.publishedMs();
-        floorMs = had.periods().getLast().endMs();
-        kept = known;
-        if (!after.hasEnded() && (known.isEmpty() || after.startMs() != before.startMs())) {
-            known.clear();
-            shiftMs += after.startMs() - before.startMs();
-            long behindMs = floorMs - (last.endMs() + shiftMs);
-            shiftMs += behindMs > BEHIND_SEGMENTS * last.segmentMs() ? behindMs : 0;
-        }
         Period current = had.periods().getLast();
-        left = known.values().stream().anyMatch(place -> place.id == current.id()) ? null : current;
-        LiveMpd.pin(current, shown.edition());
+        Period last = after.periods().getLast();
+        long floorMs = current.endMs();
+        long byDateMs = (layout == null ? 0 : layout.shiftMs) + movedMs;
+        long behindMs = floorMs - (last.endMs() + byDateMs);
+        long shiftMs = byDateMs + (known.isEmpty() && behindMs > BEHIND_SEGMENTS * last.segmentMs() ? behindMs : 0);
         List<Period> news = after.periods().stream()
                 .filter(period -> !known.containsKey(period.id()))
                 .filter(period -> period.equals(last) || period.endMs() + shiftMs > floorMs)
                 .toList();
         long firstId = news.stream().mapToLong(Period::id).min().orElse(last.id() + 1);
         long usedId = had.periods().stream().mapToLong(Period::id).max().orElse(0);
-        moreId = Math.max(moreId, usedId + 1 - firstId);
-        isAsPublished &= left == null
+        long moreId = Math.max(layout == null ? 0 : layout.moreId, usedId + 1 - firstId);
+        long laterMs = Math.max(0, had.publishedMs() - after.publishedMs());
+        left = known.values().stream().anyMatch(place -> place.id == current.id()) ? null : current;
+        leftUntilMs = Long.MAX_VALUE;
+        LiveMpd.pin(current, shown.edition());
+        boolean carriesOn = layout == null
+                && left == null
                 && moreId == 0
-                && shiftMs == 0
-                && (after.hasEnded() || after.startMs() == startMs)
-                && after.publishedMs() >= publishedMs
+                && laterMs == 0
                 && last.endMs() >= floorMs
                 && news.stream().allMatch(period -> period.startMs() >= floorMs);
+        layout = carriesOn
+                ? null
+                : new Layout(now.edition(), known, moreId, shiftMs, floorMs, had.startMs(), laterMs + 1);
     }
 
     /** Whether the two have segments in common, and no name that differs. */

@@ -7,6 +7,7 @@ import hearthcast.box.gateway.Numbering.Shown;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Segments last 2 s. A period that is shown is written as its id, its start, and the media times of its start and segments. */
 class ShownMpdTest {
@@ -26,7 +28,7 @@ class ShownMpdTest {
         }
     }
 
-    private final Numbering numbering = new Numbering(_ -> true, Numbering.Shifts.NONE, _ -> {}, 0);
+    private Numbering numbering = new Numbering(_ -> true, Numbering.Shifts.NONE, _ -> {}, 0);
     private int indexes;
 
     @Test
@@ -57,7 +59,7 @@ class ShownMpdTest {
         assertThat(periods(shown)).isEqualTo("0@0 0:0-30, 1@37 0:0-4");
         assertThat(shown.document().text())
                 .contains("availabilityStartTime=\"1970-01-01T00:00:00Z\"", "0/$Time$.m4s?hearthcast-edition=0");
-        assertThat(show(1, 37, new Period(0, "b", 0, 30))).isEqualTo("1@37 0:0-30");
+        assertThat(show(1, 37, new Period(0, "b", 0, 36))).isEqualTo("1@37 0:0-36");
     }
 
     @Test
@@ -69,6 +71,28 @@ class ShownMpdTest {
                 .isZero();
 
         assertThat(show(1, 0, new Period(0, "b", 0, 6))).isEqualTo("0@0 0:0-30, 1@30 4:4-6");
+    }
+
+    @Test
+    void thePeriodThatPlayersWereInIsListedHoweverLongTheChannelWasAway() {
+        show(0, 0, new Period(0, "a", 0, 30));
+
+        assertThat(show(1, 500, new Period(0, "b", 0, 4))).isEqualTo("0@0 0:0-30, 1@500 0:0-4");
+    }
+
+    @Test
+    void aGatewayThatRestartsKeepsTheTimeline(@TempDir Path folder) {
+        for (int start = 0; start < 2; start++) {
+            try (NumberingFile file = new NumberingFile(folder.resolve("numbering"))) {
+                numbering = new Numbering(_ -> true, file.get("tv"), shifts -> file.put("tv", shifts), 0);
+                if (start == 0) {
+                    show(0, 0, new Period(0, "a", 0, 30));
+                    show(1, 0, new Period(0, "a", 0, 14), new Period(1, "b", 14, 34));
+                }
+                assertThat(show(1, 0, new Period(0, "a", 0, 14), new Period(1, "b", 14, 36)))
+                        .isEqualTo("0@0 0:0-14, 1@30 30:30-36");
+            }
+        }
     }
 
     @Test

@@ -118,6 +118,26 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
+    void aRestartThatOneEncoderMarksItselfIsCountedOnce() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" ->
+                ok("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,URI=\"a.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=9000\nv.m3u8\n");
+            case "a.m3u8" ->
+                ok(window(0, WINDOW, "", n -> "a-" + n + ".ts" + (n == 501 ? "\n#EXT-X-DISCONTINUITY" : "")));
+            case "v.m3u8" ->
+                nowMs < 1_004_000
+                        ? plain(ask, 0)
+                        : ok(window(502, (int) (nowMs / 2000 - 501), "", n -> "s-" + n + ".ts"));
+            default -> segment(ask);
+        };
+        start("/top.m3u8");
+        run(9);
+
+        assertThat(playlist("v.m3u8")).containsOnlyOnce("#EXT-X-DISCONTINUITY\n");
+        assertThat(playlist("a.m3u8")).containsOnlyOnce("#EXT-X-DISCONTINUITY\n");
+    }
+
+    @Test
     void aTopPlaylistThatHangsHoldsUpNoRung() throws Exception {
         Semaphore never = new Semaphore(0);
         AtomicInteger hung = new AtomicInteger();
@@ -159,7 +179,9 @@ class LiveAdsTest extends CdnStage {
             if (n == 0) {
                 stream.start(cluster, "tv", 0);
             }
-            stream.poll(cluster, 2000L * n);
+            if (n % 50 == 49) {
+                stream.poll(cluster, 2000L * n);
+            }
         }
 
         assertThat(playlist("v.m3u8"))

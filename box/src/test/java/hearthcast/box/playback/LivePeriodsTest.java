@@ -89,13 +89,13 @@ class LivePeriodsTest {
         pass(4000);
         while (nowMs < packager.endMs() - 20_000) {
             running.add(channel(true));
-            pass(1000 + STEP_MS * random.nextInt(16));
+            pass(1000 + (long) STEP_MS * random.nextInt(16));
             if (random.nextBoolean()) {
                 running.removeFirst();
             } else {
                 running.removeLast();
                 cluster.failsToStore = _ -> true;
-                pass(1000 * random.nextInt(10));
+                pass(1000L * random.nextInt(10));
                 cluster.failsToStore = _ -> false;
             }
             pass(8000);

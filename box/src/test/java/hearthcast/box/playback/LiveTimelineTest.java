@@ -99,7 +99,7 @@ class LiveTimelineTest {
         });
         start("a", false);
         pass(6);
-        nowMs += 14_000;
+        skip(14_000);
         pass(6);
 
         assertThat(seen().periods()).hasSize(1);
@@ -229,7 +229,7 @@ class LiveTimelineTest {
         start("a", false);
         cluster.get("tv/m.mpd");
         running.clear();
-        nowMs += 6000;
+        skip(6000);
         serve(() -> mpd(period("p", set("video", runs(0, 2, s -> s)))).replace("01T00:00:00Z", "02T03:46:44Z"));
         start("b", false);
 
@@ -267,6 +267,17 @@ class LiveTimelineTest {
         start("a", false);
 
         assertThat(played("video")).containsExactly("/a/video-1.m4s", "/a/video-7.m4s", "/a/video-8.m4s");
+    }
+
+    @Test
+    void afterALongOutageThePeriodThatPlayersAreInIsStillListed() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        start("a", false);
+        skip(44_000);
+        serve(() -> mpd(period("p", set("video", runs(0, 2, s -> s)))).replace("01T00:00:00Z", "02T03:47:22Z"));
+        pass(1);
+
+        assertThat(played("video")).containsExactly("/a/video-99998.m4s", "/a/video-0.m4s");
     }
 
     @Test
@@ -320,7 +331,7 @@ class LiveTimelineTest {
     void aFileOfTheEncodersLastRunIsNotTakenForTheOneThatTheClockLists() throws Exception {
         serve(() -> mpd(period("p", set("video", "<SegmentTemplate duration='2' media='video-$Number$.m4s'/>")))
                 .replace("00:00:00Z", "00:00:10Z"));
-        nowMs += 10_000;
+        skip(10_000);
         files = ask -> {
             boolean isOld = ask.name().equals("video-50002.m4s") && nowMs < 100_015_000;
             return ok(
@@ -432,9 +443,13 @@ class LiveTimelineTest {
 
     private void pass(int seconds) throws IOException {
         for (int step = 0; step < 10 * seconds; step++) {
-            nowMs += 100;
+            skip(100);
             poll();
         }
+    }
+
+    private synchronized void skip(long ms) {
+        nowMs += ms;
     }
 
     private void poll() throws IOException {

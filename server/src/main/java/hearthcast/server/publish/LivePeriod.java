@@ -145,18 +145,14 @@ final class LivePeriod {
         return keys.stream().map(series::get).anyMatch(one -> one != null && one.track < listedTracks);
     }
 
-    /** Forgets the segments that end before this time, and tells whether none is left. */
-    boolean dropBefore(long timeMs) {
-        if (lastMs() < timeMs) {
-            return true;
-        }
+    /** Forgets the segments that end before this time, but for each representation's last. */
+    void dropBefore(long timeMs) {
         for (Series one : series.values()) {
             while (one.cuts.size() > 1
                     && startMs + one.millis(one.cuts.getFirst().time + one.cuts.getFirst().duration) < timeMs) {
                 one.cuts.removeFirst();
             }
         }
-        return false;
     }
 
     /** Writes it into {@code root} before {@code at}, between the periods that players get before and after it. */

@@ -290,8 +290,9 @@ final class LivePlaylist {
         List<Taken> taken = track.take(ready, restarted, null);
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
         Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
-        boolean owesSeam = title.seams.isOwedBy(path(), sightedMs);
-        title.seams.onSeam(path(), window.update(source, tags, taken, restarted, next, added, owesSeam), nowMs);
+        LiveWindow.Seam seam =
+                window.update(source, tags, taken, restarted, next, added, title.seams.owedBy(path(), sightedMs));
+        title.seams.onSeam(path(), seam, window.discontinuities(), nowMs);
         if (!taken.isEmpty()) {
             taken.getLast().date = window.newestDate();
             title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));

@@ -21,21 +21,23 @@ final class LiveSeams {
 
     private int most;
     private long mostSinceMs;
+    private long mostDiscontinuities;
 
     /**
-     * Whether a playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
+     * The count of discontinuities to come up to, or 0. A playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
      * own. One that listed its newest segment before that may be about to restart too.
      */
-    synchronized boolean isOwedBy(String path, long sightedMs) {
-        return counted.getOrDefault(path, 0) < most && sightedMs > mostSinceMs;
+    synchronized long owedBy(String path, long sightedMs) {
+        return counted.getOrDefault(path, 0) < most && sightedMs > mostSinceMs ? mostDiscontinuities : 0;
     }
 
-    synchronized void onSeam(String path, LiveWindow.Seam seam, long nowMs) {
+    synchronized void onSeam(String path, LiveWindow.Seam seam, long discontinuities, long nowMs) {
         int count = seam == LiveWindow.Seam.JOINED
                 ? most
                 : counted.getOrDefault(path, 0) + (seam == LiveWindow.Seam.MARKED ? 1 : 0);
         counted.put(path, count);
         mostSinceMs = count > most ? nowMs : mostSinceMs;
+        mostDiscontinuities = count > most ? discontinuities : mostDiscontinuities;
         most = Math.max(most, count);
     }
 

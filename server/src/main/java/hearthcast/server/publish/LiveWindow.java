@@ -158,7 +158,7 @@ final class LiveWindow {
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
      * @param added what the title's other playlists add to the encoder's count of discontinuities, if a new run is to follow them
-     * @param owesSeam whether another playlist has had a restart that this one has to count as well
+     * @param owed the count of discontinuities that another playlist's restart has brought, if this one has yet to follow, or 0
      */
     synchronized Seam update(
             Playlist source,
@@ -167,7 +167,7 @@ final class LiveWindow {
             boolean restarted,
             long until,
             @Nullable Long added,
-            boolean owesSeam) {
+            long owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
         if (restarted) {
@@ -183,7 +183,7 @@ final class LiveWindow {
         taken.forEach(one -> fresh.put(one.number, one.placed));
         Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
         Reading reading = new Reading(source, placedTags, fresh, last, restarted, added);
-        reading.owesSeam = owesSeam;
+        reading.owed = owed;
         upTo(source, until - first).forEach(reading::add);
         if (reading.entries.isEmpty() && last != null) {
             return Seam.NONE;
@@ -218,6 +218,11 @@ final class LiveWindow {
             isBounded = true;
             title.onWindowFull();
         }
+    }
+
+    /** How many players have had, at the newest segment. */
+    long discontinuities() {
+        return run.isEmpty() ? 0 : run.getLast().discontinuities;
     }
 
     /** How many more discontinuities players have had than the encoder counts, at the newest segment. */
@@ -424,7 +429,7 @@ final class LiveWindow {
         private final List<PlaylistLine> lines = new ArrayList<>();
         private final LiveTags.Placing placedTags;
         private List<Listed> mapKeys = List.of();
-        private boolean owesSeam;
+        private long owed;
         private Seam seam = Seam.NONE;
 
         /** By the encoder's number; null for a gap. */
@@ -526,10 +531,12 @@ final class LiveWindow {
         private Entry newEntry(Item item) {
             Entry last = before;
             long inStep = sourceDiscontinuities + (added == null ? 0 : added);
-            boolean marks = restarted || (owesSeam && !discontinuous);
+            boolean marks = restarted || (last != null && last.discontinuities < owed && !discontinuous);
             boolean isSeam = discontinuous || marks;
-            seam = last == null ? Seam.JOINED : marks ? Seam.MARKED : seam;
-            owesSeam &= !marks;
+            // Its own encoder may have marked the same restart.
+            boolean isLevel = last == null || (owed > 0 && last.discontinuities + (discontinuous ? 1 : 0) >= owed);
+            seam = last != null && marks ? Seam.MARKED : isLevel ? Seam.JOINED : seam;
+            owed = marks || isLevel ? 0 : owed;
             long sequence = last == null ? sourceSequence : last.sequence + 1;
             long count = last == null ? Math.max(inStep, isSeam ? 1 : 0) : last.discontinuities + (isSeam ? 1 : 0);
             if (last != null && restarted && added != null) {

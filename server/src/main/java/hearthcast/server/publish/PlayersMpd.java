@@ -176,7 +176,11 @@ final class PlayersMpd {
         if (root.hasAttribute("timeShiftBufferDepth") || boundMs != Long.MAX_VALUE) {
             LivePeriod last = shown(listedTracks).getLast();
             long oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
-            periods.removeIf(period -> period.dropBefore(oldestMs));
+            // A period lasts until the next starts, which is how dash.js learns of its end after an outage.
+            while (periods.getFirst() != last && periods.get(1).startMs < oldestMs) {
+                periods.removeFirst();
+            }
+            periods.forEach(period -> period.dropBefore(oldestMs));
             openedMs.keySet().retainAll(periods);
             root.setAttribute("timeShiftBufferDepth", Mpd.duration(depthMs));
         }
