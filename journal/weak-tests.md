@@ -23,7 +23,7 @@ No limit was loosened, and no seed changed. Planted faults were compiled beside 
 | 16 | No repeatable test cuts power | Confirmed. **Replaced** for the ledger's and control's log: in `PowerCutTest` three real replicas lose every byte and name that they had not synced, three times under load. It finds lost commands if the log's folder is not synced, or if Ratis answers before its flush. It passed 13 runs of 13. The simulator and drills are as they were, and no test does this to a box's or an origin's files. |
 | 17 | The slot check trusts the box | The 1% is **gone**: each credited lease must have been held, unless its holder froze meanwhile, as both exceptions in a drill's 135,000 had. `CheckerTest` has records that the totals passed. The box's `spent` is **not blind**: `DishonestBoxTest` catches a box that says so and sends on. Sampling above 30,000 boxes stays, and the report states it. |
 | 18 | Only the last wait was judged | **Restored** in the audit and in `tools/two-sites`: every wait of all eight cases, against 8 s. The old rule missed six of eight planted freezes. A site with neither publisher nor control cannot go on without giving a key two contents, so its 8 s run from the end of the cut. `crashes` took 11 s at a load of 100, which the old rule passed. |
-| 19 | The first 12 s of a squeeze; idle mechanisms | All 15 cases now also hold the whole squeeze to the limit. Its first 12 s alone miss it in 14, and are **open**: one is expected to fail. No new cure was tried; [earlier ones](backing-off.md) are on record. The starved origin's drill may refuse 95% at most, and must play 150 segments from the origin. Those floors catch only one that sheds nearly all, since a busy machine already refuses 90%. Of 16 faults planted in the signs of congestion and lateness, five passed their unit tests, and each now fails a new one. `nothingIsGivenUp...` is not blind: it fails if a jam sheds requests. |
+| 19 | The first 12 s of a squeeze; idle mechanisms | All 15 cases now also hold the whole squeeze to the limit. Its first 12 s alone miss it in 14, and are **open**: one is expected to fail. No new cure was tried; [earlier ones](backing-off.md) are on record. The starved origin's drill may refuse 95% at most, and must play 150 segments from the origin. A planted origin that sheds 999 in 1,000 fails the second. They catch little less, since a busy machine already refuses 90%. Of 16 faults planted in the signs of congestion and lateness, five passed their unit tests, and each now fails a new one. `nothingIsGivenUp...` is not blind: it fails if a jam sheds requests. |
 | 20 | Not run, or skipped in silence | Confirmed. `./hearthcast test` now prints each skip with its reason, and the audit says when it leaves out `upgrade`. `promtool` is found on the `PATH`. `OriginStoreTest` checks rotten bytes even without extended attributes. `tools/shortage` excuses no player's stall any more. CI runs `tools/test_tools.py` and two worlds. The tools' own trials take hours of a quiet machine, and stay outside it, as the contributing page says. |
 | 21 | `DrillTest` on a busy machine | Confirmed: at a load of 90 to 170 on 32 cores its first drill refused or downgraded 64%, with timers 475 ms late and all five promises kept. The other two passed. That drill starts a thread of homes for every core, yet ran beside three other JVMs of clusters; it now runs alone. It still needs a machine with no other work, and the claim that it fits two cores is gone from the manual, untested. |
 | 22 | Real deadlines with no failure allowed | Not reproduced: `OperationsTest`, `BoxFaultTest`, `BehindRoutersTest` and `PilotTest` each passed once at a load of 80 to 140 on 32 cores. They are unchanged, but no longer share the machine with a drill. |
