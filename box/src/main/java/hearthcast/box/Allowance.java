@@ -49,7 +49,6 @@ final class Allowance implements Budget {
 
     private final Household household;
     private final Clock clock;
-    private final Reckoning ownCalendar;
     private final Supplier<@Nullable Instant> serversCalendar;
     private final Path file;
     private final Executor saver;
@@ -58,6 +57,7 @@ final class Allowance implements Budget {
     private final long stepBytes;
 
     private Usage usage = new Usage();
+    private Reckoning ownCalendar;
 
     /** The total that the disk has. */
     private long savedBytes;
@@ -68,7 +68,7 @@ final class Allowance implements Budget {
     /**
      * Reads the file, and blocks to write it once. Later writes run on {@code saver}, which must take them.
      *
-     * @param clock gives the hours, and the date until {@code serversCalendar} does
+     * @param clock gives the hours. A jump of its date counts only at a start, or once {@code serversCalendar} agrees.
      * @param hasLent whether other files show that this is not the box's first start
      */
     Allowance(
@@ -168,11 +168,23 @@ final class Allowance implements Budget {
         rate.onIdle(nowUs);
     }
 
-    /** Returns whether it is another month. A box may have no clock that lasts, and a server's is looked after. */
+    /**
+     * Returns whether it is another month. Either calendar may be wrong, so a server's alone never begins one. It confirms
+     * the box's, or leads back to a month that has its count already.
+     */
     private boolean followCalendar() {
         Instant told = serversCalendar.get();
-        YearMonth now = YearMonth.from((told != null ? told : ownCalendar.instant()).atZone(clock.getZone()));
-        return usage.moveTo(now, told != null);
+        YearMonth servers = told == null ? null : monthOf(told);
+        Instant now = clock.instant();
+        if (monthOf(now).equals(servers)) {
+            ownCalendar = new Reckoning(now);
+        }
+        YearMonth own = monthOf(ownCalendar.instant());
+        return usage.moveTo(servers != null && usage.hasSeen(servers) ? servers : own, own.equals(servers));
+    }
+
+    private YearMonth monthOf(Instant time) {
+        return YearMonth.from(time.atZone(clock.getZone()));
     }
 
     private long leftBytes() {

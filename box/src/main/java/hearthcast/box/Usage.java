@@ -79,10 +79,10 @@ final class Usage {
     /**
      * Returns whether that is another month.
      *
-     * @param isSure whether a server says so. Later months have then never been.
+     * @param isSure whether two calendars say so. Later months have then never been.
      */
     boolean moveTo(YearMonth now, boolean isSure) {
-        int next = now.getYear() * YEAR + now.getMonthValue();
+        int next = number(now);
         boolean isOther = next != month;
         if (isOther) {
             turnTo(next, !isSure && isAfterJumpBack(next));
@@ -91,6 +91,14 @@ final class Usage {
             earlier.keySet().removeIf(seen -> seen > next);
         }
         return isOther;
+    }
+
+    boolean hasSeen(YearMonth one) {
+        return number(one) == month || earlier.containsKey(number(one));
+    }
+
+    private static int number(YearMonth one) {
+        return one.getYear() * YEAR + one.getMonthValue();
     }
 
     private void turnTo(int next, boolean carriesOn) {

@@ -94,13 +94,39 @@ class AllowanceTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"1970-01", "2025-06", "2026-12", "2027-02", "2027-06", "2037-01"})
-    void theServersMonthCountsWhateverTheBoxStartsWith(String wrong) {
+    void aBoxThatStartsWithAWrongCalendarGainsNothingAndLosesNoMonth(String wrong) {
         assertThat(run("2027-01", "2027-01", 600)).isEqualTo(600);
         assertThat(run(wrong, "2027-01", 2_000)).isEqualTo(400);
+        assertThat(run("2027-01", "2027-01", 2_000)).isZero();
         for (int month = 2; month <= 7; month++) {
-            assertThat(run(wrong, "2027-0" + month, 2_000)).isEqualTo(1_000);
-            assertThat(run("2027-0" + month, "2027-0" + month, 2_000)).isZero();
+            assertThat(run("2027-0" + month, "2027-0" + month, 2_000)).isEqualTo(1_000);
+            assertThat(run(wrong, "2027-0" + month, 2_000)).isZero();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01", "2026-11", "2026-12", "2027-02", "2027-06", "2037-01"})
+    void neitherDoesOneWhoseServerHasAWrongCalendar(String wrong) {
+        assertThat(run("2026-12", "2026-12", 300)).isEqualTo(300);
+        assertThat(run("2027-01", "2027-01", 2_000)).isEqualTo(1_000);
+        for (int times = 0; times < 2; times++) {
+            assertThat(run("2027-01", wrong, 2_000)).isZero();
+            assertThat(run("2027-01", "2027-01", 2_000)).isZero();
+        }
+        assertThat(run("2027-02", "2027-02", 2_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    void aCalendarThatIsSetRightWhileTheBoxRunsCountsOnceAServerAgrees() {
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2027-01-15T12:00:00Z"));
+        InstantSource calendar = now::get;
+        Allowance allowance =
+                new Allowance(METERED, calendar.withZone(ZoneOffset.UTC), () -> told, file(), false, Runnable::run);
+        assertThat(take(allowance, 2_000)).isEqualTo(1_000);
+        now.set(Instant.parse("2027-03-15T12:00:00Z"));
+        told = now.get();
+
+        assertThat(take(allowance, 2_000)).isEqualTo(1_000);
     }
 
     @Test
