@@ -13,3 +13,4 @@
 **Cost.** A wrong jump back to a month that the box has seen gives a new allowance at its end, if the box never saw the month after. A box that first saw the real month after a later one still lost a month.
 
 **The rest.** Both went when [the servers' calendar](wrong_calendar_resets_limit.md) came to confirm a month: see `AllowanceTest.aBoxThatFirstStartsWithItsCalendarAheadLosesNoMonth`.
+The case reached the next month by setting the box's calendar alone, which now rightly changes nothing. Its adapted copy moves the schedulers' calendars too.
