@@ -21,7 +21,9 @@ Each is a model tester's suspicion. A verdict is from reading unless it names a 
 | `close` waits for a paused close's lock | No broken promise: closes take turns |
 | Commands wait for the replicas to have a directory | Not tried |
 | A period that the first group was only told of counts as spanning all | Not tried. It needs groups restored from different backups, and the period's file lost. |
-| A ledger that 0.1.0 or 0.2.0 restored is upgraded before its payouts are settled | No fix is possible: those releases kept no notes. Close a period before upgrading. |
+| A ledger that 0.2.0 restored is upgraded before it is reconciled, and pays replays twice (seen once) | No fix is possible: that release noted no leases, so nothing tells a replay that it credited from new credit. `close` refuses until the operator accepts that. |
+| The same ledger's balances stay below what its periods paid | Not tried |
+| An earlier `close` fails against an upgraded ledger | [Intended](../bugs/old_close_fails_after_step_2.md); the order of the upgrade has to say so |
 | An upgraded group skips a lease until all three are upgraded | [No fix is possible](../bugs/known_acknowledged_without_credit.md) |
 | A proof after a change of key | [Fixed](../bugs/late_proof_earns_nothing.md) |
 | A former id's receipts | [Fixed](../bugs/old_box_enrols_again_unpaid.md) for a box of the first release. Where 32fec20 overwrote the key, nothing can claim them. |
