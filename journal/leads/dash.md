@@ -35,3 +35,8 @@
 | With ffmpeg, a playlist that joins gets a discontinuity count that the others lack | Not tried. |
 | A 307's `hearthcast-waited-ms` stays in a live player's URL | Not tried. |
 | An emptied origin counts nothing of a live title as lacking | Not tried. |
+| After one lost key, the next that fails gets no patience | Fixed by reading, with no test of its own: each has its own time. |
+| Requests for an MPD wait for an earlier edition's index | Fixed by reading, with no test of its own: only media playlists ask for it. |
+| An MPD's timeline at the gateway is lost when eight other titles are opened | By reading, it now comes back from the numbering file. Not tried. |
+| Shaka Packager's live `--ad_cues` periods, which name no offset, lose the middle one | Seen once. Not tried again. |
+| Eleven publishers that started at once left holes early on | Seen once, at a load of over 170. Not tried again. |

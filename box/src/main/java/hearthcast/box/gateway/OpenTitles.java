@@ -104,7 +104,8 @@ final class OpenTitles {
     /** The channel may have gone on in a new edition while the box was restarting. */
     private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request)
             throws InterruptedException {
-        int unseen = numbering.unseenEdition();
+        Document asked = contents.document(request.target().path());
+        int unseen = asked != null && asked.isMediaPlaylist() ? numbering.unseenEdition() : -1;
         Title earlier =
                 unseen >= 0 && unseen < contents.edition() ? fetcher.catalog().title(unseen) : null;
         if (earlier != null && earlier.name().equals(request.target().title())) {

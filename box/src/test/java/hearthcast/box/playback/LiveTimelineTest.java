@@ -281,6 +281,23 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aRestartsPeriodWaitsForSoundThatIsListedLate() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)) + set("audio", timeline(s -> s)))));
+        start("a", false);
+        serve(() -> {
+            String made = runs(0, nowMs / 2000 * 2 - 99_998, s -> s);
+            return mpd(period("p", set("video", made) + (nowMs < 100_007_000 ? "" : set("audio", made))))
+                    .replace("01T00:00:00Z", "02T03:46:40Z");
+        });
+        pass(6);
+        assertThat(seen().periods()).hasSize(1);
+
+        pass(3);
+        assertThat(SeenMpd.all(seen().periods().getLast(), "Representation")).hasSize(2);
+        assertThat(seen().periods()).hasSize(2);
+    }
+
+    @Test
     void aMirrorThatLagsIsNoRestart() throws Exception {
         serve(() -> mpd(period(
                 "p",

@@ -135,6 +135,13 @@ final class LivePeriod {
                 .toList();
     }
 
+    List<String> playedTypes() {
+        return series.values().stream()
+                .filter(one -> one.isPlayed)
+                .map(one -> one.lane.type)
+                .toList();
+    }
+
     /** The keys of its representations that have no segment yet. */
     Stream<String> lacking() {
         return keys.stream().filter(key -> !key.isEmpty() && !series.containsKey(key));

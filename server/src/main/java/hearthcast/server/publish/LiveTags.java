@@ -49,7 +49,10 @@ final class LiveTags {
 
     private final LiveTitle title;
     private Set<String> lostNames = Set.of();
-    private long failingMs = Long.MAX_VALUE;
+
+    /** By path, since when those have failed that have yet to be read or leave the window. */
+    private final Map<String, Long> failingMs = new HashMap<>();
+
     private Map<String, Placed> byText = Map.of();
 
     LiveTags(LiveTitle title) {
@@ -93,9 +96,9 @@ final class LiveTags {
                             placed.computeIfAbsent(line.text(), _ -> settled ? before : place(tag.file, before)));
                 }
             } catch (BadInput | UncheckedIOException e) {
-                failingMs = Math.min(failingMs, nowMs);
+                long sinceMs = failingMs.computeIfAbsent(tag.file.path(), _ -> nowMs);
                 boolean isUnused = wasLost || tag.number >= span.from;
-                if (!isUnused || nowMs - failingMs < PATIENCE_MS || !isOutrun(source, line)) {
+                if (!isUnused || nowMs - sinceMs < PATIENCE_MS || !isOutrun(source, line)) {
                     throw e;
                 }
             }
@@ -109,7 +112,9 @@ final class LiveTags {
         }
         byText = placed;
         lostNames = names;
-        failingMs = names.isEmpty() && span.until > span.from ? Long.MAX_VALUE : failingMs;
+        if (span.until > span.from) {
+            failingMs.keySet().retainAll(names);
+        }
         return new Placing(listed, lost);
     }
 

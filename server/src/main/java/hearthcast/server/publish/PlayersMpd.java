@@ -25,6 +25,7 @@ final class PlayersMpd {
     /** A representation that has none when another has this many is not waited for, unless it is catching up. */
     private static final int PATIENCE_SEGMENTS = 3;
 
+    private static final int RESTART_SEGMENTS = 5;
     private static final long CATCH_UP_MS = 30_000;
     private static final long LONGEST_ROUND_MS = 1000;
     private static final long UNEVEN_END_MS = 500;
@@ -252,9 +253,18 @@ final class PlayersMpd {
         long waitedMs = nowMs - openedMs.getOrDefault(period, nowMs);
         boolean isOutrun = period != periods.getLast()
                 || period.series.values().stream().anyMatch(one -> one.cuts.size() >= PATIENCE_SEGMENTS);
-        return period.lacking().anyMatch(key -> !isOutrun || (isComing.test(period, key) && waitedMs < CATCH_UP_MS))
+        return (waitedMs < (long) RESTART_SEGMENTS * segmentMs() && lacksAType(period))
+                || period.lacking().anyMatch(key -> !isOutrun || (isComing.test(period, key) && waitedMs < CATCH_UP_MS))
                 || (waitedMs < (long) PATIENCE_SEGMENTS * segmentMs()
                         && period.series.values().stream().anyMatch(one -> one.track >= listedTracks));
+    }
+
+    /** Shaka Packager lists sound or pictures only from their first segment on, so a restart's first MPD may have but one. */
+    private boolean lacksAType(LivePeriod period) {
+        int at = periods.indexOf(period);
+        return period.isSpliced
+                && at > 0
+                && !period.playedTypes().containsAll(periods.get(at - 1).playedTypes());
     }
 
     /** Players fetch it again only if that has moved, and the index is sent again only if the text has. */
