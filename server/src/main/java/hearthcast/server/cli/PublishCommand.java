@@ -168,7 +168,7 @@ public final class PublishCommand extends OperatorCommand {
 
     private int publishLibrary(ClusterDir cluster, Destination destination, Path path, List<Title> titles)
             throws IOException, InterruptedException {
-        Map<String, List<String>> found = Library.read(path);
+        Map<String, List<String>> found = Library.read(path, this::warn);
         ProgressBar bar = ProgressBar.on(err());
         Stamps stamps = new Stamps(cluster.path().resolve(STAMPS), inPlace);
         LibraryUpload all = new LibraryUpload(destination, upload(destination, bar), stamps, (result, entries) -> {

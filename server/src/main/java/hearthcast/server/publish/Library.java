@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -25,17 +26,21 @@ public final class Library {
 
     private final SequencedMap<String, List<String>> titles = new TreeMap<>();
 
-    private Library() {}
+    private final Consumer<String> notices;
+
+    private Library(Consumer<String> notices) {
+        this.notices = notices;
+    }
 
     /** Each title's top manifests, by name. */
-    public static SequencedMap<String, List<String>> read(Path path) {
-        Library library = new Library();
+    public static SequencedMap<String, List<String>> read(Path path, Consumer<String> notices) {
+        Library library = new Library(notices);
         if (Files.isDirectory(path)) {
             ManifestLinks links = new ManifestLinks(manifestsIn(path), false);
             links.tops().stream()
                     .sorted(Comparator.comparing(top -> isMpdName(top.toString())))
                     .forEach(top -> library.add(stem(top), top.toString()));
-            library.addFolders(path, "", links.listed(), List.of(real(path)));
+            library.addFolders(path, "", links.listed(), List.of(real(path)), false);
         } else {
             CsvFile.read(path, List.of("title", "playlist"), row -> {
                 if (row.values().contains("")) {
@@ -73,9 +78,14 @@ public final class Library {
     /**
      * @param used the playlists of the titles above, which make no titles of their own
      * @param above those folders, since a symbolic link may lead back to one
+     * @param isInTitle whether the parent is in a title's folder, where private folders are to be expected
      */
-    private void addFolders(Path parent, String prefix, Set<Path> used, List<Path> above) {
+    private void addFolders(Path parent, String prefix, Set<Path> used, List<Path> above, boolean isInTitle) {
         for (Path folder : list(parent).stream().filter(Files::isDirectory).toList()) {
+            if (isInTitle && !(Files.isReadable(folder) && Files.isExecutable(folder))) {
+                notices.accept("Cannot look for titles in " + folder + ": permission denied.");
+                continue;
+            }
             Path real = real(folder);
             if (above.contains(real)) {
                 continue;
@@ -83,8 +93,10 @@ public final class Library {
             String name = prefix + folder.getFileName();
             List<Path> manifests = manifestsIn(folder);
             Set<Path> usedBelow = new HashSet<>(used);
-            if (manifests.stream().noneMatch(used::contains)) {
-                ManifestLinks links = new ManifestLinks(manifests, true);
+            ManifestLinks links = new ManifestLinks(manifests, true);
+            // Beside a rendition, a playlist that nothing lists is a spare, as of I-frames, unless it has its own.
+            if (manifests.stream().noneMatch(used::contains)
+                    || links.tops().stream().anyMatch(top -> !used.contains(top) && links.hasRenditions(top))) {
                 addFolder(name, links.tops());
                 if (links.isUnclear()) {
                     continue; // Its renditions would pass for titles. Publishing it says what is wrong.
@@ -95,7 +107,8 @@ public final class Library {
                     folder,
                     name + "-",
                     usedBelow,
-                    Stream.concat(above.stream(), Stream.of(real)).toList());
+                    Stream.concat(above.stream(), Stream.of(real)).toList(),
+                    isInTitle || !manifests.isEmpty());
         }
     }
 

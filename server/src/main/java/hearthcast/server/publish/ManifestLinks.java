@@ -37,6 +37,11 @@ final class ManifestLinks {
         return reached.keySet().stream().filter(one -> !below.contains(one)).toList();
     }
 
+    boolean hasRenditions(Path top) {
+        return Library.isMpdName(top.toString())
+                || !reached.getOrDefault(top, Set.of()).isEmpty();
+    }
+
     Set<Path> listed() {
         return reached.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
     }

@@ -30,14 +30,15 @@ class LibraryTest {
         String trailer = write("trailer.m3u8", MEDIA);
         write("posters/film.jpg", "");
 
-        assertThat(Library.read(folder))
+        assertThat(Library.read(folder, _ -> {}))
                 .containsExactly(
                         entry("film", List.of(master, mpd)),
                         entry("series-1", List.of(episode)),
                         entry("trailer", List.of(trailer)));
 
         write("series-1/index.m3u8", MEDIA);
-        assertThatThrownBy(() -> Library.read(folder)).hasMessageEndingWith("would both be the title 'series-1'");
+        assertThatThrownBy(() -> Library.read(folder, _ -> {}))
+                .hasMessageEndingWith("would both be the title 'series-1'");
     }
 
     @Test
@@ -47,7 +48,7 @@ class LibraryTest {
                         "titles.csv",
                         "\uFEFFPlaylist,Year,Title\r\nhttps://cdn.invalid/a.m3u8?t=1,1999,\"A, again\"\r\n\r\nb/b.mpd,2001,b\r\n"));
 
-        assertThat(Library.read(list))
+        assertThat(Library.read(list, _ -> {}))
                 .containsExactly(
                         entry("A, again", List.of("https://cdn.invalid/a.m3u8?t=1")),
                         entry("b", List.of(folder.resolve("b/b.mpd").toString())));
@@ -65,7 +66,8 @@ class LibraryTest {
         write("broken/master.m3u8", "#EXTM3U\nlow/index.m3u8\n");
         write("broken/low/index.m3u8", MEDIA);
 
-        assertThat(Library.read(folder)).containsOnlyKeys("series", "series-1", "a-b-c-d-e-f-g-h-i", "film", "broken");
+        assertThat(Library.read(folder, _ -> {}))
+                .containsOnlyKeys("series", "series-1", "a-b-c-d-e-f-g-h-i", "film", "broken");
     }
 
     @Test
@@ -81,7 +83,20 @@ class LibraryTest {
         write("film/a.m3u8", MEDIA + "#EXT-X-DEFINE:IMPORT=\"ad\"\n#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=\"{$ad}\"\n");
         write("film/ad.m3u8", MEDIA);
 
-        assertThat(Library.read(folder)).containsExactly(entry("film", List.of(top)));
+        assertThat(Library.read(folder, _ -> {})).containsExactly(entry("film", List.of(top)));
+    }
+
+    @Test
+    void aPackageIsATitleThoughAnotherListsOneOfItsRungs() throws IOException {
+        String master = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s\n";
+        write("mobile.m3u8", master.formatted("film/low.m3u8"));
+        write("film/master.m3u8", master.formatted("low.m3u8"));
+        write("film/low.m3u8", MEDIA);
+        write("show/master.m3u8", master.formatted("low/index.m3u8"));
+        write("show/low/index.m3u8", MEDIA);
+        write("show/low/iframes.m3u8", MEDIA);
+
+        assertThat(Library.read(folder, _ -> {})).containsOnlyKeys("mobile", "film", "show");
     }
 
     private String write(String path, String text) throws IOException {
