@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.origin.Origin;
 import hearthcast.protocol.auth.Rank;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,22 @@ class AdviceTest {
         viewer.request(Stage.LOW + 5, 30_000_000, false, false, lower);
         stage.runMs(4_000);
         assertThat(List.of(upper.played, lower.played)).containsExactly(SEGMENT + 5, Stage.LOW + 5);
+    }
+
+    @Test
+    void aRequestThatStoodAsideGetsItsTurnBackWhileAnotherTitleKeepsTheLine() {
+        Origin origin = stage.origin(50_000_000);
+        play(0, (_, advised) -> advised);
+        origin.onPublished(Stage.LIVE);
+        stage.transport.script = transfer ->
+                transfer.flow(SegmentKey.title(transfer.ticket.segment()) == 1 ? 100_000 : Stage.UPLINK_BYTES_PER_S);
+        viewer.request(Stage.LIVE, 20_000_000, true, false, new Ending());
+        stage.runMs(2_000);
+        Ending upper = new Ending();
+        viewer.request(SEGMENT + 5, 20_000_000, false, false, upper);
+        viewer.request(Stage.LOW + 5, 20_000_000, false, false, new Ending());
+        stage.runMs(4_000);
+        assertThat(upper.played).isEqualTo(SEGMENT + 5);
     }
 
     @Test

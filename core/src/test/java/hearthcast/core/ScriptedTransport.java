@@ -170,6 +170,11 @@ final class ScriptedTransport implements Transport, Assembly {
     /** The addresses of origins that say that they lack everything. */
     final Set<Long> emptyOrigins = new HashSet<>();
 
+    /** Those of origins that refuse connections, and of origins that never answer one. */
+    final Set<Long> deadOrigins = new HashSet<>();
+
+    final Set<Long> silentOrigins = new HashSet<>();
+
     private final Stage stage;
 
     ScriptedTransport(Stage stage) {
@@ -188,7 +193,9 @@ final class ScriptedTransport implements Transport, Assembly {
         transfers.add(transfer);
         if (emptyOrigins.contains(address)) {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.MISSING)));
-        } else if (stage.leadsToSource(address, ticket)) {
+        } else if (deadOrigins.contains(address)) {
+            stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.BROKEN)));
+        } else if (!silentOrigins.contains(address) && stage.leadsToSource(address, ticket)) {
             stage.path.accept(transfer::onArrival);
         }
         return transfer;

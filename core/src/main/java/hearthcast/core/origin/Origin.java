@@ -60,7 +60,10 @@ public final class Origin implements Node, Source {
     private final Sendings sendings = new Sendings(counters);
     private final Precedence precedence;
     private final ReplayGuard guard;
-    private final long startedUs;
+
+    /** When it was last out of touch with every shard, as at its start. That is no shard's fault. */
+    private long aloneUs;
+
     private double pressingBytes;
     private long tickedUs;
     private long repeatEdgesUs;
@@ -74,8 +77,8 @@ public final class Origin implements Node, Source {
         this.link = new ServerLink(env, keys);
         this.precedence = new Precedence(directory);
         this.guard = new ReplayGuard(env.random().nextLong());
-        startedUs = env.nowUs();
-        tickedUs = startedUs;
+        tickedUs = env.nowUs();
+        aloneUs = tickedUs;
     }
 
     public Counters<OriginCounter> counters() {
@@ -129,7 +132,7 @@ public final class Origin implements Node, Source {
         shardHeardUs.put(poll.shard(), env.nowUs());
         long down = 0;
         for (int place = 0;
-                place < Math.min(Long.SIZE, region.shards().size()) && env.nowUs() - startedUs > SILENT_US;
+                place < Math.min(Long.SIZE, region.shards().size()) && env.nowUs() - aloneUs > SILENT_US;
                 place++) {
             down |= shardHeardUs.containsKey(region.shards().get(place)) ? 0 : 1L << place;
         }
@@ -150,6 +153,7 @@ public final class Origin implements Node, Source {
     public void onWake() {
         long now = env.nowUs();
         pressingBytes *= StrictMath.exp((double) (tickedUs - now) / PRESSING_US);
+        aloneUs = shardHeardUs.isEmpty() || now - tickedUs > SILENT_US / 2 ? now : aloneUs;
         tickedUs = now;
         sendings.onTick(bytesPerS(), now);
         guard.onTick(now);

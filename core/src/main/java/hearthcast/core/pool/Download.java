@@ -67,6 +67,11 @@ public abstract class Download {
     private int misses;
     private int originRefusals;
     private int originMisses;
+
+    /** Its bids at origins that have failed, and those of them whose connection was refused. */
+    private int originFailures;
+
+    private int originsShut;
     private int missedAt = -1;
 
     /** The origin that lacks it while the others are silent, or -1. */
@@ -152,9 +157,16 @@ public abstract class Download {
         return originMisses >= MOST_MISSING && !isMoving() && holders() == 0;
     }
 
-    /** Whether no box has it, and the only origin that answers does not either. */
+    /** Whether no box has it, and the only origin that answers does not either, or none takes a connection. */
     public final boolean seemsMissing() {
-        return lackingAt >= 0 && holders() == 0;
+        return (lackingAt >= 0 || (originsShut > 0 && originsShut == originFailures)) && holders() == 0;
+    }
+
+    /** Whether no box has it, no origin is sending it, and neither is about to for the first time. */
+    public final boolean hasNoSource() {
+        return holders() == 0
+                && ranges.stream().noneMatch(Range::isLeased)
+                && (originFailures > 0 || (!isMoving() && !pool.isConnecting()));
     }
 
     /** How many boxes have the rarest of the chunks that it needs. */
@@ -374,6 +386,8 @@ public abstract class Download {
         }
         boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
         Origins.Access used = Objects.requireNonNull(range.access);
+        originFailures++;
+        originsShut += how == Transfer.End.BROKEN && !busy ? 1 : 0;
         if (how == Transfer.End.MISSING) {
             onMissing(used, nowUs);
         } else {
@@ -448,6 +462,7 @@ public abstract class Download {
         if (range.link != null) {
             home.onSilent(pool, range.link, range.isLeased());
         } else {
+            originFailures++;
             home.origins.onTrouble();
             home.origins.onLowestFailed();
             onOriginFailed(Objects.requireNonNull(range.access), home.nowUs());

@@ -4,6 +4,7 @@ import hearthcast.core.pool.Download;
 import hearthcast.core.pool.Line;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
+import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.transfer.Chunks;
 
@@ -28,6 +29,12 @@ final class Fetch extends Download {
 
     /** A lowest rung with time in hand claims its rank only after so many boxes were full. */
     private static final int POLITE = 3;
+
+    /** A request stands aside for this long, which leaves a player that still wants it time to get it. */
+    private static final long ASIDE_US = 1_500_000;
+
+    /** Then it takes its turn again, unless the line is known to need longer than this for it. */
+    private static final double SLIGHT_S = 1;
 
     /** Whether the player gets this or nothing. */
     boolean must;
@@ -64,6 +71,8 @@ final class Fetch extends Download {
 
     final long begunUs;
 
+    private long asideUntilUs;
+
     private final Steering steering;
     private final Turns turns;
 
@@ -79,10 +88,22 @@ final class Fetch extends Download {
     }
 
     void standAside() {
+        asideUntilUs = yields ? asideUntilUs : home.nowUs() + ASIDE_US;
         yields = true;
         must = false;
         hurried = false;
         eager = false;
+    }
+
+    /** Its place on the line. One that has stood aside is overdue, but still never takes the line for itself. */
+    long turnUs() {
+        return !yields ? dueUs : isBack() ? asideUntilUs : Times.NEVER;
+    }
+
+    private boolean isBack() {
+        return yields
+                && home.nowUs() >= asideUntilUs
+                && (!home.line.isKnown() || home.line.seconds(missingBytes()) < SLIGHT_S);
     }
 
     double bytes() {
@@ -198,7 +219,11 @@ final class Fetch extends Download {
         if (live && !pool.isThin() && nowUs - pool.edge.publishedUs(sequence) < RELAYING_US) {
             return late || eager;
         }
-        return late || eager || waitedUs > leftUs / 3 || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
+        return late
+                || eager
+                || isBack()
+                || waitedUs > leftUs / 3
+                || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
     }
 
     @Override

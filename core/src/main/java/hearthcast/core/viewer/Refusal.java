@@ -12,7 +12,7 @@ public enum Refusal {
     NO_CAPACITY,
     /** Sources were asked, or had begun to send, but did not finish in time. */
     TOO_SLOW,
-    /** No box was found, and the origins lack the segment or cannot read it. */
+    /** No box was found, and the origins lack the segment, cannot read it or take no connection. */
     UNAVAILABLE,
     /** This home has more requests open, or has asked more often, than one home may. */
     OVER_LIMIT,

@@ -6,7 +6,9 @@ import hearthcast.core.pool.Pools;
 import hearthcast.protocol.Times;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Gives the home's line to its fetches in turn, the earliest first. */
 final class Turns {
@@ -20,8 +22,7 @@ final class Turns {
     private static final long URGENT_TICK_US = 125_000;
     private static final long CALM_TICK_US = 350_000;
 
-    private static final Comparator<Fetch> IN_TURN =
-            Comparator.comparingLong(fetch -> fetch.yields ? Times.NEVER : fetch.dueUs());
+    private static final Comparator<Fetch> IN_TURN = Comparator.comparingLong(Fetch::turnUs);
 
     private final Pools home;
     private final Steering steering;
@@ -94,13 +95,16 @@ final class Turns {
         long tickUs = Times.NEVER;
         int moving = 0;
         boolean reserved = false;
+        // A start that has no source leaves the line to others, but for reading ahead of itself.
+        Set<Integer> unstartedTitles = new HashSet<>();
         for (Fetch fetch : fetches) {
             long leftUs = fetch.dueUs() - now;
             boolean urgent = fetch.isUrgent(now);
             fetch.leisurely &= leftUs > 3 * Fetch.URGENT_US;
             boolean smallRescue =
                     urgent && fetch.must && fetch.rung == 0 && line.seconds(fetch.bytes()) < 0.25e-6 * (double) leftUs;
-            if (reserved && !smallRescue) {
+            int title = fetch.pool.reel.title().id();
+            if ((reserved || (!fetch.requested && unstartedTitles.contains(title))) && !smallRescue) {
                 fetch.hangUp();
                 fetch.active = false;
                 continue;
@@ -122,7 +126,11 @@ final class Turns {
                             : leftUs < Fetch.URGENT_US && !fetch.pool.isNew()
                                     ? Math.clamp(leftUs / 25, LEAST_TICK_US, URGENT_TICK_US)
                                     : CALM_TICK_US);
-            reserved |= needsLine(fetch, now);
+            if (fetch.hurried && fetch.hasNoSource()) {
+                unstartedTitles.add(title);
+            } else {
+                reserved |= needsLine(fetch, now);
+            }
         }
         if (tickUs != Times.NEVER) {
             tickUs = home.alarm.isStrained() ? CALM_TICK_US : tickUs;

@@ -140,7 +140,7 @@ final class Want {
 
     /**
      * The same segment has been asked for on this rung. If that is lower, the player has probably given this request up. It
-     * may as well be another player's, so it goes on, behind all others.
+     * may as well be another player's, so it goes on, at first behind all others.
      */
     void yieldTo(int rung) {
         if (deadline != null && best != null && best.rung > rung) {
