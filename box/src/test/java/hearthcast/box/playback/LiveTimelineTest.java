@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +126,20 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aStreamWhoseSoundIsAMomentLongerEndsWhereBothHaveMedia() throws Exception {
+        String sound = runs(0, 4, s -> s).replace("<SegmentTemplate", "<SegmentTemplate timescale='48000'");
+        serve(() -> mpd(period(
+                        "p",
+                        set("video", runs(0, 4, s -> s))
+                                + set("audio", sound.replaceFirst("<S .*/>", "<S t='0' d='96256' r='1'/>"))))
+                .replace("dynamic", "static"));
+        start("a", false);
+        pass(2);
+
+        assertThat(SeenMpd.millis(seen().root(), "mediaPresentationDuration")).isEqualTo(4000);
+    }
+
+    @Test
     void cuesStayWithTheirPicturesWhenAnotherEncoderTakesOver() throws Exception {
         String cues = """
                 <EventStream timescale='10' presentationTimeOffset='70'>
@@ -209,6 +224,87 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aGatewaysPlayersKeepTheirTimelineWhenTheChannelIsPublishedAnew() throws Exception {
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        start("a", false);
+        cluster.get("tv/m.mpd");
+        running.clear();
+        nowMs += 6000;
+        serve(() -> mpd(period("p", set("video", runs(0, 2, s -> s)))).replace("01T00:00:00Z", "02T03:46:44Z"));
+        start("b", false);
+
+        SeenMpd sent = SeenMpd.of(cluster.text("tv/m.mpd"));
+        assertThat(sent.root().getAttribute("availabilityStartTime")).isEqualTo("1970-01-01T00:00:00Z");
+        assertThat(sent.segments())
+                .map(one -> one.period() + " " + one.startMs())
+                .endsWith("0 99998000", "1 100004000");
+        List<Listed> pinned =
+                SeenMpd.of(new String(cluster.get("tv/m.mpd").body(), UTF_8)).segments();
+        assertThat(cluster.text("tv/" + pinned.getFirst().uri())).isEqualTo(media("/a/video-99990.m4s"));
+        assertThat(cluster.text("tv/" + pinned.getLast().uri())).isEqualTo(media("/b/video-0.m4s"));
+    }
+
+    @Test
+    void aPeriodsLastSegmentThatFailsOnceIsNotPassedOverForTheNextPeriod() throws Exception {
+        files = ask -> ask.name().equals("video-100000.m4s") && cdn.count(ask.name()) == 1
+                ? status(503)
+                : ok(media(ask.path()));
+        serve(() -> nowMs < 100_004_000
+                ? mpd(period("one", set("video", runs(99_998, 100_000, s -> s))))
+                : mpd(period("one", set("video", runs(99_998, 100_002, s -> s)))
+                        + period("two", set("video", runs(0, 2, s -> s))).replace("PT0S", "PT100002S")));
+        start("a", false);
+        pass(6);
+
+        assertThat(played("video")).containsExactly("/a/video-99998.m4s", "/a/video-100000.m4s", "/a/video-0.m4s");
+    }
+
+    @Test
+    void aRunThatStatesItsNumberIsFetchedByIt() throws Exception {
+        serve(() -> mpd(period("p", set("video", runs(99_994, 100_000, s -> s))))
+                .replace("$Time$", "$Number$")
+                .replace("t='99996'", "t='99996' n='7'"));
+        start("a", false);
+
+        assertThat(played("video")).containsExactly("/a/video-1.m4s", "/a/video-7.m4s", "/a/video-8.m4s");
+    }
+
+    @Test
+    void aMirrorThatLagsIsNoRestart() throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set(
+                        "video",
+                        nowMs > 100_005_000 && nowMs < 100_009_000
+                                ? runs(99_990, 100_000, s -> s)
+                                : timeline(s -> s)))));
+        start("a", false);
+        pass(12);
+
+        assertThat(played("video")).doesNotHaveDuplicates().endsWith("/a/video-100010.m4s");
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void segmentsThatGetLongerAreListedAsSuch() throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set(
+                        "video",
+                        runs(99_998, 100_000, s -> s)
+                                .replace(
+                                        "</SegmentTimeline>",
+                                        nowMs < 100_010_000
+                                                ? "</SegmentTimeline>"
+                                                : "<S d='10' r='" + (nowMs / 10_000 - 10_001)
+                                                        + "'/></SegmentTimeline>")))));
+        start("a", false);
+        pass(60);
+
+        assertThat(cluster.titles.get("tv").tracks()).allMatch(track -> track.segmentMs() > 7000);
+    }
+
+    @Test
     void oneFailedRequestAtTheStartLeavesNoGap() throws Exception {
         files = ask -> ask.name().equals("video-99994.m4s") && cdn.count(ask.name()) == 1
                 ? status(503)
@@ -245,6 +341,23 @@ class LiveTimelineTest {
 
         pass(250);
         assertThat(SeenMpd.millis(seen().root(), "suggestedPresentationDelay")).isEqualTo(6000);
+    }
+
+    @Test
+    void aWindowThatNeverSlidesDoesOnceAnIndexWouldGrowTooLarge() throws Exception {
+        String rungs = IntStream.range(0, 250)
+                .mapToObj(n -> "<Representation id='" + n + "' bandwidth='9000'/>")
+                .collect(Collectors.joining());
+        String lone =
+                "<SegmentTemplate media='lone.m4s'><SegmentTimeline><S t='100000' d='2'/></SegmentTimeline></SegmentTemplate>";
+        String idle = "<AdaptationSet mimeType='text/mp4'>" + lone + rungs + "</AdaptationSet>";
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)) + (nowMs < 100_002_000 ? idle : "")))
+                .replace(" timeShiftBufferDepth='PT10S'", ""));
+        start("a", false);
+        pass(220);
+
+        assertThat(seen().segments()).hasSizeBetween(95, 105);
+        assertThat(notices).singleElement().asString().contains("slides from now on");
     }
 
     @Test

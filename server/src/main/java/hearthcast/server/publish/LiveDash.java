@@ -159,6 +159,9 @@ final class LiveDash implements LiveManifest {
                 return false;
             }
         }
+        if (content.url() != null && timeline.isBehind(mpd)) {
+            return false;
+        }
         oldCopy = null;
         List.of("suggestedPresentationDelay", "timeShiftBufferDepth").forEach(name -> mpd.millis(mpd.root(), name, 0));
         notePace(mpd);

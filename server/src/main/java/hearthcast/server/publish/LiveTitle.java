@@ -6,6 +6,7 @@ import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.Reference.Kind;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +24,9 @@ final class LiveTitle {
     /** The most fillers that keeping a rung in step is worth, and room for one that starts behind the first. */
     private static final int SLACK = 16;
 
+    /** In all the windows together, which keeps an index within what a small box has memory for. */
+    private static final int MOST_SEGMENTS = 50_000;
+
     final PackageFiles source;
     final LiveFiles files = new LiveFiles();
     final LiveSeams seams = new LiveSeams();
@@ -32,6 +36,8 @@ final class LiveTitle {
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
+
+    private boolean isWindowFull;
 
     LiveTitle(Input input, InstantSource calendar, Consumer<String> notices) {
         this(new PackageFiles(input, true), calendar, notices);
@@ -92,6 +98,20 @@ final class LiveTitle {
         return tracks;
     }
 
+    /** How many segments each rendition's window may have. */
+    synchronized int mostSegments() {
+        return MOST_SEGMENTS / Math.max(1, tracks - TrackLayout.FIRST_MEDIA_TRACK);
+    }
+
+    synchronized void onWindowFull() {
+        if (!isWindowFull) {
+            isWindowFull = true;
+            notices.accept(
+                    "The window has reached %,d segments, and slides from now on; publish the finished package for all of it"
+                            .formatted(MOST_SEGMENTS));
+        }
+    }
+
     synchronized void reserveTracks(int count) {
         tracks = Math.max(tracks, count);
     }
@@ -119,6 +139,11 @@ final class LiveTitle {
                 : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
         onSequence(track, ladder, number, sequence);
         return sequence;
+    }
+
+    /** Whether no viewer can step to this track, or from it, so that its numbers need not stay in step. */
+    synchronized boolean isOnlyRung(int track) {
+        return Collections.frequency(ladders.values(), ladders.get(track)) == 1;
     }
 
     synchronized void onSequence(int track, String ladder, long number, int sequence) {

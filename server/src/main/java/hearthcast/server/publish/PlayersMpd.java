@@ -27,6 +27,7 @@ final class PlayersMpd {
 
     private static final long CATCH_UP_MS = 30_000;
     private static final long LONGEST_ROUND_MS = 1000;
+    private static final long UNEVEN_END_MS = 500;
 
     /** A long segment sets the pace for this long at least, and for twice as long at most. */
     private static final long PACE_LASTS_MS = 120_000;
@@ -43,6 +44,10 @@ final class PlayersMpd {
 
     private long startMs = Mpd.UNKNOWN;
     private int nextId;
+
+    /** How deep the window may be, once it has been too deep. */
+    private long boundMs = Long.MAX_VALUE;
+
     private long refreshedMs = Long.MAX_VALUE;
 
     /** Stands still while nothing can be published, so that no patience runs out then. */
@@ -162,9 +167,13 @@ final class PlayersMpd {
     String render(Mpd mpd, boolean ended, int listedTracks) {
         Element root = (Element) mpd.root().cloneNode(true);
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), (long) DELAY_SEGMENTS * segmentMs());
-        long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
+        long wantedMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
         offer(ended, listedTracks);
-        if (root.hasAttribute("timeShiftBufferDepth")) {
+        bound();
+        long depthMs = boundMs == Long.MAX_VALUE
+                ? wantedMs
+                : root.hasAttribute("timeShiftBufferDepth") ? Math.min(wantedMs, boundMs) : boundMs;
+        if (root.hasAttribute("timeShiftBufferDepth") || boundMs != Long.MAX_VALUE) {
             LivePeriod last = shown(listedTracks).getLast();
             long oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
             periods.removeIf(period -> period.dropBefore(oldestMs));
@@ -192,9 +201,27 @@ final class PlayersMpd {
         root.setAttribute("minimumUpdatePeriod", Mpd.duration(Math.max(1000, segmentMs() / 2)));
         root.removeAttribute("mediaPresentationDuration");
         if (ended) {
-            Mpd.makeStatic(root, shown.getLast().lastMs());
+            Mpd.makeStatic(root, lengthMs(shown.getLast()));
         }
         return withPublishTime(root);
+    }
+
+    /** Every index repeats the whole window, with two names for each segment, so even an event's slides in the end. */
+    private void bound() {
+        Map<Integer, Integer> counts = new HashMap<>();
+        periods.forEach(period ->
+                period.series.values().forEach(one -> counts.merge(one.track, one.cuts.size(), Integer::sum)));
+        int most = title.mostSegments() / 2;
+        if (segmentMs() > 0 && counts.values().stream().anyMatch(count -> count > most)) {
+            title.onWindowFull();
+            boundMs = (long) most * segmentMs();
+        }
+    }
+
+    /** Sound and pictures seldom end at the same instant, and Shaka waits for good for the little that one of them lacks. */
+    private long lengthMs(LivePeriod last) {
+        long allMs = last.endMs(segmentMs());
+        return last.lastMs() - allMs <= UNEVEN_END_MS ? allMs : last.lastMs();
     }
 
     /** Never none. */

@@ -351,7 +351,7 @@ final class Representation {
         List<Element> urls = inherited("SegmentURL");
         List<Element> runs = runs();
         long number = number(addressing, "startNumber", 1);
-        Listing listing = new Listing(urls, number, Math.max(Long.MIN_VALUE / 2, ticks(fromMs)));
+        Listing listing = new Listing(urls, number, ticks(fromMs));
         if (inherited("SegmentTimeline").isEmpty()) {
             long duration = number(addressing, "duration", 0);
             if (duration <= 0 && urls.size() != 1 && varies(template())) {
@@ -383,6 +383,7 @@ final class Representation {
             if (sinceStepBack && time < lastStart) {
                 listing.slots.clear();
             }
+            listing.firstNumber = number(run, "n", listing.firstNumber + listing.index) - listing.index;
             listing.add(time, duration, count);
             time += Math.max(0, count) * duration;
             lastStart = time - duration;
@@ -406,16 +407,22 @@ final class Representation {
     /** Changes its template as {@code rename} changes the URL of any one segment. */
     String renamedTemplate(UnaryOperator<String> rename) {
         List<String> held = new ArrayList<>();
-        String plain = IDENTIFIER.matcher(Objects.requireNonNull(template())).replaceAll(found -> {
+        String written = Objects.requireNonNull(template());
+        String mark = Stream.iterate("~", more -> more + "x")
+                .filter(one ->
+                        !Pattern.compile(one + "[0-9]+~").matcher(written).find())
+                .findFirst()
+                .orElseThrow();
+        String plain = IDENTIFIER.matcher(written).replaceAll(found -> {
             if (!"Number".equals(found.group(1)) && !"Time".equals(found.group(1))) {
                 return Matcher.quoteReplacement(fill(found.group(), 0, 0));
             }
             held.add(found.group());
-            return "~" + held.size() + "~";
+            return mark + held.size() + "~";
         });
         String renamed = rename.apply(plain).replace("$", "$$");
         for (int i = 0; i < held.size(); i++) {
-            renamed = renamed.replace("~" + (i + 1) + "~", held.get(i));
+            renamed = renamed.replace(mark + (i + 1) + "~", held.get(i));
         }
         return renamed;
     }
@@ -499,7 +506,8 @@ final class Representation {
     }
 
     private long ticks(long millisInPeriod) {
-        return timeOffset() + Math.round((double) millisInPeriod * (double) timescale() / 1000);
+        return timeOffset()
+                + Math.max(Long.MIN_VALUE / 2, Math.round((double) millisInPeriod * (double) timescale() / 1000));
     }
 
     private long number(List<Element> elements, String name, long absent) {
@@ -519,7 +527,7 @@ final class Representation {
     private final class Listing {
         private final List<Slot> slots = new ArrayList<>();
         private final List<Element> urls;
-        private final long firstNumber;
+        private long firstNumber;
         private final long from;
         private long index;
 
