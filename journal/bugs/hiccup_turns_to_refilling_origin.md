@@ -7,9 +7,10 @@
 **Cause.** A home avoids a silent origin for 30 s. It then asked the refilling one three times, and took that for the word of three.
 
 **Fix.** While a player waits for a title on demand, a miss at the only origin that has not been silent does not count until another origin agrees, and the home tries the silent ones again.
-If they stay silent, the request ends as `UNAVAILABLE` at its deadline. Having a refilling origin say "busy" would not do: a home never leaves an origin that is merely full.
+That lasts for the first 3 s of their silence. Having a refilling origin say "busy" would not do: a home never leaves an origin that is merely full.
 A first try left only the first such miss uncounted. The next ones counted again, as the silence had been forgotten.
 
 **Tests.** `CutOffServersTest.theOnlyOriginThatHasATitleIsWaitedForThroughAStall`, seen to fail first, and `whatOneOriginLacksWhileTheOtherStaysSilent...`.
 
-**Cost.** With one origin dead, a segment that the other lacks is refused at its deadline, and no longer within 2 s.
+**Cost.** In those 3 s, a segment that the other lacks is refused later than 2 s. The first version waited for a dead origin too, on every request, so that each refusal took 6 s.
+A model tester of recent fixes showed that as `dead_origin_slows_refusal`. An origin that refuses connections is now never waited for; `anOriginThatHasLongBeenSilentDelaysNoRefusal` was seen to fail first.

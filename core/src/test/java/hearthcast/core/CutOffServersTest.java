@@ -102,6 +102,21 @@ class CutOffServersTest {
         assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("UNAVAILABLE");
     }
 
+    @Test
+    void anOriginThatHasLongBeenSilentDelaysNoRefusal() {
+        stage.catalog = Stage.film(16);
+        origins(SECOND_ORIGIN);
+        stage.transport.originLacks = _ -> true;
+        homes.forEach(Ending::request);
+        stage.runMs(8_000);
+
+        List<Ending> endings = homes.stream()
+                .map(home -> Ending.request(home, Stage.SEGMENT + 1))
+                .toList();
+        stage.runMs(2_000);
+        assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("UNAVAILABLE");
+    }
+
     private List<Ending> probe() {
         List<Ending> endings = homes.stream()
                 .map(home -> Ending.request(home, SegmentKey.whole(LIVE)))

@@ -376,6 +376,8 @@ public abstract class Download {
     }
 
     private void onOriginEnd(Range range, Transfer.End how, long nowUs) {
+        Origins.Access used = Objects.requireNonNull(range.access);
+        home.origins.onHeard(used);
         if (how == Transfer.End.COMPLETE) {
             home.origins.onServed();
             pool.edge.onSeen(sequence, nowUs);
@@ -385,7 +387,6 @@ public abstract class Download {
             home.origins.onLowestFailed();
         }
         boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
-        Origins.Access used = Objects.requireNonNull(range.access);
         originFailures++;
         originsShut += how == Transfer.End.BROKEN && !busy ? 1 : 0;
         if (how == Transfer.End.MISSING) {
@@ -411,7 +412,7 @@ public abstract class Download {
         boolean hasOther = home.origins.onMissing(used);
         boolean isSilenceBehind = !hasOther && home.origins.hasChoice();
         lackingAt = isSilenceBehind ? used.place() : lackingAt;
-        if (lackingAt == used.place() && !pool.reel.isLive() && isAwaited()) {
+        if (lackingAt == used.place() && !pool.reel.isLive() && isAwaited() && home.origins.mayHaveStalled()) {
             // It may be refilling, so its word counts only once another origin has agreed.
             home.origins.turnBackFrom(used);
             pool.onShort(rung);
@@ -465,7 +466,9 @@ public abstract class Download {
             originFailures++;
             home.origins.onTrouble();
             home.origins.onLowestFailed();
-            onOriginFailed(Objects.requireNonNull(range.access), home.nowUs());
+            Origins.Access used = Objects.requireNonNull(range.access);
+            home.origins.onSilent(used);
+            onOriginFailed(used, home.nowUs());
         }
     }
 

@@ -31,6 +31,9 @@ public final class Origins {
     /** An origin that has failed is avoided for this long, however well the others do. */
     private static final long AVOIDED_US = 30_000_000;
 
+    /** One that has been silent for longer is taken to be down. */
+    private static final long STALL_US = 3_000_000;
+
     /** @param place the origin's, in the directory */
     record Access(Pass pass, Key key, int place, long address, long endUs) {}
 
@@ -38,6 +41,9 @@ public final class Origins {
 
     /** Until when each origin that was silent, or is not in the home's directory, is avoided, by its place. */
     private final Map<Integer, Long> failedUntilUs = new TreeMap<>();
+
+    /** Since when each has answered nothing, by its place. */
+    private final Map<Integer, Long> silentSinceUs = new TreeMap<>();
 
     private final Map<Integer, Access> passes = new TreeMap<>();
     private @Nullable Access access;
@@ -145,6 +151,20 @@ public final class Origins {
         }
         failedUntilUs.put(used.place, link.nowUs() + AVOIDED_US);
         return isNews && hasChoice() && access != null && access.place == used.place;
+    }
+
+    void onSilent(Access used) {
+        silentSinceUs.putIfAbsent(used.place, link.nowUs());
+    }
+
+    /** It has answered, or its host has said that it is not there. */
+    void onHeard(Access used) {
+        silentSinceUs.remove(used.place);
+    }
+
+    /** Whether one has only just fallen silent, and so may be back in time. */
+    boolean mayHaveStalled() {
+        return silentSinceUs.values().stream().anyMatch(sinceUs -> link.nowUs() - sinceUs < STALL_US);
     }
 
     boolean hasChoice() {
