@@ -123,9 +123,13 @@ class LiarsTest {
             liar.review(granted, Outcome.DELIVERED, 1);
         }
         stage.runMs(60_000);
-        assertThat(honestRequest(SEGMENT).ends).containsExactly("PLAYED");
+        stage.transport.script = Scripted::flow;
+        Ending ending = Ending.request(stage.viewer(501));
+        stage.runMs(LEASE_MS);
         assertThat(stage.leases.getLast().holder()).isEqualTo(Stage.id(501));
         assertThat(stage.leases.getLast().chunks()).isEqualTo(32);
+        stage.runMs(4_000 - LEASE_MS);
+        assertThat(ending.ends).containsExactly("PLAYED");
     }
 
     @ParameterizedTest

@@ -276,6 +276,9 @@ final class Evidence {
         if (leases > 0 && unheld > 0) {
             findings.unproven(
                     Promise.SLOTS, "holders recorded only a bid, or nothing, for " + unheld + " credited leases");
+        } else if (leases > 0 && receipts(ReceiptState.ACKED) > leases + leases / 100) {
+            // A frozen holder is excused, but that is rare.
+            findings.unproven(Promise.SLOTS, "more leases were credited than their holders recorded as held");
         }
         if (total.totalRequests() == 0 && leases > 0 && total.total(Measure.COPIED_BYTES) == 0) {
             findings.unproven(Promise.VERIFIED, "leases are recorded, but no request");
