@@ -6,6 +6,7 @@ import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.server.publish.LiveStream;
+import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,9 @@ class LiveAdsTest extends CdnStage {
     private static final String MAP = "#EXT-X-MAP:URI=\"init.mp4\"\n";
     private static final String CLEAR = "#EXT-X-KEY:METHOD=NONE\n";
 
+    @AutoClose
+    final Cdn notAllowed = new Cdn();
+
     LiveAdsTest() throws IOException {}
 
     @ParameterizedTest
@@ -30,10 +35,11 @@ class LiveAdsTest extends CdnStage {
             strings = {
                 "#EXT-X-MAP:URI=\"lost.mp4\"",
                 "#EXT-X-KEY:METHOD=AES-128,URI=\"lost.key\"",
-                "#EXT-X-MAP:URI=\"http://127.0.0.2:9/lost.mp4\"",
-                "#EXT-X-KEY:METHOD=AES-128,URI=\"http://127.0.0.2:9/lost.key?token=s3cr3t0123456789\""
+                "#EXT-X-MAP:URI=\"ELSEWHERE/lost.mp4\"",
+                "#EXT-X-KEY:METHOD=AES-128,URI=\"ELSEWHERE/lost.key?token=s3cr3t0123456789\""
             })
-    void anAdWhoseMapOrKeyCannotBePublishedIsAGap(String tag) throws Exception {
+    void anAdWhoseMapOrKeyCannotBePublishedIsAGap(String written) throws Exception {
+        String tag = written.replace("ELSEWHERE", notAllowed.url("").toString());
         cdn.script = ask -> switch (ask.name()) {
             case "v.m3u8" ->
                 ok(window(
@@ -52,6 +58,7 @@ class LiveAdsTest extends CdnStage {
                 .endsWith("video 510");
         assertThat(playlist("v.m3u8")).contains("#EXT-X-GAP").doesNotContain("lost");
         assertThat(notices).anyMatch(notice -> notice.startsWith("Waiting: "));
+        assertThat(notAllowed.asked).isEmpty();
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,7 @@ class LiveFieldTest extends CdnStage {
     }
 
     @Test
+    @Tag("real-time")
     void aRepresentationWhoseSegmentHangsHoldsUpNoOther() throws Exception {
         LongFunction<String> mpd = last -> """
                 <MPD type="dynamic" availabilityStartTime="1970-01-01T00:00:00Z"><Period id="p">

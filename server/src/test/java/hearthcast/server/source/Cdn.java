@@ -32,10 +32,14 @@ public final class Cdn implements AutoCloseable {
     /** With {@code dripMs}, it pauses after each byte. */
     public record Reply(int status, String body, List<String> headers, int dripMs) {}
 
+    /** A publisher asks for all its renditions at once, and a connection that finds the queue full waits for seconds. */
+    private static final int BACKLOG = 1_024;
+
     public final List<Ask> asked = new CopyOnWriteArrayList<>();
     public volatile Function<Ask, Reply> script = _ -> status(404);
 
-    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final HttpServer server =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), BACKLOG);
 
     public Cdn() throws IOException {
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
