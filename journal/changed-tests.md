@@ -59,3 +59,52 @@ opening comment; top_rung_returns_late is new.
 |---|---|
 | `KeyRotationTest.everyKeyIsRetired...` | The thief's old certificate is tried as soon as it is retired, and no longer four commands later. The check needs the connection that the thief already has, which the server closes after 30 idle seconds; on a very busy machine it had. The assertion is the same, and earlier. |
 | `DashTest.playsInDashJs` | See [its entry](bugs/dash_js_end_is_missed.md). |
+
+## From 4365a818 on
+
+Another model, which wrote none of the changes, read every test and rule that lost or altered a line, and the three earlier changes that
+are listed first. It ran only what it mended. No scenario and no seed changed. Two changes were looser in part, and were put back. Two stay looser.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `RolesTest.aReplacedEditionHasNoFallback...` | Was wrong; as strict | It required an old edition to get back a folder that held a later one's files. It still compares all three editions exactly. |
+| `LedgerClusterTest.aReceiptThatComesAfter...` | Stricter | One try must do. The loop moved to a new test of a group that an earlier release founded. |
+| `SourceBytesTest.aMissingLastDashSegment...` | **Looser** | It asks for a notice where it asked for a refusal. The refusal [turned away ffmpeg's own output](bugs/ffmpeg_dash_is_refused.md), so it cannot return. 32fec20 gave neither. The notice must name the file and the time. |
+| `LiarsTest.faintPraise...` | Looser in part; put back | It gained "plays", but gave the lease 4 s in place of 27 ms. It now asks for both. |
+| `AllowanceTest.aBoxThatStartsWithAWrongCalendar...` | **Looser in part** | Its first form, never released, gave a box with a wrong calendar each new month on a server's word alone. That let [one wrong server](bugs/wrong_calendar_resets_limit.md) give every box a second allowance, so it cannot return. The box's own calendar must now have the month. The bound on bytes is as strict, and a new test has the wrong server. |
+| `LiarsTest.givingGrantsUp...` | Stricter | Twice the rounds, against the same limit. |
+| `OldDirectoryTest.aRevokedHome...` | Was wrong; as strict | It required a guess that [blamed outages on a revocation](bugs/undone_revocation_blamed.md). Nothing may play, as before. `HomeDirectoryTest.aHomeKnowsOfItsRevocation...` holds a real home to knowing the reason. |
+| `HomeTest.aViewerDoesNotBlame...` | Stricter | 301 ms in place of 1 s, from one transfer. The box claims twice the speed and sends 10 chunks a turn for 6, since its range is now the whole segment. The silences are as long. |
+| `LeasesTest.oneHomeCannotHoardSlots` | As strict | Its set-up moved to a method. |
+| `OverloadTest`, `Bottleneck` | Stricter | The whole squeeze is held to the limit too, and an opening costs 8 packets for 1. |
+| `SearchTest.aMarkIsMissed...`, `WorldSurvey` | Stricter | The marks rose from 98% to all worlds, and from 80% to 95%. |
+| `LeftoversTest` | As strict | It follows the product, which keeps a replaced edition for 3 hours, and still tries the minute on each side. |
+| `ControlServerTest.anOriginThatMayStillBeServing...` | Was wrong; as strict | It required a move on a refused connection, which a firewall also gives. Two more tests ask for the refusal. |
+| `InForceTest` | As strict | It gives `--stopped`, which every move of an origin now needs. Its assertions are the same. |
+| `OriginsTest.aSegmentThatRots...` | As strict | Each try takes a new viewer, since one keeps to its origin and might never meet the damage. Every play must still be right, within the same wait. |
+| `LibraryTest.eachFolderWithAManifest...` | Was wrong; as strict | It required a playlist that nothing lists to be skipped. The master now lists it, and a new test has the unlisted one. |
+| `KeyRotationTest.everyKeyIsRetired...` | As strict | The same refusal, sooner. |
+| `DashTest.playsInDashJs`, `player.html` | As strict | dash.js's own word now counts as the end, but the clock must also have passed 2.9 s. |
+| `CheckerTest` | Stricter | The same record must fail, with a message that counts the leases. |
+| `DrillTest`, `FallbackTest`, `PilotTest`, `IdentityFileTest`, `PeerPathTest` | Stricter | More assertions or cases. |
+| corrected_calendar_loses_month, adapted | As strict | The next month now comes for the schedulers too. Its check is the same, and the old box that it dropped was never judged. |
+| Nine tests that were expected to fail | Stricter | They must pass now, with the same bodies. |
+| `SchedulerWatchTest`, `DashboardPageTest`, `HomeDirectoryTest`, `OriginHealthTest`, `ControlStateTest`, `OpenTitleTest`, `NumberingTest`, `AllowanceTest`, `Stage`, `MemoryCluster`, `Processes` | As strict | Set-up only. |
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `check`'s credited leases | Looser in part; put back | Each must now have been held, but frozen holders were excused without number. The old limit of 1% on the total applies again as well. |
+| The audit's `credit` and `paid_for_verified` | Stricter | No receipt may be rejected or expire unpaid, and nine in ten proofs must be paid for all leases. |
+| The audit's `credit_is_earned` | Stricter | The floor is the higher of the old one and a new one. Every export is judged, and the last against no more than before. |
+| The audit's spoiled copies | Stricter | They are spoiled by less, and there are more. |
+| `standby_takes_over`, `tools/two-sites` | Stricter | Every wait is judged. The one site that is excused until a cut ends was judged only by its last wait before. |
+| `tools/homes` | Stricter | Twice the viewers, a shorter warm-up, and goodput as well as bytes sent. A longer route is measured over 15 s, as at first, and not 20. |
+| `tools/shortage` | Stricter | No player's stall is excused. |
+
+The new tests were read for what could fail by chance.
+
+| Test | Change |
+|---|---|
+| `LiveFieldTest.aRepresentationWhoseSegmentHangs...` | It gives a second request 300 ms, and now has to pass, so it is tagged `real-time`. The limit is the same. |
+| `LiveTimelineTest.aWindowThatNeverSlides...` | It opens 250 connections at once to a server that queued 50. The rest would be tried again after 1 s and 3 s, against the publisher's waits of 2 s and 3 s. `Cdn` now queues 1,024. |
+| `LiveAdsTest.anAdWhoseMapOrKey...` | Its forbidden host was a port that the test did not own. It is now a second `Cdn`, which must be asked nothing. |
