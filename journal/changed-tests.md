@@ -63,7 +63,7 @@ opening comment; top_rung_returns_late is new.
 ## From 4365a818 on
 
 Another model, which wrote none of the changes, read every test and rule that lost or altered a line, and the three earlier changes that
-are listed first. It ran only what it mended. No scenario and no seed changed. Two changes were looser in part, and were put back. Two stay looser.
+are listed first. It ran only what it mended. No scenario and no seed changed. Two changes were looser in part, and were put back. Three stay looser, each for a fix, and one is lighter.
 
 | Test | Verdict | Reason |
 |---|---|---|
@@ -72,6 +72,8 @@ are listed first. It ran only what it mended. No scenario and no seed changed. T
 | `SourceBytesTest.aMissingLastDashSegment...` | **Looser** | It asks for a notice where it asked for a refusal. The refusal [turned away ffmpeg's own output](bugs/ffmpeg_dash_is_refused.md), so it cannot return. 32fec20 gave neither. The notice must name the file and the time. |
 | `LiarsTest.faintPraise...` | Looser in part; put back | It gained "plays", but gave the lease 4 s in place of 27 ms. It now asks for both. |
 | `AllowanceTest.aBoxThatStartsWithAWrongCalendar...` | **Looser in part** | Its first form, never released, gave a box with a wrong calendar each new month on a server's word alone. That let [one wrong server](bugs/wrong_calendar_resets_limit.md) give every box a second allowance, so it cannot return. The box's own calendar must now have the month. The bound on bytes is as strict, and a new test has the wrong server. |
+| `ShownMpdTest.aChannelThatIsPublishedAnew...`, first form never released | Looser in part | The old period must have gone once the new has 36 s, not 30, since it now stays until players can learn of its end. The comparison is still exact. |
+| `LiveAdsTest.anEventsWindowSlides...`, first form never released | Lighter | It polls after every 50th segment, and not after each, which took 100 s on a busy machine. It has no fault, and its assertions are the same. |
 | `LiarsTest.givingGrantsUp...` | Stricter | Twice the rounds, against the same limit. |
 | `OldDirectoryTest.aRevokedHome...` | Was wrong; as strict | It required a guess that [blamed outages on a revocation](bugs/undone_revocation_blamed.md). Nothing may play, as before. `HomeDirectoryTest.aHomeKnowsOfItsRevocation...` holds a real home to knowing the reason. |
 | `HomeTest.aViewerDoesNotBlame...` | Stricter | 301 ms in place of 1 s, from one transfer. The box claims twice the speed and sends 10 chunks a turn for 6, since its range is now the whole segment. The silences are as long. |
@@ -89,7 +91,7 @@ are listed first. It ran only what it mended. No scenario and no seed changed. T
 | `DrillTest`, `FallbackTest`, `PilotTest`, `IdentityFileTest`, `PeerPathTest` | Stricter | More assertions or cases. |
 | corrected_calendar_loses_month, adapted | As strict | The next month now comes for the schedulers too. Its check is the same, and the old box that it dropped was never judged. |
 | Nine tests that were expected to fail | Stricter | They must pass now, with the same bodies. |
-| `SchedulerWatchTest`, `DashboardPageTest`, `HomeDirectoryTest`, `OriginHealthTest`, `ControlStateTest`, `OpenTitleTest`, `NumberingTest`, `AllowanceTest`, `Stage`, `MemoryCluster`, `Processes` | As strict | Set-up only. |
+| `SchedulerWatchTest`, `DashboardPageTest`, `HomeDirectoryTest`, `OriginHealthTest`, `ControlStateTest`, `OpenTitleTest`, `NumberingTest`, `AllowanceTest`, `Stage`, `MemoryCluster`, `Processes`, `ScriptedTransport` | As strict | Set-up only. |
 
 | Check | Verdict | Reason |
 |---|---|---|
