@@ -12,3 +12,6 @@ so a pass that is cut short is repeated, and a box that retired a key under an e
 **Cost.** One small read and one signature check for each segment, once for each retirement. Schedulers still count a box's copies until its next poll, which is up to five minutes in a large fleet.
 
 **Test.** `DiskCacheTest.copiesThatARetiredKeySignedAreReportedLostWithoutBeingAskedFor`. It cannot run without the new class; the case showed the bug.
+
+**A mistake in the fix.** A model tester of the fixes read that a pass ran whenever the count differed. A box that had lost `rotations.json` would have judged its cache by the first key, and dropped
+every sound copy. A pass now runs only when the count rises: `DiskCacheTest.aBoxThatHasForgottenARetirement...`, seen to fail first. It was not shown on real processes.

@@ -33,12 +33,17 @@ final class RetiredCopies implements AutoCloseable {
         checked = read(file);
     }
 
-    /** Never blocks. The verifier must know of these retirements already. */
-    void onRetired(int keys) {
+    /**
+     * Never blocks, and tells whether a pass is due. The verifier must know of these retirements already. One that knows of
+     * fewer than the cache has been through is out of date, and would turn sound copies down.
+     */
+    boolean onRetired(int keys) {
         retired = keys;
-        if (keys != checked) {
+        boolean isDue = keys > checked;
+        if (isDue) {
             thread.offer(this::check);
         }
+        return isDue;
     }
 
     @Override
@@ -49,7 +54,7 @@ final class RetiredCopies implements AutoCloseable {
 
     private void check() {
         int keys = retired;
-        if (keys == checked) {
+        if (keys <= checked) {
             return;
         }
         for (long segment : cache.keys()) {

@@ -82,6 +82,17 @@ class DiskCacheTest {
     }
 
     @Test
+    void aBoxThatHasForgottenARetirementDoesNotJudgeItsCopiesByTheOldKey() throws IOException {
+        Path marker = Files.writeString(folder.resolve("retired-keys"), "1");
+        try (DiskCache cache = open(ROOMY);
+                RetiredCopies copies = new RetiredCopies(cache, VERIFIER, marker)) {
+            assertThat(copies.onRetired(0)).isFalse();
+            assertThat(copies.onRetired(1)).isFalse();
+            assertThat(copies.onRetired(2)).isTrue();
+        }
+    }
+
+    @Test
     void aTitleThatLeavesAShelfIsDeleted() throws IOException {
         try (DiskCache cache = open(ROOMY)) {
             fill(cache, 3);
