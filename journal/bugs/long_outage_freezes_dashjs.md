@@ -1,0 +1,16 @@
+# dash.js freezes after an outage longer than the window
+
+**Open.**
+
+**Found by** a model tester of the fixes to live channels. It is not new: the publisher did the same before them.
+
+**Showed:** Shaka Packager, with a window of 20 s, was down for 40 s. dash.js never played again. Shaka Player went on.
+
+**Cause:** In part, the period that it was in slid out at once, so it never learned of its end.
+
+**Failed try:** that period now stays until the next one starts, at the publisher and at the gateway. dash.js still froze, in three runs of three.
+With the encoder alone down, it went from 28 s to 53 s, the start of the window, which lies in the hole before the next period at 71 s, and stayed there.
+
+**Not tried:** stating a window deep enough to hold the old period's end for a while, so that dash.js has no reason to seek into the hole.
+
+**Test:** none yet shows the freeze, which needs a browser and real processes.
