@@ -11,6 +11,7 @@
 **Failed try:** that period now stays until the next one starts, at the publisher and at the gateway. dash.js still froze, in three runs of three.
 With the encoder alone down, it went from 28 s to 53 s, the start of the window, which lies in the hole before the next period at 71 s, and stayed there.
 
-**Not tried:** stating a window deep enough to hold the old period's end for a while, so that dash.js has no reason to seek into the hole.
+Two more tries were undone. With a window deep enough to hold the old period's end, dash.js stayed at that end instead (two runs of two).
+Giving that period a `duration` as well changed nothing (one run). dash.js was not traced, and was not tried on such a hole straight from a web server.
 
 **Test:** none yet shows the freeze, which needs a browser and real processes.
