@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ public final class HomeDirectory extends CachedDirectory {
     public static final Duration FIND_TIMEOUT = Duration.ofSeconds(3);
 
     private static final Duration DEMANDS_APART = Duration.ofMillis(500);
+    private static final Duration SEARCH_WAIT = Duration.ofMillis(500);
     private static final Duration DOUBTS_APART = Duration.ofSeconds(30);
     private static final Duration PLAYING_POLLS_APART = BusyTitles.REMEMBERED.dividedBy(2);
     private static final long MAX_BACKOFF_MS = 60_000;
@@ -52,8 +54,12 @@ public final class HomeDirectory extends CachedDirectory {
     private final AtomicReference<CompletableFuture<Boolean>> nextRefresh =
             new AtomicReference<>(new CompletableFuture<>());
 
-    // The polling thread owns these.
+    private final Object reporting = new Object();
+    private volatile @Nullable URI lastAnswered;
+
+    // The polling thread owns these, and lends the sources to one round at a time.
     private final HomeSources sources;
+    private Future<@Nullable DirectoryOffer> round = CompletableFuture.<@Nullable DirectoryOffer>completedFuture(null);
     private final Backoff backoff = new Backoff(DirectoryOffer.MIN_POLL_MS * 3 / 2, MAX_BACKOFF_MS, 1.5);
     private long demandAllowedAtNs = System.nanoTime();
 
@@ -193,8 +199,7 @@ public final class HomeDirectory extends CachedDirectory {
         polledNs = System.nanoTime();
         demands.drainPermits();
         CompletableFuture<Boolean> refreshed = nextRefresh.getAndSet(new CompletableFuture<>());
-        Listing known = current();
-        DirectoryOffer offer = sources.poll(known == null ? null : known.head(), nowMs(), this::ask);
+        DirectoryOffer offer = refresh();
         if (offer != null) {
             backoff.reset();
         }
@@ -204,6 +209,38 @@ public final class HomeDirectory extends CachedDirectory {
         if (demands.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
             TimeUnit.NANOSECONDS.sleep(demandAllowedAtNs - System.nanoTime());
             demandAllowedAtNs = System.nanoTime() + DEMANDS_APART.toNanos();
+        }
+    }
+
+    /** An answer that may be old starts a search for a fresher one. That can take long, so polls go on beside it. */
+    private @Nullable DirectoryOffer refresh() throws InterruptedException {
+        URI answering = lastAnswered;
+        if (!round.isDone() && answering != null) {
+            return ask(answering);
+        }
+        Listing known = current();
+        CompletableFuture<@Nullable DirectoryOffer> first = new CompletableFuture<>();
+        round = threads.<@Nullable DirectoryOffer>submit(() -> {
+            try {
+                return sources.poll(known == null ? null : known.head(), nowMs(), source -> {
+                    DirectoryOffer offer = ask(source);
+                    if (offer != null) {
+                        lastAnswered = source;
+                        first.complete(offer);
+                    }
+                    return offer;
+                });
+            } finally {
+                first.complete(null);
+            }
+        });
+        try {
+            first.get();
+            return round.get(SEARCH_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException searching) {
+            return first.join();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause());
         }
     }
 
@@ -220,8 +257,10 @@ public final class HomeDirectory extends CachedDirectory {
                 }
                 Credentials current = me;
                 if (current != null) {
-                    revocation.review(current.id(), listing(), client, address);
-                    played.tell(client, address, current, listing());
+                    synchronized (reporting) {
+                        revocation.review(current.id(), listing(), client, address);
+                        played.tell(client, address, current, listing());
+                    }
                 }
                 return offer;
             }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whom a home asks for the directory. It keeps to one scheduler of its region for as long as that one hears control. With
- * control down, every home would go on to ask everybody, so each further step is rationed. The polling thread owns it.
+ * control down, every home would go on to ask everybody, so each further step is rationed. Not thread-safe.
  */
 final class HomeSources {
     private static final int OWN_TRIED = 3;

@@ -22,6 +22,7 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,20 @@ class HomeSourcesTest {
 
         assertThat(home.titleNamed("old")).isNotNull();
         assertThat(home.lookUpTitle("never")).isNull();
+    }
+
+    @Test
+    void aLookUpDoesNotWaitForControlsSilentHosts() throws Exception {
+        cacheFirstDirectory();
+        offer(running.add(scheduler(spec, 0)), signed(spec, 1, "old"), 60_000);
+        for (Server control : spec.controls()) {
+            running.add(new ServerSocket()).bind(control.socket(control.port()));
+        }
+
+        HomeDirectory home = running.add(home(cluster.join()));
+
+        assertThat(home.lookUpTitle("never")).isNull();
+        assertThat(home.lookUpTitle("nor this")).isNull();
     }
 
     @Test
