@@ -60,6 +60,13 @@ public record ServerSettings(
                 .toList();
     }
 
+    /** Those that are granted nothing yet, since their former addresses could still start on their shares. */
+    public List<Server> movingOrigins() {
+        return spec.origins().stream()
+                .filter(origin -> cap.shares().get(origin.index()).moving())
+                .toList();
+    }
+
     /** The restores that the other settings have not been through. */
     public List<Gap> gapsSince(ServerSettings other) {
         return gaps.stream()

@@ -65,6 +65,29 @@ class ReshapeTest {
     }
 
     @Test
+    void aMovedOriginThatStillHasNoShareIsUnwellAndFailsTheApply() throws Exception {
+        ClusterSpec was = dir.spec();
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                TestCluster.builder().build().origins(),
+                was.ledgers(),
+                was.controls());
+        Files.writeString(dir.specFile(), ClusterFile.write(moved));
+        cluster.control().apply(moved, true);
+        TestCluster.Follower origin = running.add(cluster.follow(moved.origins().getFirst()));
+
+        Program outcome = run("apply --stopped");
+
+        assertThat(outcome.status()).isOne();
+        assertThat(outcome.err()).contains("origin-0", "no share of the cap");
+        assertThat(origin.admin().status().problems())
+                .singleElement()
+                .asString()
+                .contains("no share of the cap");
+    }
+
+    @Test
     void aGroupIsNotListedUntilItsFoldersAreMade() throws IOException {
         Files.writeString(dir.specFile(), ClusterFile.write(grown));
         Path obstacle = Files.writeString(dir.dataDir(grown.ledgers().getLast()), "a file where a folder belongs");

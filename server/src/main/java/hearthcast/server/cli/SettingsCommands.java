@@ -43,7 +43,7 @@ public final class SettingsCommands {
 
     /** A command that may change the cap. It needs the word of every origin that could pass it, down or not. */
     abstract static class OfCap extends OperatorCommand {
-        private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
+        static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
 
         static String capIs(long bytesPerS) {
             return "The cap is " + Mbps.format(bytesPerS) + " Mbps.";
@@ -69,6 +69,8 @@ public final class SettingsCommands {
             name = "apply",
             description = "Puts an edited cluster.toml into force: servers, regions, link budgets, cap.")
     public static final class Apply extends OfCap {
+        private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
         @Option(
                 names = "--stopped",
                 description = "Your word that the origins which this moves have stopped at their old addresses.")
@@ -80,7 +82,8 @@ public final class SettingsCommands {
             ClusterSpec was = settings.spec();
             ClusterSpec spec = cluster.spec();
             if (spec.equals(was)) {
-                return settle(
+                return finish(
+                        cluster,
                         control,
                         updateJoinFile(cluster)
                                 ? "It was in force already. Rewrote " + cluster.joinFile() + "."
@@ -100,7 +103,32 @@ public final class SettingsCommands {
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
             String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
-            return settle(control, "Applied " + cluster.specFile() + "." + cap);
+            return finish(cluster, control, "Applied " + cluster.specFile() + "." + cap);
+        }
+
+        /** A move is done once the origin has its share. One that has yet to be started is named as silent. */
+        private int finish(ClusterDir cluster, ControlClient control, String change)
+                throws IOException, InterruptedException {
+            int status = settle(control, change);
+            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                while (status == DONE) {
+                    List<Server> moving = control.listing().settings().movingOrigins();
+                    List<Server> waiting = List.copyOf(ServerSurvey.of(client, moving, PROBE_TIMEOUT)
+                            .answers()
+                            .keySet());
+                    if (waiting.isEmpty()) {
+                        break;
+                    }
+                    if (System.nanoTime() - untilNs > 0) {
+                        warn("these have no share of the cap until most schedulers and ledger replicas are running"
+                                + " and know of the move: " + names(waiting));
+                        return INCOMPLETE;
+                    }
+                    Thread.sleep(LOOK_EVERY);
+                }
+            }
+            return status;
         }
 
         /** Returns whether it was out of date. */

@@ -161,6 +161,16 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 .orElse(0L);
     }
 
+    private @Nullable String capProblem() {
+        Listing now = current();
+        return now != null
+                        && listedAs(now)
+                                .filter(now.settings().movingOrigins()::contains)
+                                .isPresent()
+                ? "it has no share of the cap until most schedulers and ledger replicas know of its move"
+                : null;
+    }
+
     /** The replaced editions that homes have lately played from their own caches, and so asked no shard for. */
     public List<Integer> playedFromCaches() {
         return playedFromCaches.recent();
@@ -246,6 +256,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private void serve(AdminServer admin) {
         admin.health("directory", this::problem);
         admin.health("disk", this::storeProblem);
+        admin.health("cap", this::capProblem);
         reportTo(admin.metrics());
         admin.metrics().gauge(STORED_VERSION, "The version of the directory on disk.", () -> (double) settledVersion());
         admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
