@@ -1,7 +1,7 @@
 # Leads
 
 Suspicions that model testers had no time to show on real processes. Each is from reading, unless it says that it was seen.
-The ones on a full disk and on a proof after a key change were confirmed by a second reading. A lead that is shown moves to [`bugs/`](bugs).
+They stand here as they were reported. What became of each is in [`leads/`](leads), by area; those of the last two sections have no verdict yet.
 
 ## The core under faults, at 32fec20
 
@@ -95,3 +95,19 @@ The ones on a full disk and on a proof after a key change were confirmed by a se
 `history_run.py` ran on seeds 101 and 201 at 32fec20, and on 6601 and 6602 at 925cc68b, at loads of 75 to 310 on 32 cores. The later two broke one rule, which the earlier broke too:
 6 of 8,372 fetches ended up to 0.17 s late. Those printed had deadlines under 175 ms, and most were a process's first. Untrue reasons for refusals, seen before, were gone.
 No key was changed in those runs, and revocation had nothing to judge.
+
+A checker of another model tester ran on seeds 801 to 805 at 4365a818, at loads of 75 to 316, with key changes, revocations, and full, empty and old disks.
+It judged 19,635 bodies, 39,234 transfers, 120,380 seconds of egress and every balance, and those promises held. 23 of 19,039 fetches were up to 0.35 s late.
+A plain timer beside them was nearly as often late, but the worst came in a JVM's first seconds, and still need a quiet machine.
+
+## The later fixes to publishing
+
+- Files named as `jam-session-video=400000-1.ts` pass for tokens and are renamed, with a notice. They play, but lose the fallback. Seen once.
+- `NamedKeys` refuses a fetched package whose ETags changed and whose key URL has a stamp that changes by the minute, though its bytes are the same.
+- `--library`: a title whose top playlist is unreadable hides the titles below it.
+
+## The later fixes to the directory and the cap
+
+- Under a small share, some dozens of stalled homes may turn much of the cap into headers. A closed socket's retransmissions are never charged.
+- A ledger replica writes `directory.json` before it has checked that the folder is its own.
+- A home that changed its key on a full disk, and restarts after `--retire`, has only the old key. One whose write of the key hangs misses later epochs.
