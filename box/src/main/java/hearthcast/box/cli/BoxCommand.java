@@ -49,10 +49,20 @@ public final class BoxCommand implements Callable<Integer> {
             description = "The one UDP socket, for servers and peers. Default: any port, on all addresses.")
     String listen = "[::]:0";
 
+    /**
+     * Lets ordinary players watch through this box. Off, since it opens a port that plays with the home's credentials.
+     * Turn it on where the household watches. It adds a function, and no gain was measured. See
+     * journal/gateway-limits.md.
+     */
     @Option(names = "--gateway", paramLabel = "HOST:PORT", description = "Serves HLS to players here. Default: off.")
     @Nullable
     String gateway;
 
+    /**
+     * Lets a web player on another site play. Off, since such a page can then read every title and key. List each site
+     * whose player the household uses. It adds a function, and no gain was measured. See
+     * journal/bugs/unlisted_page_embeds.md.
+     */
     @Option(
             names = "--gateway-origin",
             paramLabel = "URL",
@@ -65,6 +75,10 @@ public final class BoxCommand implements Callable<Integer> {
             description = "A name that players use for the gateway, besides localhost and addresses. Repeatable.")
     List<String> gatewayHosts = new ArrayList<>();
 
+    /**
+     * Lets the dashboard and Prometheus watch this box. Off, since it opens a port with no password. Turn it on for
+     * boxes that you run yourself. It adds a function, and no gain was measured. See journal/switches.md.
+     */
     @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serves /health and /metrics. Default: off.")
     @Nullable
     String metrics;
@@ -81,10 +95,18 @@ public final class BoxCommand implements Callable<Integer> {
     @Option(names = "--cache-gb", paramLabel = "GB", description = "Disk for segments. Default: ${DEFAULT-VALUE}.")
     BigDecimal cacheGb = BigDecimal.valueOf(8);
 
+    /**
+     * Keeps the line free of uploads at other times. Off, since a box earns nothing and serves nobody while it rests.
+     * Turn it on where the household asks for it. The gain was not measured. See journal/switches.md.
+     */
     @Option(names = "--hours", paramLabel = "FROM-TO", description = "Uploads only then, local time: 22:00-07:00.")
     @Nullable
     String hours;
 
+    /**
+     * Keeps uploads within a data plan. Off, since only the household knows its plan, and the box stops lending at the
+     * limit. Turn it on for a metered line. The gain was not measured. See journal/bugs/wrong_calendar_resets_limit.md.
+     */
     @Option(names = "--monthly-gb", paramLabel = "GB", description = "Uploads at most this in a calendar month.")
     @Nullable
     BigDecimal monthlyGb;

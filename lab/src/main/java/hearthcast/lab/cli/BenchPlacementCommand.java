@@ -64,6 +64,11 @@ final class BenchPlacementCommand implements Callable<Integer> {
             description = "Multiplies the load for 10 s, from 5 s into a trial of 25 s or more.")
     double overload = 1;
 
+    /**
+     * Skips most of the warm-up; the time saved was not measured. Off, since it scores a load that is not steady yet,
+     * and none of six such runs met the benchmark's rule. Turn it on only to see that a setup works. See
+     * journal/cost-of-fixes.md.
+     */
     @Option(names = "--cold", description = "Starts sooner, before the schedulers have reached a steady state.")
     boolean cold;
 

@@ -46,6 +46,10 @@ final class SimCommand implements Callable<Integer> {
             description = "One of " + Policies.NAMES + ". The first is the default.")
     String policy = "hearthcast";
 
+    /**
+     * Saves the disk and time that the record takes; neither was measured by itself. Off, since only a record can be
+     * checked again or by others. Turn it on for millions of requests. See journal/checking.md.
+     */
     @Option(names = "--no-record", description = "Check the promises as it goes, and write only the report.")
     boolean noRecord;
 
@@ -62,6 +66,10 @@ final class SimCommand implements Callable<Integer> {
             description = "Changes a protocol setting for an experiment, such as hedging=false. Repeatable.")
     Map<String, String> tune = new LinkedHashMap<>();
 
+    /**
+     * Shows when in a run the cores' counters moved. Off, since it fills the log. Turn it on to trace refusals. It adds
+     * a function, and no gain was measured. See journal/switches.md.
+     */
     @Option(names = "--counters", description = "Log the cores' counters for every 10 simulated seconds.")
     boolean counters;
 

@@ -58,6 +58,10 @@ final class WorldsCommand implements Callable<Integer> {
             description = "A world has from a third of this to this many (default 900).")
     int boxes = 900;
 
+    /**
+     * Compares refusals with the two baselines'. Off, since each world then runs three times. Turn it on after a change
+     * of policy. It adds a function, and no gain was measured. See journal/baselines.md.
+     */
     @Option(names = "--rivals", description = "Run both rival policies too, and compare refusals.")
     boolean rivals;
 

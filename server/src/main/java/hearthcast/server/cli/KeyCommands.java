@@ -47,6 +47,10 @@ public final class KeyCommands {
                 description = "Instead, stops accepting earlier epochs. Homes that have not changed over are shut out.")
         boolean retire;
 
+        /**
+         * Keeps a thief from earning credit with a retired key. Off, since honest receipts under that key expire too.
+         * Turn it on only after a theft. The gain was not measured. See journal/receipts.md.
+         */
         @Option(
                 names = "--stolen",
                 description = "With --retire: the ledger also stops crediting receipts of earlier epochs.")
@@ -76,6 +80,11 @@ public final class KeyCommands {
                         "Instead, replaces the key that signs segments. With --retire: signs all titles again, and stops accepting earlier keys.")
         boolean manifestKey;
 
+        /**
+         * Changes a key while some servers are away. Off, since those serve nobody under the new key until they have
+         * it. Turn it on when a server is gone for good, or a theft cannot wait. It lifts a refusal, and no gain was
+         * measured. See journal/keys.md.
+         */
         @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
         boolean force;
 

@@ -81,6 +81,11 @@ final class LedgerTasks {
         @Nullable
         String period;
 
+        /**
+         * Shows viewers' bytes apart from copies'. Off, since it adds two columns that a payroll's import may not
+         * expect. Turn it on to pay the two at different rates. It adds a function, and no gain was measured. See
+         * journal/switches.md.
+         */
         @Option(
                 names = "--split",
                 description = "Adds viewer_bytes and copy_bytes: what went to viewers, and to other boxes.")
@@ -149,12 +154,22 @@ final class LedgerTasks {
         @Nullable
         String closedAfter;
 
+        /**
+         * Lets periods close again without the last close's backup. Off, since a receipt may then be paid twice. Turn
+         * it on only if that file is lost for good. It lifts a refusal, and no gain was measured. See
+         * journal/bugs/known_replay_paid_twice.md.
+         */
         @Option(
                 names = "--accept-replays",
                 description =
                         "Go on without the last close's latest.backup, though a receipt that a box sends again may be paid twice.")
         boolean acceptsReplays;
 
+        /**
+         * Lets a ledger go on from a close of another history. Off, since it gives up credit that boxes earned. Turn it
+         * on only when reconcile asks for it and no better backup exists. It lifts a refusal, and no gain was measured.
+         * See journal/bugs/known_newer_backup_never_paid.md.
+         */
         @Option(
                 names = "--accept-loss",
                 description = "Give up credit that cannot be told from what was paid. It says when it needs this.")

@@ -58,6 +58,11 @@ public final class PublishCommand extends OperatorCommand {
     @Nullable
     Path library;
 
+    /**
+     * Spares the origins a title's first audience, by waiting until boxes hold it. Off, since the wait can last an
+     * hour, and copies follow demand anyway. Turn it on before a launch. The gain was not measured by itself. See
+     * journal/cold-start.md and journal/bugs/preheat_returns_with_no_copies.md.
+     */
     @Option(names = "--preheat", description = "Returns once boxes hold the title.")
     boolean preheat;
 
@@ -70,6 +75,11 @@ public final class PublishCommand extends OperatorCommand {
     @Option(names = "--live", description = "Follows a growing playlist until it ends.")
     boolean live;
 
+    /**
+     * Keeps a channel going when its publisher dies: in one trial it took over 3.0 s after the last segment. Off, since
+     * it waits while the channel runs, where a publish should replace it. Turn it on for a second publisher on another
+     * host. See journal/standby.md.
+     */
     @Option(
             names = "--standby",
             description = "Like --live, but takes a running channel over only when it stands still.")
@@ -82,6 +92,11 @@ public final class PublishCommand extends OperatorCommand {
     @Nullable
     Integer endAfterS;
 
+    /**
+     * Saves the origins' disks, which keep about 0.65 KB a segment. Off, since the title then needs its source to stay
+     * up and unchanged. Turn it on for a large library in a store of your own. An uncached 1 MB segment took 25 ms from
+     * the same machine; a distant store was not measured. See journal/editions.md.
+     */
     @Option(
             names = "--in-place",
             description = "Leaves the media at their URLs: origins keep the hashes, and read them as needed.")

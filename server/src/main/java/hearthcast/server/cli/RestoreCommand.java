@@ -97,6 +97,11 @@ abstract class RestoreCommand implements Runnable {
                 HOW
             })
     static final class OfLedger extends RestoreCommand {
+        /**
+         * Starts a group that the backup lacks. Off, since one host cannot see whether another still has the group's
+         * credit. Turn it on once you have looked at all three. It lifts a refusal, and no gain was measured. See
+         * journal/bugs/restore_strands_newer_group.md.
+         */
         @Option(
                 names = "--all-lost",
                 description =

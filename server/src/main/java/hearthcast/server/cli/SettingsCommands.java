@@ -71,6 +71,11 @@ public final class SettingsCommands {
     public static final class Apply extends OfCap {
         private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+        /**
+         * Lets an origin move. Off, since control cannot tell whether it is still sending its share of the cap from the
+         * old address. Turn it on once you know that it has stopped there. It lifts a refusal, and no gain was
+         * measured. See journal/bugs/moved_origin_restarts_with_share.md.
+         */
         @Option(
                 names = "--stopped",
                 description = "Your word that the origins which this moves have stopped at their old addresses.")
@@ -180,6 +185,11 @@ public final class SettingsCommands {
         @Nullable
         Switch peerUpload;
 
+        /**
+         * Keeps a title playing while no scheduler answers: the first picture came in 0.3 to 1.5 s, against 10 to 37 s
+         * with failover written by hand. Off, since those bytes pass neither the cap nor the hashes. Turn it on while a
+         * CDN still holds the title, as in a pilot. See journal/fallback.md.
+         */
         @Option(
                 names = "--fallback",
                 paramLabel = "URL|off",
