@@ -104,6 +104,7 @@ A plain timer beside them was nearly as often late, but the worst came in a JVM'
 
 - Files named as `jam-session-video=400000-1.ts` pass for tokens and are renamed, with a notice. They play, but lose the fallback. Seen once.
 - `NamedKeys` refuses a fetched package whose ETags changed and whose key URL has a stamp that changes by the minute, though its bytes are the same.
+- `UrlTokens.QUERY` runs through `]]`, so scrubbing a VAST URL in an MPD event's text can eat the end of its CDATA.
 - `--library`: a title whose top playlist is unreadable hides the titles below it.
 
 ## The later fixes to the directory and the cap
@@ -111,3 +112,4 @@ A plain timer beside them was nearly as often late, but the worst came in a JVM'
 - Under a small share, some dozens of stalled homes may turn much of the cap into headers. A closed socket's retransmissions are never charged.
 - A ledger replica writes `directory.json` before it has checked that the folder is its own.
 - A home that changed its key on a full disk, and restarts after `--retire`, has only the old key. One whose write of the key hangs misses later epochs.
+- Any failure of the cache's probe counts as a full disk, so a disk that is remounted read-only loses its cache, at 4 MiB in 10 s.
