@@ -14,4 +14,4 @@ With the encoder alone down, it went from 28 s to 53 s, the start of the window,
 Two more tries were undone. With a window deep enough to hold the old period's end, dash.js stayed at that end instead (two runs of two).
 Giving that period a `duration` as well changed nothing (one run). dash.js was not traced, and was not tried on such a hole straight from a web server.
 
-**Test:** none yet shows the freeze, which needs a browser and real processes.
+**Test:** `tools/known-issues/cases/long_outage_freezes_dashjs.py`, which is expected to fail.

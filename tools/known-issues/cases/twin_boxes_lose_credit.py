@@ -1,5 +1,5 @@
 """A box's data folder is copied to a second box, and both lend. Receipts for uploads that viewers proved expire unpaid.
-Control: the copy is not started."""
+Control: the copy is not started. Takes 4 minutes."""
 
 from history_lib import *
 
