@@ -1,11 +1,13 @@
 # What the correctness fixes cost
 
-Fixes since 32fec20 touch two hot paths: the ledger's crediting and a scheduler's grants. The ledger probably credits about 6% fewer receipts
-a CPU-second, and restarts about 1.3 s later. The scheduler's cost is still unknown, since neither commit held the rate in the runs below.
+Fixes since 32fec20 touch three hot paths: the ledger's crediting, a scheduler's grants and an origin's sending. The ledger probably credits about 6% fewer receipts
+a CPU-second, and restarts about 1.3 s later. A scheduler shows no cost at 70,000 requests a second. An origin holds its rate and fills its cap as before,
+but may make about 7% fewer transfers a CPU-second, which three runs do not settle.
 
 ## Method
 
-*Before* is 32fec20 and *after* is a336efbf, 115 commits later, so no difference can be put down to one fix. Each was built with
+*Before* is 32fec20. *After* is a336efbf, 115 commits later, for the ledger and the scheduler with `--cold`. It is 799d3ac2, 285 commits later,
+for the scheduler under steady load and the origin. So no difference can be put down to one fix. Each was built with
 `./hearthcast --version`. They ran in turn, three times each with no warm-up, and the tables give every run in order.
 
 Each benchmark had a fresh 32-core AMD EPYC virtual machine with 126 GiB, JDK 25.0.3 and `net.core.rmem_max` at 4 MiB. It ran only the servers and
@@ -40,6 +42,35 @@ with them, and do not show whether that rate still holds or how long a restart t
 
 ## Scheduler
 
+### Under steady load
+
+```sh
+./hearthcast bench placement --mix homes --rate 70000
+```
+
+That is one shard, 356,364 boxes and 700,000 requests, scored for 10 s.
+
+| Run | Requests per CPU-second | Scheduler's cores | p50, ms | p99, ms | p99.9, ms | Asks a second | Repeated asks | All CPU, s | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before 1 | 122,591 | 0.57 | 1.33 | 8.0 | 12.7 | 5,861 | 496 | 532 | 0.5 |
+| After 1 | 148,305 | 0.47 | 1.21 | 2.9 | 4.6 | 5,821 | 465 | 525 | 3.7 |
+| Before 2 | 144,032 | 0.49 | 1.24 | 2.9 | 4.4 | 5,825 | 484 | 507 | 0.4 |
+| After 2 | 153,846 | 0.46 | 1.22 | 2.8 | 5.6 | 5,850 | 443 | 525 | 4.4 |
+| Before 3 | 147,991 | 0.47 | 1.22 | 2.8 | 6.3 | 5,864 | 469 | 509 | 0.4 |
+| After 3 | 157,303 | 0.45 | 1.21 | 3.6 | 7.4 | 5,844 | 481 | 508 | 1.1 |
+| Median before | 144,032 | 0.49 | 1.24 | 2.9 | 6.3 | 5,861 | 484 | 509 | 0.4 |
+| Median after | 153,846 | 0.46 | 1.21 | 2.9 | 5.6 | 5,844 | 465 | 525 | 3.7 |
+
+All six runs were held, with no request undecided, no datagram dropped and no grant wrong. They did equal work, within 1% in asks.
+
+- **CPU shows no cost.** The median is 7% more requests a CPU-second, and the pairs gained 21.0%, 6.8% and 6.3%. That is no proof of a gain: it is smaller than
+  the range before, and both commits got faster with each run, which favours the one that ran second.
+- **Latency** shows no difference beyond the spread.
+
+The shard used about half a core, so these runs say nothing of its highest rate, of overload or of losing a scheduler.
+
+### With `--cold`
+
 ```sh
 ./hearthcast bench placement --mix homes --rate 70000 --cold --seconds 40
 ```
@@ -58,11 +89,58 @@ That is one shard, 356,364 boxes and 2,800,000 requests. An ask that gets no box
 | Median after | 137,168 | 0.51 | 1.45 | 10,000 | 3,127 | 7,705 | 29,137 | 0 | 399 | 2.7 |
 
 No grant was wrong. But **no run was held**: p99.9 was 10 s in all six, so none is a result by [the benchmark's own rule](../docs/performance.md#figures).
-The generator's own p99.9 was under 1 ms. The likely cause is `--cold`, which was chosen to save time and scores the load before it is steady. That was not checked.
+The generator's own p99.9 was under 1 ms. The likely cause is `--cold`, which was chosen to save time and scores the load before it is steady.
+The same commit before held the rate without it, though on another machine and for 10 s, not 40.
 
 - **CPU** shows no large cost, and no gain. The median is 7% better, but the pairs differ by +3.5%, +10.6% and -5.7%, and the runs did unequal work,
   since their repeats vary twentyfold. A cost of several percent could hide in that.
 - **Tail latency** cannot be compared.
 - The worst run was after the fixes, with 2.6% of requests undecided against 0.4% in its partner. The host disturbed both. One pair cannot show whether the fixes made that worse.
 
-To settle it, run both commits without `--cold`, which takes about three minutes a run. That has not been done.
+## Origin
+
+Since e3c1f550 an origin calls `getsockopt` for each piece that it sends, to charge headers and retransmissions to its cap.
+
+```sh
+./hearthcast bench origin
+```
+
+The origin has four cores and files of 200 KB. After warming up, it is offered 4,500 transfers a second of *cached* files for 10 s, and then 5,000 *cold*
+files, once each, at the same rate. nginx was not installed, so there is no comparison with it.
+
+| Run | Cached, per CPU-second | p50, ms | p99, ms | Cold, per CPU-second | p50, ms | p99, ms | All CPU, s | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before 1 | 4,487 | 1.2 | 3.0 | 2,907 | 2.4 | 5.2 | 245 | 0.2 |
+| After 1 | 4,649 | 1.1 | 2.1 | 2,841 | 2.3 | 5.6 | 212 | 0.2 |
+| Before 2 | 4,582 | 1.1 | 2.1 | 3,067 | 2.2 | 4.1 | 214 | 0.2 |
+| After 2 | 4,011 | 1.2 | 2.2 | 2,688 | 2.4 | 4.6 | 222 | 0.6 |
+| Before 3 | 4,559 | 1.2 | 2.2 | 2,857 | 2.4 | 4.6 | 223 | 0.4 |
+| After 3 | 4,229 | 1.2 | 2.3 | 2,703 | 2.3 | 4.4 | 220 | 0.8 |
+| Median before | 4,559 | 1.2 | 2.2 | 2,907 | 2.4 | 4.6 | 223 | 0.2 |
+| Median after | 4,229 | 1.2 | 2.2 | 2,703 | 2.3 | 4.6 | 220 | 0.6 |
+
+Every run held the rate in both trials, with nothing refused or lost, and no byte was wrong in any trial.
+
+The same runs end with 10 s of 4,984 transfers a second, which is more than the cap of 8 Gbps lets through. They begin with 10 s of 4,500 a second on an origin
+that has just started, which neither commit holds.
+
+| Run | At the cap: Mbps | Per CPU-second | p99, ms | Lost | Just started: refused | Lost |
+|---|--:|--:|--:|--:|--:|--:|
+| Before 1 | 7,760 | 4,448 | 249 | 295 | 11,927 | 639 |
+| After 1 | 7,769 | 4,552 | 221 | 370 | 2,766 | 0 |
+| Before 2 | 7,777 | 4,450 | 222 | 317 | 3,253 | 126 |
+| After 2 | 7,769 | 4,308 | 245 | 259 | 3,925 | 65 |
+| Before 3 | 7,777 | 4,285 | 223 | 308 | 2,963 | 191 |
+| After 3 | 7,769 | 4,554 | 226 | 347 | 3,490 | 34 |
+| Median before | 7,777 | 4,448 | 223 | 308 | 3,253 | 191 |
+| Median after | 7,769 | 4,552 | 226 | 347 | 3,490 | 34 |
+
+- **Cached files may cost more CPU.** The median is 7% fewer transfers a CPU-second, below the range before. But the pairs differ by +3.6%, -12.5% and -7.2%,
+  the best run of all was after the fixes, and the host disturbed the two slow runs most, though only slightly.
+- **Cold files probably do.** The median is also 7% lower, the pairs lost 2.3%, 12.4% and 5.4%, and the ranges do not overlap. That trial lasts only about a second.
+- **At the cap there is no sign of a cost.** The median is 2% more transfers a CPU-second, and the pairs differ by +2.3%, -3.2% and +6.3%. This trial makes the
+  new call too, which is a reason to doubt the 7%.
+- **Latency, and the rate at the cap,** show no difference beyond the spread.
+
+These runs do not show what the `getsockopt` itself costs. That needs e3c1f550 against its parent, with more and longer runs. Nor do they cover small files, overload or a real
+network: loopback's packets are large, so its headers take about 0.1% of the cap, and an MTU of 1,500 would take more.
