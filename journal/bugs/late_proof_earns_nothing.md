@@ -1,6 +1,6 @@
 # A late proof earned nothing, or waited for the box's next start
 
-**Found by** [an audit](work_that_cannot_be_paid.md), and by a model tester of the fixes to the home, both from reading.
+**Found by** [an audit](work_that_cannot_be_paid.md), and by a model tester of the fixes to the home, both from reading. A model tester of the core under faults then showed the second on real processes, as `key_change_strands_receipt`.
 
 **How it showed.** A holder whose line was out for ten seconds never paid for what it had verified. And a proof that reached a box just after its change of key was stored, but not sent.
 
