@@ -1,7 +1,7 @@
 # Leads
 
 Suspicions that model testers had no time to show on real processes. Each is from reading, unless it says that it was seen.
-They stand here as they were reported. What became of each is in [`leads/`](leads), by area; those of the last two sections have no verdict yet.
+They stand here as they were reported. What became of each is in [`leads/`](leads), by area; those of the last three sections have no verdict yet.
 
 ## The core under faults, at 32fec20
 
@@ -113,3 +113,10 @@ A plain timer beside them was nearly as often late, but the worst came in a JVM'
 - A ledger replica writes `directory.json` before it has checked that the folder is its own.
 - A home that changed its key on a full disk, and restarts after `--retire`, has only the old key. One whose write of the key hangs misses later epochs.
 - Any failure of the cache's probe counts as a full disk, so a disk that is remounted read-only loses its cache, at 4 MiB in 10 s.
+
+## The last fixes to the core and the home
+
+- With the only origin killed, the gateway said `TOO_SLOW`, "within its cap", and not `UNAVAILABLE`. Seen once.
+- `Fetch.isBack` lets an abandoned top rung go first while the line's rate is unknown. It needs a real player in mid-stream.
+- A look-up takes a stale scheduler's word after 0.5 s of searching, and may be 404 for a title that exists.
+- A box whose own calendar is weeks behind, and is then set right, also gets a second allowance. Seen once.

@@ -11,3 +11,4 @@
 **Cost.** The wait itself stays, since without it the old host could start again and pass the cap. So central serves less, or nothing, if an origin is moved while most of those servers are down.
 
 **Test.** `ReshapeTest.aMovedOriginThatStillHasNoShareIsUnwellAndFailsTheApply`, seen to fail first.
+The tester's script waits for the moved origin to be healthy, so it can no longer run. A copy without that wait has the same check. Nobody else has checked the copy.
