@@ -19,6 +19,16 @@
 
 `LiveCdnTest.aSegmentThatIsPlainlyUnfinishedIsWaitedFor` and `theTrackThatTheLibraryReads...` were seen to fail first. The cost is a segment's delay for a packager whose files never end on a packet.
 
-**Left:** a rung of a ladder whose file looks whole, as when it is encrypted or cut between two fragments, and a file that grows after its successor was taken. The rest on its own track would put the rung out of step,
-and homes on an older catalogue would then step down to another moment for minutes. Having the library read the index would not help a viewer at the edge, who has the segment before it grows.
-Holding every segment until the next is listed would, but delays every channel by a segment. `soHasTheTrackOfARungThatViewersStepTo` is expected to fail.
+**A rung of a ladder** whose file looks whole, as when it is encrypted or cut between two fragments, cannot give the rest a number: that would put the rung out of step,
+and homes on an older catalogue would then step down to another moment for minutes. So its rest now leads the rung's next segment, takes a gap's place, or ends the track.
+The index gives that segment an offset below 0, which gateways of every release already clip, so players get each file exactly.
+
+The first try lost the rest whenever a standby ran: the next segment's time to settle makes the standby take over. It now reads the rest back from the index. With both
+manifests, that test also showed a needless discontinuity when HLS was a segment behind DASH at a takeover, so HLS now knows its last segment by the index's checksum too.
+
+`LiveCdnTest.soHasTheTrackOfARungThatViewersStepTo`, which had been expected to fail, and the two `StandbyTest.whatARungs...` were seen to fail first.
+The cost is that a library viewer who joins or steps to the rung at that one segment gets the end of the one before with it.
+
+**Left:** a library viewer who leaves the rung just then misses the rest, and so does every one if the file grows after its successor was taken. No fix is possible there short of
+delaying every channel: a signed segment never changes, the viewer at the edge has it before it grows, and no delay is long enough for every file.
+`StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` is expected to fail.

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live sources behind the habits of CDNs and ad servers. */
 class LiveCdnTest extends CdnStage {
@@ -187,11 +186,12 @@ class LiveCdnTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "the rest would put the rung out of step", withExceptions = AssertionError.class)
     void soHasTheTrackOfARungThatViewersStepTo() throws Exception {
         runLadder(media("vid"), media("video 505"));
 
         assertThat(String.join("", track(0))).contains("video 505");
+        assertThat(track(0)).as("in step").hasSameSizeAs(track(1)).hasSize(12);
+        assertThat(cluster.text("tv/a/s-506.ts")).isEqualTo(media("video 506"));
     }
 
     @ParameterizedTest

@@ -16,10 +16,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a waiting publisher may take from its encoder, and which faults a publisher outlasts. */
 class StandbyTest extends ChannelStage {
@@ -286,6 +289,58 @@ class StandbyTest extends ChannelStage {
                 .containsExactly(7, 18_000_000, 32 << 20, 35_000_000 - (32 << 20), 7, 7);
         assertThat(text("900.m3u8")).doesNotContain("#EXT-X-DISCONTINUITY\n");
         assertThat(cluster.get("tv/900-2.m4s").body().length).isEqualTo(35_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, 3", "top.m3u8, 4", "top.mpd, 3", "top.mpd, 4", "top.m3u8 top.mpd, 3", "top.m3u8 top.mpd, 4"})
+    void whatARungsFileGainedLeadsItsNextSegmentAndSurvivesATakeover(String manifests, int diesAt) throws Exception {
+        LiveChannel first = start(encoder, manifests, false);
+        start(encoder, manifests, true);
+        encodeFrom(0, 2);
+        grow("900-1.m4s");
+        encodeFrom(2, diesAt);
+        running.remove(first);
+        encodeFrom(diesAt, 7);
+        pass(SEGMENT_MS);
+
+        assertThat(track(2).values())
+                .containsExactly("a 900 0", "a 900 1", "+a 900 2", "a 900 3", "a 900 4", "a 900 5", "a 900 6");
+        assertThat(track(3).keySet()).isEqualTo(track(2).keySet());
+        assertThat(index().playlists().values()).noneMatch(text -> text.contains("#EXT-X-DISCONTINUITY\n"));
+        if (manifests.contains("m3u8")) {
+            assertThat(cluster.text("tv/900-1.m4s")).isEqualTo("a 900 1+");
+            assertThat(cluster.text("tv/900-2.m4s")).isEqualTo("a 900 2");
+        } else {
+            assertThat(timeline(2)).contains("2 s: a 900 1+", "4 s: a 900 2", "6 s: a 900 3");
+        }
+    }
+
+    @Test
+    void whatARungsLastFileGainedEndsItsTrack() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encodeFrom(0, 2);
+        grow("900-1.m4s");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+
+        assertThat(track(2).values()).containsExactly("a 900 0", "a 900 1", "+");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a segment never changes, and the next is on the track",
+            withExceptions = AssertionError.class)
+    void whatAFileGainsAfterTheNextWasTakenIsOnItsTrack() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encodeFrom(0, 3);
+        grow("900-1.m4s");
+        encodeFrom(3, 6);
+
+        assertThat(String.join("", track(2).values())).contains("a 900 1+a 900 2");
+    }
+
+    private void grow(String file) throws IOException {
+        Files.writeString(encoder.folder.resolve(file), "+", StandardOpenOption.APPEND);
     }
 
     /** Starts a publisher, and a standby on the encoder that it returns. Both encoders make three segments. */

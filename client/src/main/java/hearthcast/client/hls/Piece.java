@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stretch of a published file, and the segment that carries it.
  *
+ * @param offset below 0 if the segment begins with so many bytes of the file before
  * @param edition the id of the earlier edition that has the segment, or {@link #OWN}
  * @param checksum the bytes' CRC-32C, or {@link #UNCHECKED}. It only has to tell two of the publisher's own signed
  *     segments apart, and a live index repeats it for every segment of the window, so it is short.

@@ -8,6 +8,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Edition.Part;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.transport.media.Manifest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -54,7 +56,10 @@ final class LiveFiles {
 
     /** Bytes that have been given a place in the title. */
     static final class Placed {
-        /** With offsets from 0. What a file gained after it was placed is on the asset track. */
+        /**
+         * With offsets from 0, or below if the rest of the file before leads the first. What a file gained after it was placed is
+         * on the asset track.
+         */
         private final List<Piece> pieces = new CopyOnWriteArrayList<>();
 
         /** Of its first {@link #hashedBytes}, which are all of them unless another publisher placed it. */
@@ -88,6 +93,10 @@ final class LiveFiles {
             return content.length >= size() && Arrays.equals(sha256, Sha256.of(Arrays.copyOf(content, hashedBytes)));
         }
 
+        private int leadBytes() {
+            return (int) -first().offset();
+        }
+
         private void hash(byte[] content) {
             sha256 = Sha256.of(content);
             hashedBytes = content.length;
@@ -103,11 +112,15 @@ final class LiveFiles {
             return size() == other.size() && Arrays.equals(sha256, other.sha256);
         }
 
-        /** The same, but of another publisher's older segments only the index's checksum is known. */
+        /** The same, but of another publisher's older segments only the index's checksum is known, or just the size. */
         boolean seemsToBegin(byte[] content) {
-            return sha256.length > 0
-                    ? begins(content)
-                    : first().checksum() != Piece.UNCHECKED && first().matches(content);
+            if (sha256.length > 0) {
+                return begins(content);
+            }
+            return content.length == size()
+                    && (leadBytes() > 0
+                            || (first().checksum() != Piece.UNCHECKED
+                                    && first().matches(Arrays.copyOf(content, first().length()))));
         }
 
         /** False, too, if its bytes are not known. */
@@ -128,6 +141,9 @@ final class LiveFiles {
     /** What another publisher stored, and did not live to list. */
     private final List<Placed> orphans = new ArrayList<>();
 
+    /** By track, what its newest file has gained, until that can lead its next segment. */
+    private final Map<Integer, byte[]> rests = new HashMap<>();
+
     private final int[] nextSequence = new int[TrackLayout.KEY_TRACK + 1];
     private final List<Part> unsent = new ArrayList<>();
     private long snapshots;
@@ -144,7 +160,7 @@ final class LiveFiles {
                 onStored(piece.track(), piece.sequence());
                 var before = ofName.lastEntry();
                 boolean isRest = before != null && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
-                long offset = isRest ? before.getKey() : piece.offset();
+                long offset = isRest ? before.getKey() : Math.max(0, piece.offset());
                 Placed placed = isRest
                         ? before.getValue()
                         : bySegment.computeIfAbsent(List.of(piece.track(), piece.sequence()), _ -> new Placed());
@@ -166,16 +182,13 @@ final class LiveFiles {
         int track = SegmentKey.track(key);
         int sequence = SegmentKey.sequence(key);
         onStored(track, sequence);
-        Placed placed = placed().filter(
-                        one -> one.first().track() == track && one.first().sequence() == sequence)
-                .findFirst()
-                .orElse(null);
+        Placed placed = at(track, sequence).orElse(null);
         if (placed == null) {
             placed = new Placed();
             placed.pieces.add(Piece.of(0, content, track, sequence, false).inheritedFrom(SegmentKey.title(key)));
             orphans.add(placed);
         }
-        placed.hash(content);
+        placed.hash(Arrays.copyOfRange(content, placed.leadBytes(), content.length));
     }
 
     synchronized void onStored(int track, int sequence) {
@@ -242,6 +255,10 @@ final class LiveFiles {
         if (content.length == 0) {
             placed.pieces.add(inline(content));
         }
+        byte[] rest = rests.remove(track);
+        if (rest != null && reference.offset() == 0 && rest.length + content.length <= MAX_PIECE_BYTES) {
+            placed.pieces.add(send(track, -rest.length, join(rest, content)));
+        }
         append(placed, content, track, MAX_PIECE_BYTES);
         return register(reference, placed, content);
     }
@@ -252,29 +269,68 @@ final class LiveFiles {
             nextSequence[track] = Math.max(0, untilSequence);
         }
         while (nextSequence[track] < untilSequence) {
-            send(track, 0, FILLER);
+            if (rests.containsKey(track)) {
+                sendRest(track);
+            } else {
+                send(track, 0, FILLER);
+            }
         }
     }
 
     /**
-     * Puts what the content has beyond a segment's placed bytes next on its track too, for whoever reads that in order. No
-     * index lists this copy. It is too late once the track has gone on.
+     * Adds what a segment's file has gained. A copy comes next on its track, for whoever reads that in order, unless the track
+     * has gone on.
+     *
+     * @param keepsStep whether the copy must not take a sequence number, and so has to lead the next segment
      */
-    synchronized void continueTrack(Placed placed, byte[] content) {
-        int track = placed.first().track();
-        if (track < TrackLayout.FIRST_MEDIA_TRACK
-                || nextSequence[track]
-                        != Math.max(placed.trackEnd, placed.first().sequence() + 1)) {
+    synchronized void grow(Placed placed, byte[] content, boolean keepsStep) {
+        if (content.length <= placed.size()) {
             return;
         }
-        for (int at = placed.size(); at < content.length; at += MAX_PIECE_BYTES) {
-            send(track, at, Arrays.copyOfRange(content, at, Math.min(content.length, at + MAX_PIECE_BYTES)));
+        int track = placed.first().track();
+        if (track >= TrackLayout.FIRST_MEDIA_TRACK
+                && nextSequence[track]
+                        == Math.max(placed.trackEnd, placed.first().sequence() + 1)) {
+            addRest(track, Arrays.copyOfRange(content, placed.size(), content.length));
+            if (!keepsStep) {
+                sendRest(track);
+                placed.trackEnd = nextSequence[track];
+            }
         }
-        placed.trackEnd = nextSequence[track];
+        extend(placed, content);
+    }
+
+    /** What the file in this segment gained, by an adopted index. */
+    synchronized List<Piece> gains(int track, int sequence) {
+        return at(track, sequence).stream()
+                .flatMap(placed -> placed.pieces.stream().skip(1))
+                .filter(piece -> piece.track() == TrackLayout.ASSET_TRACK)
+                .toList();
+    }
+
+    /** Has these bytes come next on the track, after any others that wait. */
+    synchronized void addRest(int track, byte[] rest) {
+        rests.merge(track, rest, LiveFiles::join);
+    }
+
+    /** Call when no segment will follow. */
+    synchronized void endTracks() {
+        List.copyOf(rests.keySet()).forEach(this::sendRest);
+    }
+
+    private void sendRest(int track) {
+        append(new Placed(), Objects.requireNonNull(rests.remove(track)), track, MAX_PIECE_BYTES);
+    }
+
+    private static byte[] join(byte[] one, byte[] other) {
+        return ByteBuffer.allocate(one.length + other.length)
+                .put(one)
+                .put(other)
+                .array();
     }
 
     /** Adds what the content has beyond the bytes that are placed. */
-    synchronized void extend(Placed placed, byte[] content) {
+    private void extend(Placed placed, byte[] content) {
         append(placed, content, TrackLayout.ASSET_TRACK, Edition.FILLER_BYTES);
         placed.hash(content);
     }
@@ -329,6 +385,12 @@ final class LiveFiles {
         return placed().map(Placed::first)
                 .filter(piece -> piece.track() == track)
                 .max(Comparator.comparingInt(Piece::sequence));
+    }
+
+    private Optional<Placed> at(int track, int sequence) {
+        return placed().filter(
+                        one -> one.first().track() == track && one.first().sequence() == sequence)
+                .findFirst();
     }
 
     private Stream<Placed> placed() {

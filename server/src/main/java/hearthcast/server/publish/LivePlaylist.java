@@ -408,7 +408,7 @@ final class LivePlaylist {
             Content content = file != null && (window.endsWith(file) || (moved && i >= listed.size() - NEAR_EDGE))
                     ? track.tryRead(file)
                     : null;
-            if (content != null && newest.begins(content.bytes())) {
+            if (content != null && newest.seemsToBegin(content.bytes())) {
                 return first + i + 1;
             }
         }

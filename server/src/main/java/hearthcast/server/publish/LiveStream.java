@@ -254,6 +254,9 @@ public final class LiveStream {
         if (ended && source.hasUntaken()) {
             untold.add("The stream ends without its last segments, which could not be read");
         }
+        if (ended) {
+            live.files.endTracks();
+        }
         if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
             flush(destination, nowMs);
@@ -292,6 +295,12 @@ public final class LiveStream {
             byte[] content = destination.read(key);
             if (content != null) {
                 live.files.adopt(key, content);
+            }
+        }
+        for (Piece gain : live.files.gains(track, SegmentKey.sequence(newest))) {
+            byte[] rest = destination.read(gain.key(SegmentKey.title(newest)));
+            if (rest != null) {
+                live.files.addRest(track, rest);
             }
         }
     }

@@ -423,10 +423,7 @@ final class LiveTrack {
         if (content == null || !placed.begins(content.bytes())) {
             return false;
         }
-        if (title.isOnlyRung(track)) {
-            title.files.continueTrack(placed, content.bytes());
-        }
-        title.files.extend(placed, content.bytes());
+        title.files.grow(placed, content.bytes(), !title.isOnlyRung(track));
         taken.stat = content.stat();
         settleMs = Math.max(settleMs, Math.min(2 * (nowMs - taken.listedMs), taken.segment.durationMs()));
         title.notices.accept(
