@@ -1,14 +1,17 @@
-# A scheduler's calendar that lags at a month's turn gives a second allowance
-
-**Open.**
+# A calendar that lagged at a month's turn gave a second allowance
 
 **Found by** a model tester of the last fixes to the home. [The fix that brought in the servers' calendar](wrong_calendar_resets_limit.md) caused it, and its first correction left it.
 
-**How it shows.** The schedulers' calendar is a week behind while a month turns, and is then set right. A box whose own calendar is right uploaded 5.8 MB in that month, under a limit of 3.
+**How it showed.** The schedulers' calendar was a week behind while a month turned, and was then set right. A box whose own calendar was right uploaded 5.8 MB in that month, under a limit of 3.
+So did a box whose own calendar lagged, beside schedulers that were right.
 
-**Cause.** `Allowance.followCalendar` stays in any month that a scheduler names and the box has seen. The new month's bytes are booked to the last one, and the new month later starts from 0.
+**Cause.** Each earlier fix chose one of the two months to believe. With the wrong choice, the real month's bytes were booked to the last one, and the real month later began from 0.
 
-**Not tried yet.** Note where the box's own month began even while a scheduler names another, and keep to both counts. The earlier fix stays meanwhile:
-without it a box's own calendar, which is far likelier to be wrong than a server's, does the same.
+**Fix.** The box no longer chooses. A month counts from when either calendar first showed it, and the box keeps to the counts of both months that they show now.
+If one calendar is right, the real month is one of the two and its count is whole. Months that a calendar showed too early are forgotten once both agree on an earlier one. The format is unchanged.
 
-**Test.** `tools/known-issues/cases/lagging_calendar_resets_limit.py`, which is expected to fail.
+**Tests.** `AllowanceTest.aCalendarThatLagsWhileAMonthTurnsGivesOneAllowance`, for either calendar, and the seeded `whileEitherCalendarIsRightNoMonthExceedsTheLimit` were seen to fail first.
+The tests of every earlier calendar bug pass unchanged.
+
+**Cost.** What is sent while the calendars differ counts in both months. A calendar that stays N whole months wrong, for N up to a year or two, leaves a limited box one allowance in N + 1 months.
+Nothing helps if both calendars are wrong.

@@ -168,10 +168,7 @@ final class Allowance implements Budget {
         rate.onIdle(nowUs);
     }
 
-    /**
-     * Returns whether it is another month. Either calendar may be wrong, so a server's alone never begins one. It confirms
-     * the box's, or leads back to a month that has its count already.
-     */
+    /** Returns whether a month has begun or come back. */
     private boolean followCalendar() {
         Instant told = serversCalendar.get();
         YearMonth servers = told == null ? null : monthOf(told);
@@ -179,8 +176,7 @@ final class Allowance implements Budget {
         if (monthOf(now).equals(servers)) {
             ownCalendar = new Reckoning(now);
         }
-        YearMonth own = monthOf(ownCalendar.instant());
-        return usage.moveTo(servers != null && usage.hasSeen(servers) ? servers : own, own.equals(servers));
+        return usage.moveTo(monthOf(ownCalendar.instant()), servers);
     }
 
     private YearMonth monthOf(Instant time) {

@@ -7,15 +7,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a box has uploaded this month, by a calendar that may be wrong for a while in either direction. Not thread-safe.
+ * What a box has uploaded this month, by its own calendar and a server's, either of which may be wrong. Not thread-safe.
  *
- * <p>One total only ever grows, and each month that the calendar has shown remembers the total at which it began. So a
- * month that comes back counts all that was sent meanwhile. A new month begins where a month of the year before it
- * ended. With no such month the calendar has jumped, and the count carries on. So it does at the first turn of a calendar
- * that has jumped back, which may come a moment later.
+ * <p>One total only ever grows, and each month remembers the total at which either calendar first showed it. The count is
+ * the larger of the two months' that they show now. So while one calendar is right, the real month's bytes all count.
+ *
+ * <p>A new month begins where a month of the year before it ended. With no such month the calendar has jumped, and the
+ * count carries on. So it does at the first turn of the box's calendar after a jump back, which may come a moment later.
  */
 final class Usage {
     private static final int MAGIC = 'H' << 24 | 'C' << 16 | 'U' << 8;
@@ -31,12 +34,15 @@ final class Usage {
 
     private record Span(long start, long end) {}
 
-    /** The months left behind, in the order of leaving. The present one is among them if it has come back. */
+    /** The months seen, ending with the one that the box's calendar left last. Its present one is there if it was seen before. */
     private final SequencedMap<Integer, Span> earlier = new LinkedHashMap<>();
 
     private int month;
     private long start;
     private long total;
+
+    /** Where the server's month began. */
+    private long serversStart = Long.MAX_VALUE;
 
     /** Fails if the file is damaged beyond repair, or is missing although the box has lent before. */
     static Usage read(Path file, boolean hasLent) throws IOException {
@@ -77,12 +83,13 @@ final class Usage {
     }
 
     /**
-     * Returns whether that is another month.
+     * Returns whether a month has begun or come back. If the two calendars agree, later months have never been.
      *
-     * @param isSure whether two calendars say so. Later months have then never been.
+     * @param servers null if no server has told its month
      */
-    boolean moveTo(YearMonth now, boolean isSure) {
-        int next = number(now);
+    boolean moveTo(YearMonth own, @Nullable YearMonth servers) {
+        int next = number(own);
+        boolean isSure = own.equals(servers);
         boolean isOther = next != month;
         if (isOther) {
             turnTo(next, !isSure && isAfterJumpBack(next));
@@ -90,11 +97,22 @@ final class Usage {
         if (isSure) {
             earlier.keySet().removeIf(seen -> seen > next);
         }
+        serversStart = Long.MAX_VALUE;
+        if (servers != null && !isSure) {
+            isOther |= !earlier.containsKey(number(servers));
+            countAlso(number(servers));
+        }
         return isOther;
     }
 
-    boolean hasSeen(YearMonth one) {
-        return number(one) == month || earlier.containsKey(number(one));
+    private void countAlso(int other) {
+        Span known = earlier.get(other);
+        serversStart = known != null ? known.start : startOfNew(other);
+        Map.Entry<Integer, Span> left = earlier.lastEntry();
+        remember(other, new Span(serversStart, total));
+        if (left != null && left.getKey() != other) {
+            earlier.putLast(left.getKey(), left.getValue());
+        }
     }
 
     private static int number(YearMonth one) {
@@ -102,10 +120,15 @@ final class Usage {
     }
 
     private void turnTo(int next, boolean carriesOn) {
-        earlier.putLast(month, new Span(start, total));
+        Span ended = new Span(start, total);
         Span known = earlier.get(next);
         start = known != null ? known.start : carriesOn ? start : startOfNew(next);
+        remember(month, ended);
         month = next;
+    }
+
+    private void remember(int seen, Span span) {
+        earlier.putLast(seen, span);
         if (earlier.size() > MONTHS_KEPT) {
             earlier.pollFirstEntry();
         }
@@ -116,7 +139,7 @@ final class Usage {
     }
 
     long monthBytes() {
-        return total - start;
+        return total - Math.min(start, serversStart);
     }
 
     long totalBytes() {
@@ -135,7 +158,7 @@ final class Usage {
 
     private long startOfNew(int next) {
         for (int before = next - 1; before >= next - YEAR; before--) {
-            Span span = earlier.get(before);
+            Span span = before == month ? new Span(start, total) : earlier.get(before);
             if (span != null) {
                 return span.end;
             }

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +116,46 @@ class AllowanceTest {
             assertThat(run("2027-01", "2027-01", 2_000)).isZero();
         }
         assertThat(run("2027-02", "2027-02", 2_000)).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2027-02, 2027-01", "2027-01, 2027-02"})
+    void aCalendarThatLagsWhileAMonthTurnsGivesOneAllowance(String own, String servers) {
+        assertThat(run("2027-01", "2027-01", 300)).isEqualTo(300);
+        told = Instant.parse(servers + "-15T12:00:00Z");
+        assertThat(run(own, servers, 2_000)).isEqualTo(700);
+        assertThat(run("2027-02", "2027-02", 2_000)).isEqualTo(300);
+        assertThat(run("2027-03", "2027-03", 2_000)).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -1", "-1, 0", "0, 1", "1, 0", "-600, 0", "0, -600"})
+    void aCalendarThatStaysWrongNeitherStopsABoxNorLiftsItsLimit(int ownAhead, int serversAhead) {
+        YearMonth first = YearMonth.of(2027, 1);
+        long sent = 0;
+        for (int month = 0; month < 40; month++) {
+            YearMonth now = first.plusMonths(month);
+            sent += run("" + now.plusMonths(ownAhead), "" + now.plusMonths(serversAhead), 2_000);
+        }
+        assertThat(sent).isBetween(20_000L, 40_000L);
+    }
+
+    @Test
+    void whileEitherCalendarIsRightNoMonthExceedsTheLimit() throws IOException {
+        int[] errors = {0, 0, -1, -1, 1, 1, -2, 3, -14, 14, -600};
+        for (int seed = 0; seed < 10; seed++) {
+            Random random = new Random(seed);
+            Files.deleteIfExists(file());
+            for (YearMonth now = YearMonth.of(2027, 1); now.getYear() < 2028; now = now.plusMonths(1)) {
+                long sent = 0;
+                for (int start = 0; start < 4; start++) {
+                    String wrong = "" + now.plusMonths(errors[random.nextInt(errors.length)]);
+                    int bytes = random.nextInt(1_200);
+                    sent += random.nextBoolean() ? run(wrong, "" + now, bytes) : run("" + now, wrong, bytes);
+                }
+                assertThat(sent).as("seed %d, %s", seed, now).isLessThanOrEqualTo(1_000);
+            }
+        }
     }
 
     @Test
