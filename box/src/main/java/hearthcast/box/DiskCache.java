@@ -13,6 +13,7 @@ import hearthcast.transport.media.SegmentCodec;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
@@ -43,6 +45,9 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     /** More than all of a box's receipts take. */
     private static final long GIVEN_UP_BYTES = 4 << 20;
+
+    /** Java tells ENOSPC and EDQUOT only by the C library's words. */
+    private static final Pattern NO_ROOM = Pattern.compile("(No space left on device|[Qq]uota exceeded)$");
 
     private final SegmentFiles files;
     private final Path probe;
@@ -181,14 +186,17 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         }
     }
 
-    /** A quota, or a lack of inodes, shows only in a write. */
+    /** A quota, or a lack of inodes, shows only in a write. One that fails for another reason is not helped by deleting. */
     private boolean isDiskFull() {
         try {
             Files.delete(Files.write(probe, new byte[1]));
-            return Files.getFileStore(probe.resolveSibling("")).getUsableSpace() < GIVEN_UP_BYTES;
-        } catch (IOException _) {
-            return true;
+        } catch (IOException e) {
+            if (NO_ROOM.matcher(String.valueOf(e.getMessage())).find()) {
+                return true;
+            }
         }
+        File folder = probe.resolveSibling("").toFile();
+        return folder.canWrite() && folder.getUsableSpace() < GIVEN_UP_BYTES;
     }
 
     private synchronized void giveWay() {

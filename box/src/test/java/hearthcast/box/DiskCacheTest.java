@@ -66,6 +66,17 @@ class DiskCacheTest {
     }
 
     @Test
+    void aDiskThatRefusesWritesThoughItHasRoomKeepsItsCache() throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            Files.createDirectories(folder.resolve("probe/obstacle"));
+            cache.giveWayIfFull();
+
+            assertThat(cache.segments()).isEqualTo(2 * Shelf.RUN);
+        }
+    }
+
+    @Test
     void copiesThatARetiredKeySignedAreReportedLostWithoutBeingAskedFor() throws Exception {
         Verifier afterRetirement = (signed, key) -> SegmentKey.title(key) == 0 ? null : VERIFIER.verify(signed, key);
         Path marker = folder.resolve("retired-keys");

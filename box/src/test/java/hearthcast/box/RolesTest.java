@@ -47,6 +47,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -330,6 +332,7 @@ class RolesTest {
     }
 
     @Test
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "needs /dev/full")
     void aBoxWhoseDiskIsTooFullForItsReceiptsGivesUpSomeOfItsCache() throws Exception {
         Path data = folder.resolve("crowded");
         Path segments = cacheFilm(data);
@@ -357,7 +360,7 @@ class RolesTest {
             eventually("the write fails", lender::cannotKeepReceipts);
             lender.cache().giveWayIfFull();
             assertThat(lender.cache().segments()).as("while the disk has room").isEqualTo(3);
-            Files.createDirectories(data.resolve("cache/probe/obstacle"));
+            Files.createSymbolicLink(data.resolve("cache/probe"), Path.of("/dev/full"));
             lender.start();
 
             eventually("the cache makes room", () -> lender.cache().segments() == 0);
