@@ -60,6 +60,10 @@ public final class HomeDirectory extends CachedDirectory {
     // The polling thread owns these, and lends the sources to one round at a time.
     private final HomeSources sources;
     private Future<@Nullable DirectoryOffer> round = CompletableFuture.<@Nullable DirectoryOffer>completedFuture(null);
+
+    /** Ends with the round, or once that has only control left and control is slow. It may well be down. */
+    private CompletableFuture<Boolean> searched = CompletableFuture.completedFuture(true);
+
     private final Backoff backoff = new Backoff(DirectoryOffer.MIN_POLL_MS * 3 / 2, MAX_BACKOFF_MS, 1.5);
     private long demandAllowedAtNs = System.nanoTime();
 
@@ -123,7 +127,8 @@ public final class HomeDirectory extends CachedDirectory {
     }
 
     /**
-     * May block for a refresh. Null only if a server has just been heard and the name is still unknown.
+     * May block for a refresh. Null only if a server has just been heard, no fresher scheduler has yet to answer, and the
+     * name is still unknown.
      *
      * @throws TimeoutException if it cannot tell
      */
@@ -205,7 +210,11 @@ public final class HomeDirectory extends CachedDirectory {
         }
         long waitMs = offer == null ? backoff.next(ThreadLocalRandom.current()) : offer.pollAfterMs();
         markReadyIfListed();
-        refreshed.complete(offer != null);
+        if (offer != null && offer.mayBeOld()) {
+            var _ = searched.thenAccept(refreshed::complete);
+        } else {
+            refreshed.complete(offer != null);
+        }
         if (demands.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
             TimeUnit.NANOSECONDS.sleep(demandAllowedAtNs - System.nanoTime());
             demandAllowedAtNs = System.nanoTime() + DEMANDS_APART.toNanos();
@@ -219,10 +228,16 @@ public final class HomeDirectory extends CachedDirectory {
             return ask(answering);
         }
         Listing known = current();
+        Head head = known == null ? null : known.head();
         CompletableFuture<@Nullable DirectoryOffer> first = new CompletableFuture<>();
+        CompletableFuture<Boolean> search = new CompletableFuture<>();
+        searched = search;
         round = threads.<@Nullable DirectoryOffer>submit(() -> {
             try {
-                return sources.poll(known == null ? null : known.head(), nowMs(), source -> {
+                return sources.poll(head, nowMs(), source -> {
+                    if (sources.controls(head).contains(source)) {
+                        var _ = search.completeOnTimeout(true, SEARCH_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+                    }
                     DirectoryOffer offer = ask(source);
                     if (offer != null) {
                         lastAnswered = source;
@@ -231,6 +246,7 @@ public final class HomeDirectory extends CachedDirectory {
                     return offer;
                 });
             } finally {
+                search.complete(true);
                 first.complete(null);
             }
         });

@@ -46,7 +46,7 @@ final class HomeSources {
         List<URI> schedulers = schedulers(known);
         List<URI> sources = new ArrayList<>(schedulers);
         if (known == null || nowMs >= controlAtMs) {
-            List<URI> controls = join.controlsAnd(known == null ? List.of() : known.controls());
+            List<URI> controls = controls(known);
             sources.addAll(sample(controls, controls.size()));
         }
         DirectoryOffer freshest = null;
@@ -73,6 +73,11 @@ final class HomeSources {
             controlAtMs = nowMs + random.nextLong(MOST_POLLS_BETWEEN_CONTROLS * pollAfterMs);
         }
         return freshest;
+    }
+
+    /** They are asked last. */
+    List<URI> controls(@Nullable Head known) {
+        return join.controlsAnd(known == null ? List.of() : known.controls());
     }
 
     /** A few of the region's, one from elsewhere, and a few that only the join file has, which may be the newer. */

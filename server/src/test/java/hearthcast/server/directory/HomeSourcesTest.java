@@ -3,6 +3,7 @@ package hearthcast.server.directory;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -27,6 +28,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,28 @@ class HomeSourcesTest {
     }
 
     @Test
+    void aStaleSchedulersWordIsNotFinalWhileAnotherHasYetToAnswer() throws Exception {
+        cacheFirstDirectory();
+        Listener first = running.add(scheduler(spec, 0));
+        offer(first, signed(spec, 2, "stale"), 0);
+        HomeDirectory home = running.add(home(cluster.join().with(elsewhere, "")));
+        eventually("it polls the first", () -> home.titleNamed("stale") != null);
+        // These keep the search going far longer than a look-up waits.
+        for (Server silent : elsewhere.regions().getFirst().schedulers()) {
+            running.add(new ServerSocket()).bind(silent.socket(silent.port()));
+        }
+        CompletableFuture<Void> mayAnswer = new CompletableFuture<>();
+        offer(running.add(scheduler(spec, 1)), signed(spec, 3, "new"), 0, mayAnswer);
+        running.add(() -> mayAnswer.complete(null));
+        offer(first, signed(spec, 2, "stale"), 60_000);
+
+        assertThatThrownBy(() -> home.lookUpTitle("new")).isInstanceOf(TimeoutException.class);
+
+        mayAnswer.complete(null);
+        eventually("it has the other's directory", () -> home.findTitle("new") != null);
+    }
+
+    @Test
     void aHomeThatWasOffWhileEverySchedulerMovedGoesByItsNewJoinFile() throws Exception {
         cacheFirstDirectory();
         offer(running.add(scheduler(elsewhere, 0)), signed(elsewhere, 2, "new"), 0);
@@ -128,18 +153,20 @@ class HomeSourcesTest {
     }
 
     private static void offer(Listener port, Listing listing, long uncheckedMs) {
+        offer(port, listing, uncheckedMs, CompletableFuture.completedFuture(null));
+    }
+
+    private static void offer(Listener port, Listing listing, long uncheckedMs, CompletableFuture<Void> mayAnswer) {
         port.route(
                 "GET",
                 DirectoryOffer.PART,
                 Access.ANYONE,
                 0,
                 request -> AdminReply.bytes(listing.parts(false).get(request.query("hash"))));
-        port.route(
-                "GET",
-                DirectoryOffer.HEAD,
-                Access.ANYONE,
-                0,
-                _ -> AdminReply.json(Map.of("head", listing.signed(), "pollAfterMs", 500, "uncheckedMs", uncheckedMs)));
+        port.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, _ -> {
+            mayAnswer.join();
+            return AdminReply.json(Map.of("head", listing.signed(), "pollAfterMs", 500, "uncheckedMs", uncheckedMs));
+        });
     }
 
     private Listing signed(ClusterSpec servers, long version, String name) {
