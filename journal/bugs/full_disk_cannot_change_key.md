@@ -8,6 +8,10 @@
 
 **Fix.** A running home renews the key that it has in hand, uses the new one at once, and tries to store it each second until it can.
 
-**Cost.** None. A home that restarts after `--retire`, before its disk has taken the key, must still enrol again.
-
 **Test.** `DirectorySyncTest.aHomeWhoseDiskIsFullUsesItsNewKeyAndStoresItLater`, seen to fail first.
+
+**The rest,** which a model tester of the fixes read in the code. A home that restarted on its full disk had only the old key, and after `--retire` had to enrol again. One whose write hung missed later epochs.
+A key that gets no new file is now written over the old one, the spare first, so a crash tears at most one copy and the checksum finds it. Keys are stored on a thread of their own.
+`IdentityFileTest.aNewKeyIsStoredThoughNoFileCanBeMade` and `DirectorySyncTest.aHomeWhoseDiskHangsFollowsEveryEpoch` were seen to fail first.
+
+**Left.** A disk that takes no write at all, being read-only or a full copy-on-write one, cannot keep a key.

@@ -8,6 +8,8 @@ import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,6 +31,8 @@ final class KeyRenewal implements AutoCloseable {
     private final JoinFile join;
     private final Path dataDir;
     private final long startedNs = System.nanoTime();
+    private final BlockingQueue<Credentials> unstored = new LinkedBlockingQueue<>();
+    private final Thread storing;
     private final Thread thread;
 
     KeyRenewal(
@@ -36,18 +40,18 @@ final class KeyRenewal implements AutoCloseable {
         this.directory = directory;
         this.join = join;
         this.dataDir = dataDir;
+        storing = Thread.ofVirtual().name("key-store").start(this::storeEach);
         thread = Thread.ofVirtual().name("key-renewal").start(() -> follow(first, onRenewed));
     }
 
     @Override
     public void close() {
         thread.interrupt();
+        storing.interrupt();
     }
 
-    /** A disk that is full does not hold the change up, since the old key may be retired meanwhile. */
     private void follow(Credentials first, Consumer<Credentials> onRenewed) {
         try {
-            boolean isStored = true;
             for (Credentials current = first; ; Thread.sleep(LOOK_EVERY_MS)) {
                 if (directory.keyEpoch() != current.epoch()) {
                     awaitTurn();
@@ -56,11 +60,22 @@ final class KeyRenewal implements AutoCloseable {
                         current = renewed;
                         LOG.info("moving to key epoch {}", current.epoch());
                         onRenewed.accept(current);
-                        isStored = store(current, Level.WARN);
+                        unstored.add(current);
                     }
                 }
-                if (!isStored) {
-                    isStored = store(current, Level.DEBUG);
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A disk that fails or hangs holds no change up, since the old key may be retired meanwhile. */
+    private void storeEach() {
+        try {
+            while (true) {
+                Credentials renewed = unstored.take();
+                for (Level level = Level.WARN; !store(renewed, level) && unstored.isEmpty(); level = Level.DEBUG) {
+                    Thread.sleep(LOOK_EVERY_MS);
                 }
             }
         } catch (InterruptedException closed) {

@@ -6,6 +6,7 @@ import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +77,23 @@ final class IdentityFile {
         byte[] bytes = Json.MAPPER.writeValueAsBytes(json.put(CHECKSUM, identity.checksum()));
         for (Path file : List.of(spare, main)) {
             if (!holds(file, bytes)) {
-                DurableFiles.write(file, bytes);
+                replace(file, bytes);
+            }
+        }
+    }
+
+    /** A full disk takes no new file, but the old one has room. If a crash tears it, the other copy is whole. */
+    private static void replace(Path file, byte[] bytes) throws IOException {
+        try {
+            DurableFiles.write(file, bytes);
+        } catch (IOException noRoom) {
+            if (!Files.isRegularFile(file)) {
+                throw noRoom;
+            }
+            try (RandomAccessFile old = new RandomAccessFile(file.toFile(), "rw")) {
+                old.write(bytes);
+                old.setLength(bytes.length);
+                old.getFD().sync();
             }
         }
     }

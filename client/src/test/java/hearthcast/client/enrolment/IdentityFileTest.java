@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class IdentityFileTest {
@@ -41,6 +43,27 @@ class IdentityFileTest {
         new IdentityFile(folder, CLUSTER).write(ME);
 
         assertThat(spare).hasSameBinaryContentAs(folder.resolve("identity.json"));
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "needs Linux's limit on a path")
+    void aNewKeyIsStoredThoughNoFileCanBeMade() throws IOException {
+        Path first = Files.createDirectory(folder.resolve("first"));
+        new IdentityFile(first, CLUSTER).write(ME);
+        // There, the identity's own names fit in a path, and a draft's does not.
+        int length = 4095 - "/identity.spare".length();
+        Path deep = folder;
+        while (length - deep.toString().length() > 250) {
+            deep = Files.createDirectory(deep.resolve("d".repeat(200)));
+        }
+        Path cramped = Files.move(
+                first, deep.resolve("d".repeat(length - deep.toString().length() - 1)));
+        Credentials renewed = new Credentials(ME.id(), 2, new Key(1, 2));
+
+        new IdentityFile(cramped, CLUSTER).write(renewed);
+
+        assertThat(cramped.resolve("identity.json")).hasSameBinaryContentAs(cramped.resolve("identity.spare"));
+        assertThat(new IdentityFile(cramped, CLUSTER).read().credentials()).isEqualTo(renewed);
     }
 
     @Test

@@ -21,6 +21,7 @@ import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,17 +119,8 @@ class DirectorySyncTest {
 
     @Test
     void aHomeWhoseDiskIsFullUsesItsNewKeyAndStoresItLater() throws Exception {
-        running.add(cluster.follow(scheduler));
         Path box = temp.resolve("box");
-        Loop loop = running.add(new Loop("home"));
-        DatagramSocket socket = running.add(DatagramSocket.bind(loop, Addresses.of(scheduler.socket(0))));
-        Semaphore cores = new Semaphore(0);
-        running.add(new HomeHost(loop, socket, dir.join(), null, box)).start(new HomeHost.Extras() {
-            @Override
-            public void onStarted(Home home) {
-                cores.release();
-            }
-        });
+        Semaphore cores = startHome(box);
         Path spare = box.resolve("identity.spare");
         Files.delete(spare);
         Files.createDirectories(spare.resolve("in the way"));
@@ -144,6 +136,47 @@ class DirectorySyncTest {
         eventually(
                 "the key is stored",
                 () -> Files.readString(box.resolve("identity.json")).contains("\"epoch\":1"));
+    }
+
+    @Test
+    void aHomeWhoseDiskHangsFollowsEveryEpoch() throws Exception {
+        Path box = temp.resolve("box");
+        Semaphore cores = startHome(box);
+        cores.acquire();
+        // Whoever reads a named pipe waits for a writer.
+        Path pipe = box.resolve("identity.spare");
+        Files.delete(pipe);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+
+        try (RandomAccessFile _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+            for (int epoch = 1; epoch <= 2; epoch++) {
+                cluster.control().prepareEpoch();
+                cluster.control().useEpoch(epoch, 0);
+                assertThat(cores.tryAcquire(60, TimeUnit.SECONDS))
+                        .as("epoch %d", epoch)
+                        .isTrue();
+            }
+            Files.delete(pipe);
+        }
+        eventually(
+                "the last key is stored",
+                () -> Files.readString(box.resolve("identity.json")).contains("\"epoch\":2"));
+    }
+
+    /** Returns a permit for each core that starts. */
+    private Semaphore startHome(Path box) throws Exception {
+        running.add(cluster.follow(scheduler));
+        Loop loop = running.add(new Loop("home"));
+        DatagramSocket socket = running.add(DatagramSocket.bind(loop, Addresses.of(scheduler.socket(0))));
+        Semaphore cores = new Semaphore(0);
+        running.add(new HomeHost(loop, socket, dir.join(), null, box)).start(new HomeHost.Extras() {
+            @Override
+            public void onStarted(Home home) {
+                cores.release();
+            }
+        });
+        return cores;
     }
 
     private JoinFile beforeControlMoved() {
