@@ -133,6 +133,49 @@ class SourceSecretsTest extends PackageStage {
                 .startsWith(media(Uris.path(name.formatted(1))), media(Uris.path(name.formatted(2))));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /b?n=1&token=s3cret                   | /b?n=1
+            /b?token=s3cret&at=[TIMESTAMP]        | /b?at=[TIMESTAMP]
+            /b?token=s3cret&amp;n=1&amp;m=2       | /b?n=1&amp;m=2
+            /b?n=1&amp;t=s3cret&amp;sig=1&amp;m=2 | /b?n=1&amp;m=2
+            """)
+    void aDocumentInAnEventStaysWholeWhenItLosesAToken(String written, String sent) throws Exception {
+        String vast = "<Impression><![CDATA[%s]]></Impression>";
+        cdn.script = ask -> ok(
+                !ask.name().equals("m.mpd")
+                        ? media("video")
+                        : """
+                <MPD mediaPresentationDuration="PT2S"><Period><EventStream><Event>%s</Event></EventStream>
+                <AdaptationSet><Representation id="v"><SegmentTemplate duration="2" media="$Number$.m4s?t=s3cret"/>
+                </Representation></AdaptationSet></Period></MPD>""".formatted(vast.formatted(written)
+                                .replace("&", "&amp;")
+                                .replace("<", "&lt;")
+                                .replace(">", "&gt;")));
+        publish(edition("/m.mpd"));
+
+        assertThat(SeenMpd.all(SeenMpd.of(cluster.text("show/m.mpd")).root(), "Event")
+                        .getFirst()
+                        .getTextContent())
+                .isEqualTo(vast.formatted(sent));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "jam-session-video=400000-1.ts",
+                "top-secret-audio_eng=128000-video_eng=400000-1.ts",
+                "foreign-policy-textstream_eng=1000/1.ts"
+            })
+    void aTrackAndItsRateAfterAFilmsNameAreNoToken(String name) throws Exception {
+        serve(playlist("", name));
+        Edition edition = edition("/film/v.m3u8");
+        publish(edition);
+
+        assertThat(listed("v.m3u8")).map(path -> Uris.decode(Uris.path(path))).containsExactly(name);
+        assertThat(edition.notices()).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(value = "it cannot be told from a channel's name", withExceptions = AssertionError.class)
     void aTokenThatIsAWordUnderAnInnocentNameIsHidden() throws Exception {

@@ -22,11 +22,15 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
     /** Stands where one was. */
     private static final String HIDDEN = "hidden";
 
-    private static final Pattern QUERY = Pattern.compile("\\?[^\\s\"'<>,#\\\\]+");
+    /** It may stand in a document within the text, such as an ad's VAST, and so end with a CDATA section. */
+    private static final Pattern QUERY = Pattern.compile("\\?.*?(?=[\\s\"'<>,#\\\\]|]](?:>|&gt;)|\\z)", Pattern.DOTALL);
+
+    /** Unified Streaming puts each track and its rate after the film's name, as in {@code jam-session-video=400000}. */
+    private static final String TRACK = "-(?:audio|video|text)\\w*=[0-9]{1,9}\\b";
 
     private static final Pattern NAMED = Pattern.compile("(?i)(?:token|signature|hmac|secret|credential|policy|passw"
             + "|session|expires|hdn(?:ts|tl|ea)|apikey|api_key|key-pair|(?<![a-z])(?:sig|exp|auth|acl|jwt))"
-            + "(?:id|[_-]\\w{0,20})?=");
+            + "(?!" + TRACK + ")(?:id|[_-]\\w{0,20})?=");
     private static final Pattern LONG_RUN = Pattern.compile("[A-Za-z0-9]{10,}");
     private static final Pattern WORD = Pattern.compile("[A-Z][a-z]+|[A-Z]+(?![a-z])|[a-z]+");
 
@@ -92,7 +96,12 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
     }
 
     String scrubQueries(String text) {
-        return QUERY.matcher(text).replaceAll(query -> Matcher.quoteReplacement(strip(query.group())));
+        return QUERY.matcher(text).replaceAll(query -> Matcher.quoteReplacement(stripAsWritten(query.group())));
+    }
+
+    private String stripAsWritten(String query) {
+        String plain = query.replace("&amp;", "&");
+        return plain.replace("&", "&amp;").equals(query) ? strip(plain).replace("&", "&amp;") : strip(query);
     }
 
     /** A file's name without them. An irregular run stays, as packagers name files by their hashes. */
