@@ -307,6 +307,29 @@ class SourceBytesTest extends PackageStage {
         assertThatThrownBy(() -> publish(edition)).isInstanceOf(BadInput.class).hasMessageContaining("changed while");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"AES-128", "SAMPLE-AES"})
+    void aNewStampInAKeysUrlIsNoChangeIfTheSegmentsBeginAsTheyDid(String method) throws Exception {
+        AtomicInteger minute = new AtomicInteger();
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("video")
+                        : playlist(
+                                "#EXT-X-KEY:METHOD=" + method + ",URI=\"https://keys.invalid/1?at=" + minute + "\"\n",
+                                "a.ts"),
+                "ETag: " + minute);
+        Edition edition = edition("/v.m3u8");
+        minute.incrementAndGet();
+
+        if (method.equals("AES-128")) {
+            publish(edition);
+            assertThat(played("v.m3u8")).containsExactly(media("video"));
+        } else {
+            // It leaves a segment's beginning in the clear, so that shows nothing.
+            assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
+        }
+    }
+
     @Test
     void aKeyUrlAndAnETagThatAreOtherInEveryAnswerAreNoChange() throws Exception {
         AtomicInteger answers = new AtomicInteger();

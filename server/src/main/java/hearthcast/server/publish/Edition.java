@@ -5,6 +5,7 @@ import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlayingOrder;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
+import hearthcast.common.io.Crc;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Track;
@@ -76,8 +77,19 @@ public final class Edition {
         }
     }
 
-    /** @param mayGrow whether an encoder may still be adding to it, which leaves the listed ranges as they are */
-    private record File(Reference reference, Stat stat, Expected expected, boolean mayGrow) {}
+    /**
+     * @param headCrc of the first {@code headBytes} that it had when it was found
+     * @param mayGrow whether an encoder may still be adding to it, which leaves the listed ranges as they are
+     */
+    private record File(
+            Reference reference, Stat stat, int headBytes, int headCrc, Expected expected, boolean mayGrow) {
+        /** The beginning of a file says nothing of the segments that are ranges of it. */
+        boolean beginsAsItDid(Piece piece, byte[] content) {
+            return reference.isWhole()
+                    && headBytes > 0
+                    && (piece.offset() > 0 || Crc.of(Arrays.copyOf(content, headBytes)) == headCrc);
+        }
+    }
 
     private final PackageFiles source;
     private final SourceAccess access;
@@ -281,7 +293,14 @@ public final class Edition {
         Reference file = Objects.requireNonNull(segment.reference());
         Expected expected = PackageFiles.expected(file, played.contains(file.path()));
         try {
-            return List.of(new File(file, source.stat(file, expected), expected, !isEnded && !file.isWhole()));
+            PackageFiles.Content head = source.head(file, expected);
+            return List.of(new File(
+                    file,
+                    head.stat(),
+                    head.bytes().length,
+                    Crc.of(head.bytes()),
+                    expected,
+                    !isEnded && !file.isWhole()));
         } catch (BadInput e) {
             if (segment.optional()) {
                 return List.of();
@@ -439,7 +458,7 @@ public final class Edition {
         PackageFiles.Content content = source.read(from, piece.offset(), piece.length(), size, file.expected);
         List<String> versions = List.of(file.stat.version(), content.stat().version());
         if (!file.mayGrow && !versions.contains("") && !versions.getFirst().equals(versions.getLast())) {
-            readings.onOtherVersion();
+            readings.onOtherVersion(file.beginsAsItDid(piece, content.bytes()));
         }
         return content.bytes();
     }

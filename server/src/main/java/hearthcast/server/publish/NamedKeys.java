@@ -26,14 +26,20 @@ final class NamedKeys {
         first = in(read.stream().filter(Presentation::isEnded));
     }
 
-    /** A URL that is other at every reading belongs to a session, and says nothing. */
-    boolean haveChanged(boolean isWorthARequest) {
+    /**
+     * A URL that is other at every reading belongs to a session, and says nothing. Nor does a new one for AES-128 while the
+     * segments begin as they did, since another key would change their very first bytes.
+     */
+    boolean haveChanged(boolean isWorthARequest, boolean beginAsTheyDid) {
         if (!isWorthARequest && !source.access().hosts().isEmpty()) {
             return false;
         }
         try {
             Set<String> second = readAgain();
-            return !second.containsAll(first) && second.equals(readAgain());
+            boolean isSeenSame = isWorthARequest && beginAsTheyDid;
+            return first.stream()
+                            .anyMatch(key -> !second.contains(key) && !(isSeenSame && key.contains("METHOD=AES-128")))
+                    && second.equals(readAgain());
         } catch (BadInput | UncheckedIOException _) {
             return false; // A manifest's URL may work only once.
         }

@@ -139,16 +139,19 @@ final class PackageFiles {
 
     /** Of the whole file. */
     Stat stat(Reference file) {
-        return stat(file, Expected.ANYTHING);
+        return head(file, Expected.ANYTHING).stat;
     }
 
-    Stat stat(Reference file, Expected expected) {
+    /** The same, with its first bytes if it is fetched. */
+    Content head(Reference file, Expected expected) {
         URI url = file.url();
-        return guarded(
-                file,
-                () -> url == null
-                        ? local().stat(file.path())
-                        : web.request(url, (http, asked) -> http.stat(asked, expected)));
+        return guarded(file, () -> {
+            if (url == null) {
+                return new Content(new byte[0], local().stat(file.path()), null);
+            }
+            Body body = web.request(url, (http, asked) -> http.head(asked, expected));
+            return new Content(body.bytes(), body.stat(), body.url());
+        });
     }
 
     byte[] read(Reference file, long offset, int length) {

@@ -19,10 +19,16 @@ final class SteadyReading {
     private final Supplier<List<Supplier<byte[]>>> afresh;
     private final KeyCheck hasOtherKeys;
     private volatile boolean isInDoubt;
+    private volatile boolean beginAsTheyDid = true;
 
     interface KeyCheck {
-        /** Whether the manifests now name other keys. {@code isInDoubt} makes that worth a request. */
-        boolean test(boolean isInDoubt);
+        /**
+         * Whether the manifests now name other keys.
+         *
+         * @param isInDoubt makes that worth a request
+         * @param beginAsTheyDid whether the files in doubt have the first bytes that they had when the manifests were read
+         */
+        boolean test(boolean isInDoubt, boolean beginAsTheyDid);
     }
 
     /** @param afresh its segments as the source now gives them */
@@ -33,14 +39,17 @@ final class SteadyReading {
         this.hasOtherKeys = hasOtherKeys;
     }
 
-    void onOtherVersion() {
+    void onOtherVersion(boolean beginsAsItDid) {
+        if (!beginsAsItDid) {
+            beginAsTheyDid = false;
+        }
         isInDoubt = true;
     }
 
     /** Returns the content, or throws {@link BadInput}. */
     byte[] checked(int segment, byte[] content) {
         boolean isLast = note(segment, Crc.of(content));
-        if (isLast && hasOtherKeys.test(isInDoubt)) {
+        if (isLast && hasOtherKeys.test(isInDoubt, beginAsTheyDid)) {
             throw changed();
         }
         if (isLast && isInDoubt) {

@@ -133,23 +133,33 @@ public final class HttpSource {
         return new SourceAccess(access.hosts(), access.headers(), access.authorities(), client.session(mirrors));
     }
 
-    /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
     public Stat stat(URI file, Expected expected) throws IOException {
+        return head(file, expected).stat;
+    }
+
+    /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
+    public Body head(URI file, Expected expected) throws IOException {
         return request(file, true, url -> {
             // Some servers refuse a range that ends past the end, so a 416 does not show that the file is empty.
             try (Answer answer = client.get(url, "bytes=0-" + (Answer.HEAD_BYTES - 1), false)) {
                 if (answer.status() != UNSATISFIABLE
                         && !answer.isCompressed()
                         && answer.extent().size() >= 0) {
-                    var _ = answer.body(url, expected);
-                    return answer.stat(answer.extent().size());
+                    byte[] first = answer.body(url, expected).readNBytes(Answer.HEAD_BYTES);
+                    return new Body(
+                            answer.url(), first, answer.stat(answer.extent().size()));
                 }
             }
             return toItsEnd(
                     url,
                     expected,
-                    answer -> answer.stat(answer.body(url, expected).transferTo(OutputStream.nullOutputStream())),
-                    Stat::size);
+                    answer -> {
+                        InputStream body = answer.body(url, expected);
+                        byte[] first = body.readNBytes(Answer.HEAD_BYTES);
+                        long size = first.length + body.transferTo(OutputStream.nullOutputStream());
+                        return new Body(answer.url(), first, answer.stat(size));
+                    },
+                    body -> body.stat.size);
         });
     }
 
