@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the titles in a folder. Each folder with a playlist or MPD that no title above it uses is a title, named by its path with '-' between
@@ -40,7 +41,7 @@ public final class Library {
             links.tops().stream()
                     .sorted(Comparator.comparing(top -> isMpdName(top.toString())))
                     .forEach(top -> library.add(stem(top), top.toString()));
-            library.addFolders(path, "", links.listed(), List.of(real(path)), false);
+            library.addFolders(path, "", links.listed(), List.of(real(path)), false, null);
         } else {
             CsvFile.read(path, List.of("title", "playlist"), row -> {
                 if (row.values().contains("")) {
@@ -79,8 +80,10 @@ public final class Library {
      * @param used the playlists of the titles above, which make no titles of their own
      * @param above those folders, since a symbolic link may lead back to one
      * @param isInTitle whether the parent is in a title's folder, where private folders are to be expected
+     * @param unread a top playlist above that cannot be read, whose renditions would pass for titles
      */
-    private void addFolders(Path parent, String prefix, Set<Path> used, List<Path> above, boolean isInTitle) {
+    private void addFolders(
+            Path parent, String prefix, Set<Path> used, List<Path> above, boolean isInTitle, @Nullable Path unread) {
         for (Path folder : list(parent).stream().filter(Files::isDirectory).toList()) {
             if (isInTitle && !(Files.isReadable(folder) && Files.isExecutable(folder))) {
                 notices.accept("Cannot look for titles in " + folder + ": permission denied.");
@@ -94,21 +97,24 @@ public final class Library {
             List<Path> manifests = manifestsIn(folder);
             Set<Path> usedBelow = new HashSet<>(used);
             ManifestLinks links = new ManifestLinks(manifests, true);
+            Path unreadBelow = unread;
             // Beside a rendition, a playlist that nothing lists is a spare, as of I-frames, unless it has its own.
-            if (manifests.stream().noneMatch(used::contains)
+            boolean isUnused = !manifests.isEmpty() && manifests.stream().noneMatch(used::contains);
+            if ((isUnused && unread == null)
                     || links.tops().stream().anyMatch(top -> !used.contains(top) && links.hasRenditions(top))) {
                 addFolder(name, links.tops());
-                if (links.isUnclear()) {
-                    continue; // Its renditions would pass for titles. Publishing it says what is wrong.
-                }
                 usedBelow.addAll(links.listed());
+                unreadBelow = links.unreadTop().orElse(unread);
+            } else if (isUnused) {
+                notices.accept(folder + " is left out: it may be a rendition of " + unread + ", which cannot be read.");
             }
             addFolders(
                     folder,
                     name + "-",
                     usedBelow,
                     Stream.concat(above.stream(), Stream.of(real)).toList(),
-                    isInTitle || !manifests.isEmpty());
+                    isInTitle || !manifests.isEmpty(),
+                    unreadBelow);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +47,9 @@ final class ManifestLinks {
         return reached.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
     }
 
-    /** Whether a top one cannot be read, so that it is unknown what it lists. */
-    boolean isUnclear() {
-        return tops().stream().anyMatch(unreadable::contains);
+    /** A top one that cannot be read, so that it is unknown what it lists. */
+    Optional<Path> unreadTop() {
+        return tops().stream().filter(unreadable::contains).findFirst();
     }
 
     private Set<Path> reachedFrom(Path manifest) {

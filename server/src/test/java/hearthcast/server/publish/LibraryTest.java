@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +69,19 @@ class LibraryTest {
 
         assertThat(Library.read(folder, _ -> {}))
                 .containsOnlyKeys("series", "series-1", "a-b-c-d-e-f-g-h-i", "film", "broken");
+    }
+
+    @Test
+    void aTopPlaylistThatCannotBeReadHidesNoPackageBelowIt() throws IOException {
+        write("series/trailer.m3u8", "");
+        write("series/1/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow/index.m3u8\n");
+        write("series/1/low/index.m3u8", MEDIA);
+        write("series/more/2/film.mpd", "<MPD/>");
+        write("series/more/low/index.m3u8", MEDIA);
+        List<String> notices = new ArrayList<>();
+
+        assertThat(Library.read(folder, notices::add)).containsOnlyKeys("series", "series-1", "series-more-2");
+        assertThat(notices).singleElement().asString().contains("series/more/low", "series/trailer.m3u8");
     }
 
     @Test
