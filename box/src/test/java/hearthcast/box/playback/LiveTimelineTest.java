@@ -298,6 +298,18 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aRestartOfFfmpegWithoutSoundWaitsForNone() throws Exception {
+        String head = "<ProgramInformation></ProgramInformation><ServiceDescription id='0'></ServiceDescription>";
+        serve(() -> mpd(head + period("p", set("video", timeline(s -> s)) + set("audio", timeline(s -> s)))));
+        start("a", false);
+        serve(() -> mpd(head + period("p", set("video", runs(0, nowMs / 2000 * 2 - 99_998, s -> s))))
+                .replace("01T00:00:00Z", "02T03:46:40Z"));
+        pass(3);
+
+        assertThat(seen().periods()).hasSize(2);
+    }
+
+    @Test
     void aMirrorThatLagsIsNoRestart() throws Exception {
         serve(() -> mpd(period(
                 "p",

@@ -142,6 +142,17 @@ final class LivePeriod {
                 .toList();
     }
 
+    /**
+     * Whether its packager may yet add sound or pictures, which no MPD states. ffmpeg lists all from the start, and is known
+     * by two elements that it writes even when it has nothing to put in them.
+     */
+    boolean mayListMore() {
+        Element root = described.getOwnerDocument().getDocumentElement();
+        return Xml.children(root, "ProgramInformation").stream().allMatch(Element::hasAttributes)
+                || Xml.children(root, "ServiceDescription").stream()
+                        .noneMatch(one -> one.getAttribute("id").equals("0"));
+    }
+
     /** The keys of its representations that have no segment yet. */
     Stream<String> lacking() {
         return keys.stream().filter(key -> !key.isEmpty() && !series.containsKey(key));

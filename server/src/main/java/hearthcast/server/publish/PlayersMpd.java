@@ -263,6 +263,7 @@ final class PlayersMpd {
     private boolean lacksAType(LivePeriod period) {
         int at = periods.indexOf(period);
         return period.isSpliced
+                && period.mayListMore()
                 && at > 0
                 && !period.playedTypes().containsAll(periods.get(at - 1).playedTypes());
     }
