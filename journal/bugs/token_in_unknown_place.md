@@ -15,5 +15,4 @@ A source's session now lists the queries that the publisher adds, so that origin
 
 **Cost.** An irregular id in the top URL's query is hidden too, with a notice, unless `--public-urls` is given. A mirror that wants the same token is no longer read. A title that was put in place earlier keeps its old session until it is published again.
 
-**Left.** A token that is a plain word or under six characters, under an innocent name, cannot be told from a channel's name, which licence URLs must keep. Nor can a random run that stands only in a file's name be told from a hash.
-`aTokenThatIsAWordUnderAnInnocentNameIsHidden` is expected to fail.
+**Left.** A token that is a plain word, or stands only in a file's name: see [word_token_reaches_homes](word_token_reaches_homes.md).

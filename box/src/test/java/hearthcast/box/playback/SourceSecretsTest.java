@@ -176,6 +176,64 @@ class SourceSecretsTest extends PackageStage {
         assertThat(edition.notices()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"t=opensesame, v.m3u8", "pin=4711, v.m3u8", "token=opensesame, v.m3u8", "t=opensesame, a.ts"})
+    void aWordWithoutWhichTheSourceDeniesAccessIsAToken(String pair, String guarded) throws Exception {
+        String value = pair.split("=", 2)[1];
+        serve(playlist(
+                "#EXT-X-VENDOR-BEACON:/beacon?tv=sportone&" + pair + "\n#EXT-X-VENDOR:PASS=opensesame\n",
+                "a.ts?tv=sportone&" + pair));
+        var open = cdn.script;
+        cdn.script = ask -> ask.name().equals(guarded) && !ask.query().contains(pair) ? status(403) : open.apply(ask);
+        publish(edition(guarded.equals("a.ts") ? "/film/v.m3u8" : "/film/v.m3u8?tv=sportone&" + pair));
+
+        assertThat(cluster.text("show/v.m3u8"))
+                .contains("/beacon?tv=sportone\n")
+                .doesNotContain(value);
+    }
+
+    @Test
+    void suchAWordLeavesNeitherInAFilesNameNorInAKeyServersUrl() throws Exception {
+        cdn.script = ask ->
+                !ask.query().contains("t=opensesame") && ask.header("Cookie").isEmpty()
+                        ? status(401)
+                        : ok(
+                                switch (ask.name()) {
+                                    case "v.m3u8" -> playlist("", "opensesame/opensesame-1.ts");
+                                    case "locked.m3u8" -> playlist(key("/keys/1?pass=opensesame"), "a.ts");
+                                    default -> media("video");
+                                },
+                                "Set-Cookie: admitted=1; Path=/");
+        publish(edition("/film/v.m3u8?t=opensesame"));
+
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("opensesame");
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
+        assertThatThrownBy(() -> edition("/film/locked.m3u8?t=opensesame")).hasMessageContaining("--leave-keys");
+    }
+
+    /** A signature covers the channel's name too, so a denial without that name shows nothing. */
+    @ParameterizedTest
+    @CsvSource({"tv=sportone, 404", "tv=sportone, 400", "tv=sportone&sig=9f3b7c1e5a2d48e6, 403", "id=sportone, 403"})
+    void aWordThatOnlyChoosesTheChannelStays(String query, int without) throws Exception {
+        String link = "/keys/1?" + query.split("&", 2)[0];
+        serve(playlist(key(link), "sportone/sportone-1.ts"));
+        var open = cdn.script;
+        cdn.script =
+                ask -> ask.name().equals("v.m3u8") && !ask.query().equals(query) ? status(without) : open.apply(ask);
+        publish(edition("/film/v.m3u8?" + query));
+
+        assertThat(cluster.text("show/v.m3u8")).contains(link, "\nsportone/sportone-1.ts");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it cannot be told from a hash", withExceptions = AssertionError.class)
+    void aTokenThatStandsOnlyInAFilesNameIsHidden() throws Exception {
+        serve(playlist("", "1-9f3b7c1e5a2d48e6.ts"));
+        publish(edition("/film/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("9f3b7c1e5a2d48e6");
+    }
+
     @Test
     @ExpectedToFail(value = "it cannot be told from a channel's name", withExceptions = AssertionError.class)
     void aTokenThatIsAWordUnderAnInnocentNameIsHidden() throws Exception {

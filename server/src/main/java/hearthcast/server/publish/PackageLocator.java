@@ -59,7 +59,10 @@ record PackageLocator(
                 web.input().keys(),
                 isSecret
                         ? UrlTokens.of(
-                                Stream.concat(web.entrances(), own.stream()).toList(), listed)
+                                        Stream.concat(web.entrances(), own.stream())
+                                                .toList(),
+                                        listed)
+                                .asking(askable(listed), web::demands)
                         : null,
                 Stream.concat(own.stream(), listed.stream())
                         .flatMap(uri -> WebFolder.parameters(uri).keySet().stream())
@@ -79,6 +82,17 @@ record PackageLocator(
                 .map(base -> Objects.requireNonNull(Urls.resolve(url, base)))
                 .toList());
         return usable.getFirst();
+    }
+
+    /** The manifests' URLs, and that of the first file with a query, unless that is a template. */
+    private Stream<URI> askable(List<String> listed) {
+        Stream<String> file =
+                listed.stream().filter(uri -> uri.matches("[^?$]+\\?[^$]+")).limit(1);
+        return Stream.of(web.entrances(), Stream.ofNullable(url).map(URI::toString), file)
+                .flatMap(some -> some)
+                .flatMap(uri -> Stream.ofNullable(Urls.resolve(url, uri)))
+                .filter(web::allows)
+                .distinct();
     }
 
     static boolean isUrl(String uri) {

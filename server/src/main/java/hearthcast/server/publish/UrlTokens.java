@@ -1,8 +1,11 @@
 package hearthcast.server.publish;
 
 import hearthcast.client.hls.Uris;
+import java.net.URI;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,13 +15,31 @@ import java.util.stream.Stream;
 /**
  * Tells which parts of a source's URLs may be the publisher's credentials. No standard marks them, so a token is known by
  * its name, by being too long and irregular for a word, or by standing in the queries with which the package is fetched.
- * In doubt it is one.
+ * In doubt it is one. A plain word there is one only if the source denies access without it.
  *
  * @param carried the values in those queries
  * @param folders the names of the folders from which the package is fetched
  * @param secrets the few texts that are surely tokens, and so count wherever they stand
+ * @param words parameters that look harmless, of which only the source can tell
  */
-record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets) {
+record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets, List<Word> words) {
+    /** @param isDemanded whether the source denies access without it, which may take requests to find out */
+    record Word(String pair, BooleanSupplier isDemanded) {
+        /** A shorter value, or a number, turns up by chance, and so counts only under its own name. */
+        boolean isTelling() {
+            return valueOf(pair).matches("(?=.*[A-Za-z]).{6,}");
+        }
+
+        boolean is(String text) {
+            return (text.equals(pair) || (isTelling() && valueOf(text).equals(valueOf(pair))))
+                    && isDemanded.getAsBoolean();
+        }
+
+        boolean isIn(String text) {
+            return isTelling() && text.contains(valueOf(pair)) && isDemanded.getAsBoolean();
+        }
+    }
+
     /** Stands where one was. */
     private static final String HIDDEN = "hidden";
 
@@ -46,9 +67,11 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
     private static final Pattern FORMATS =
             Pattern.compile("[0-9]{3,4}(?:x[0-9]{3,4}|[pk])|[hHx]26[45]|[Ss][0-9]{1,2}[Ee][0-9]{1,3}");
 
+    private static final Pattern ID = Pattern.compile("(?is)(?:k|key|content|asset|video)?[_-]?id=.*");
+
     /** A number, a word, or an id of the film or its key, is in many URLs of a package and opens nothing. */
     private static final Pattern HARMLESS = Pattern.compile(
-            "(?is)(?:k|key|content|asset|video)?[_-]?id=.*|(?:[^=]*=)?(?:[0-9]{0,9}|[^=]{0,5}|(?=.{0,24}$)(?-i:[A-Za-z][a-z_-]+[0-9]{0,4}))");
+            ID.pattern() + "|(?:[^=]*=)?(?:[0-9]{0,9}|[^=]{0,5}|(?=.{0,24}$)(?-i:[A-Za-z][a-z_-]+[0-9]{0,4}))");
 
     /** In a file's name, its value runs to a tilde or the extension. */
     private static final Pattern NAMED_VALUE = Pattern.compile(NAMED.pattern() + "[^~]*?(?=~|\\.\\w{1,5}$|$)");
@@ -82,12 +105,30 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
                         .map(pair -> Uris.decode(valueOf(pair)))
                         .collect(Collectors.toSet()),
                 all.stream().flatMap(UrlTokens::foldersOf).collect(Collectors.toSet()),
-                Stream.concat(values, steps).distinct().toList());
+                Stream.concat(values, steps).distinct().toList(),
+                List.of());
+    }
+
+    /** The same, with those parameters of these URLs that the source turns out to demand. */
+    UrlTokens asking(Stream<URI> urls, BiPredicate<URI, String> demands) {
+        Stream<Word> more = urls.flatMap(url -> pairs(url.toString())
+                .filter(pair ->
+                        HARMLESS.matcher(pair).matches() && !ID.matcher(pair).matches())
+                .filter(pair -> !mayBeSignedApartFrom(pair, url.toString()))
+                .map(pair -> new Word(Uris.decode(pair), () -> demands.test(url, pair))));
+        return new UrlTokens(carried, folders, secrets, more.toList());
+    }
+
+    /** A signature covers every parameter, so all are demanded, and none opens anything without it. */
+    private static boolean mayBeSignedApartFrom(String pair, String url) {
+        return Stream.concat(foldersOf(url), pairs(url).filter(other -> !other.equals(pair)))
+                .filter(other -> !ID.matcher(other).matches())
+                .anyMatch(other -> NAMED.matcher(other).find() || looksRandom(other));
     }
 
     /** Whether a folder's name, or a query, may hold one. */
     boolean isIn(String text) {
-        return isSurelyIn(text) || looksRandom(text) || secrets.stream().anyMatch(text::contains);
+        return isSurelyIn(text) || looksRandom(text) || !secretsIn(text).isEmpty();
     }
 
     /** Text of unknown meaning, without them in its URLs or anywhere else. */
@@ -111,10 +152,17 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
 
     private String withoutSecrets(String text) {
         String left = text;
-        for (String secret : secrets) {
+        for (String secret : secretsIn(text)) {
             left = left.replace(secret, secret.matches("/.*/") ? "/" + HIDDEN + "/" : HIDDEN);
         }
         return left;
+    }
+
+    private List<String> secretsIn(String text) {
+        return Stream.concat(
+                        secrets.stream().filter(text::contains),
+                        words.stream().filter(word -> word.isIn(text)).map(word -> valueOf(word.pair)))
+                .toList();
     }
 
     private static String valueOf(String pair) {
@@ -158,7 +206,7 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
     boolean isInPath(String link) {
         return foldersOf(link).anyMatch(folder -> folders.contains(folder) ? isIn(folder) : isSurelyIn(folder))
                 || NAMED.matcher(Uris.path(link)).find()
-                || secrets.stream().anyMatch(pathOf(link)::contains);
+                || !secretsIn(pathOf(link)).isEmpty();
     }
 
     private boolean isParameter(String pair) {
@@ -167,7 +215,10 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets)
     }
 
     private boolean isSurelyIn(String text) {
-        return NAMED.matcher(text).find() || carried.contains(text) || carried.contains(valueOf(text));
+        return NAMED.matcher(text).find()
+                || carried.contains(text)
+                || carried.contains(valueOf(text))
+                || words.stream().anyMatch(word -> word.is(text));
     }
 
     private static Stream<String> pairs(String uri) {

@@ -1,5 +1,7 @@
 package hearthcast.server.publish;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import hearthcast.BadInput;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.io.Sha256;
@@ -68,6 +70,10 @@ final class WebFolder {
     /** What each file of a package on demand was last read with. */
     private final Map<URI, Token> accepted = new ConcurrentHashMap<>();
 
+    /** By the folder, the type of file and the parameter. A live source may write new ones without end. */
+    private final Cache<String, Boolean> demanded =
+            Caffeine.newBuilder().maximumSize(1024).build();
+
     private volatile @Nullable URI topReached;
 
     /** {@code top} is null if the top manifest is local. */
@@ -80,10 +86,11 @@ final class WebFolder {
         this.live = live;
         this.names = new WebNames(
                 UrlTokens.of(
-                        input.manifests().stream()
-                                .filter(one -> Input.url(one) != null)
-                                .toList(),
-                        List.of()),
+                                input.manifests().stream()
+                                        .filter(one -> Input.url(one) != null)
+                                        .toList(),
+                                List.of())
+                        .asking(Stream.ofNullable(this.top), (url, pair) -> topReached != null && demands(url, pair)),
                 live,
                 this::looks);
     }
@@ -232,6 +239,27 @@ final class WebFolder {
                             .bytes());
         } catch (Refused _) {
             return false; // Sources turn a stranger away with almost any status.
+        }
+    }
+
+    /** Whether the source gives this URL only with one of its parameters. A cookie that it has set may stand in for that. */
+    boolean demands(URI url, String pair) {
+        String key = Objects.toString(url.getRawPath()).replaceFirst("[^/]*?(\\.\\w*)?$", "$1") + "?" + pair;
+        Boolean known = demanded.getIfPresent(key);
+        if (known != null) {
+            return known;
+        }
+        String rest = Stream.of(url.getRawQuery().split("&", -1))
+                .filter(other -> !other.equals(pair))
+                .collect(Collectors.joining("&"));
+        var newcomer = new HttpSource(access, live ? LIVE : ON_DEMAND);
+        try {
+            boolean isDemanded = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)))
+                    && !newcomer.denies(url);
+            demanded.put(key, isDemanded);
+            return isDemanded;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
         }
     }
 

@@ -163,6 +163,23 @@ public final class HttpSource {
         });
     }
 
+    /** Whether the source answers that access is denied. Throws only if it does not answer. */
+    public boolean denies(URI file) throws IOException {
+        try {
+            return request(file, false, url -> {
+                client.get(url, "bytes=0-0", false).close();
+                return false;
+            });
+        } catch (Refused e) {
+            return e.isDenial();
+        } catch (IOException e) {
+            if (e.getCause() instanceof Busy) {
+                return false; // A script may just fail without its parameter.
+            }
+            throw e;
+        }
+    }
+
     public Body whole(URI file, int maxBytes, Expected expected) throws IOException {
         return request(
                 file,
