@@ -6,6 +6,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.cli.Signals;
 import hearthcast.daemon.cli.Options;
 import hearthcast.server.origin.OriginProcess;
+import hearthcast.server.publish.InPlaceFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.concurrent.Callable;
@@ -32,7 +33,13 @@ public final class OriginCommand implements Callable<Integer> {
         long cacheBytes = cacheGb.movePointRight(9).longValue();
         ClusterDir cluster = options.cluster.open();
         Server me = cluster.spec().server(Role.ORIGIN, "", options.index);
-        return Signals.runUntilSignalled(OriginProcess.start(
-                cluster, me, options.dataDir(cluster, me), cacheBytes, OriginProcess.Hooks.NONE)::close);
+        return Signals.runUntilSignalled(
+                OriginProcess.start(
+                        cluster,
+                        me,
+                        options.dataDir(cluster, me),
+                        cacheBytes,
+                        InPlaceFiles::list,
+                        OriginProcess.Hooks.NONE)::close);
     }
 }

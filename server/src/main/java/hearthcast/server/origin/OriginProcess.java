@@ -93,7 +93,13 @@ public final class OriginProcess implements AutoCloseable {
     private Set<Title> liveTitles = Set.of();
 
     private OriginProcess(
-            Resources resources, ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
+            Resources resources,
+            ClusterDir cluster,
+            Server me,
+            Path dataDir,
+            long cacheBytes,
+            Relister relister,
+            Hooks hooks)
             throws IOException {
         this.resources = resources;
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
@@ -111,7 +117,7 @@ public final class OriginProcess implements AutoCloseable {
         OtherOrigins peers = new OtherOrigins(watch);
         repair = new Repair(store, directory::listing, peers, this::onStored);
         cache = new SourceCache(dataDir.resolve("cache"), verifier, directory::manifestKeys, cacheBytes);
-        sources = new Sources(store, peers, directory::listing, System::nanoTime);
+        sources = new Sources(store, peers, directory::listing, relister, System::nanoTime);
         reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair, disk));
         janitor = new Janitor(store, cache);
 
@@ -155,15 +161,17 @@ public final class OriginProcess implements AutoCloseable {
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
 
-    /** Blocks until it has a directory. */
+    /** Blocks until it has a directory. It renews no URLs of in-place titles. */
     public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, Hooks hooks) throws IOException {
-        return start(cluster, me, dataDir, DEFAULT_CACHE_GB * 1_000_000_000L, hooks);
+        return start(cluster, me, dataDir, DEFAULT_CACHE_GB * 1_000_000_000L, Relister.NONE, hooks);
     }
 
     /** {@code cacheBytes} is the disk for segments of in-place titles. */
-    public static OriginProcess start(ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Hooks hooks)
+    public static OriginProcess start(
+            ClusterDir cluster, Server me, Path dataDir, long cacheBytes, Relister relister, Hooks hooks)
             throws IOException {
-        return Resources.opening(resources -> new OriginProcess(resources, cluster, me, dataDir, cacheBytes, hooks));
+        return Resources.opening(
+                resources -> new OriginProcess(resources, cluster, me, dataDir, cacheBytes, relister, hooks));
     }
 
     /** Tells the schedulers of a live title's new segment. From any thread. */

@@ -55,29 +55,22 @@ final class Sources {
     /** Leaves a quarter of an origin's searches to the other stores, and to the other origins. */
     static final int MOST_READS_PER_HOST = 96;
 
-    /** The source answered, and with other bytes than were signed. */
-    private static final class Changed extends IOException {
-        private static final long serialVersionUID = 1;
-
-        Changed(SourceLink link) {
-            super(Urls.shown(link.location().url()) + " has changed since it was published");
-        }
-    }
-
     private record Failure(long key, String why) {}
 
     private final OriginStore store;
     private final OtherOrigins peers;
     private final Supplier<Listing> listing;
+    private final FreshUrls fresh;
     private final LongSupplier clockNs;
     private final Map<SourceAccess, HttpSource> clients = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failing = new ConcurrentHashMap<>();
     private final Map<String, Semaphore> room = new ConcurrentHashMap<>();
-    private final LongAdder readBytes = new LongAdder();
     private final LongAdder changed = new LongAdder();
     private final LongAdder unavailable = new LongAdder();
 
-    Sources(OriginStore store, OtherOrigins peers, Supplier<Listing> listing, LongSupplier clockNs) {
+    Sources(OriginStore store, OtherOrigins peers, Supplier<Listing> listing, Relister relister, LongSupplier clockNs) {
+        this.fresh = new FreshUrls(
+                relister, store::read, clockNs, Runtime.getRuntime().maxMemory() / 8);
         this.clockNs = clockNs;
         this.store = store;
         this.peers = peers;
@@ -139,7 +132,7 @@ final class Sources {
     void report(AdminServer admin) {
         Metrics metrics = admin.metrics();
         metrics.gauge("origin_source_titles_failing", "In-place titles that their source fails.", failing::size);
-        metrics.counter("origin_source_bytes", "Bytes read from the service's own store.", readBytes::sum);
+        metrics.counter("origin_source_bytes", "Bytes read from the service's own store.", fresh::readBytes);
         String help = "Reads from the service's own store that failed.";
         metrics.counter("origin_source_failures", help, changed::sum, "reason", "changed");
         metrics.counter("origin_source_failures", help, unavailable::sum, "reason", "unavailable");
@@ -180,14 +173,10 @@ final class Sources {
         }
         try {
             byte[] content = readInTime(link, found.permit().accessFor(link));
-            readBytes.add(content.length);
-            if (!link.claim().matches(content)) {
-                throw new Changed(link);
-            }
             failing.computeIfPresent(found.title(), (_, failure) -> failure.key == link.key() ? null : failure);
             return new Segment(link.manifest(), content);
         } catch (IOException e) {
-            (e instanceof Changed ? changed : unavailable).increment();
+            (e instanceof FreshUrls.Changed ? changed : unavailable).increment();
             Title current = listing.get().pageOf(found.title()).titles().get(found.title());
             if (current != null) {
                 String why = "'" + current.name() + "' cannot be read: " + e.getMessage();
@@ -207,8 +196,8 @@ final class Sources {
         Duration limit = SHORTEST_LIMIT.plusSeconds(size / SLOWEST_BYTES_PER_S);
         long untilNs = clockNs.getAsLong() + limit.toNanos();
         BooleanSupplier isLate = () -> clockNs.getAsLong() - untilNs > 0;
-        FutureTask<byte[]> read =
-                new FutureTask<>(() -> client(access).read(place.url(), place.offset(), size, HttpSource.ANY_SIZE));
+        FutureTask<byte[]> read = new FutureTask<>(() -> fresh.read(
+                link, access, () -> client(access).read(place.url(), place.offset(), size, HttpSource.ANY_SIZE)));
         Thread.startVirtualThread(read);
         try {
             return OriginWatch.await(read, isLate);

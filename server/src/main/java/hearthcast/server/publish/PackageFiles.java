@@ -6,9 +6,11 @@ import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Body;
 import hearthcast.server.source.HttpSource.Expected;
+import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
+import hearthcast.server.source.SourceAccess.Top;
 import hearthcast.server.source.Urls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,9 +57,13 @@ final class PackageFiles {
     private final List<Reference> tops = new ArrayList<>();
 
     PackageFiles(Input input, boolean live) {
+        this(input, live, live ? WebFolder.LIVE : WebFolder.ON_DEMAND);
+    }
+
+    PackageFiles(Input input, boolean live, Patience patience) {
         URI first = Input.url(input.manifests().getFirst());
         folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
-        web = new WebFolder(first, input, live, renewal);
+        web = new WebFolder(first, input, live, patience, renewal);
         this.live = live;
         input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));
     }
@@ -116,7 +122,13 @@ final class PackageFiles {
 
     /** With what the source has told so far. */
     SourceAccess access() {
-        return web.access();
+        Input input = web.input();
+        return web.access()
+                .withTops(tops.stream()
+                        .filter(_ -> folder == null)
+                        .map(top -> new Top(
+                                Objects.requireNonNull(top.url()), input.keys().name(), input.hasPublicUrls()))
+                        .toList());
     }
 
     /** Reads an on-demand top manifest, and again whenever the URLs in it may have expired. */

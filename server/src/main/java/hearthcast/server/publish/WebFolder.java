@@ -38,10 +38,10 @@ final class WebFolder {
     /** Holds what lies outside the top manifest's folder, or has the same path as another file. */
     static final String OTHERS = "hearthcast-files/";
 
-    private static final Patience ON_DEMAND = new Patience(Duration.ofSeconds(20), 30, 6);
+    static final Patience ON_DEMAND = new Patience(Duration.ofSeconds(20), 30, 6);
 
     /** A live stream's next poll is its next try, and its other rungs are waiting. */
-    private static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
+    static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
 
     private static final int SAMPLE_BYTES = 32 << 10;
 
@@ -58,6 +58,7 @@ final class WebFolder {
 
     private final Input input;
     private final SourceAccess access;
+    private final Patience patience;
     private final HttpSource http;
     private final @Nullable URI top;
     private final boolean live;
@@ -77,11 +78,12 @@ final class WebFolder {
     private volatile @Nullable URI topReached;
 
     /** {@code top} is null if the top manifest is local. */
-    WebFolder(@Nullable URI top, Input input, boolean live, Renewal renewal) {
+    WebFolder(@Nullable URI top, Input input, boolean live, Patience patience, Renewal renewal) {
+        this.patience = patience;
         this.input = input;
         this.renewal = renewal;
         this.access = input.access();
-        this.http = new HttpSource(access, live ? LIVE : ON_DEMAND);
+        this.http = new HttpSource(access, patience);
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
         this.names = new WebNames(
@@ -234,7 +236,7 @@ final class WebFolder {
         try {
             return Arrays.equals(
                     content,
-                    new HttpSource(stranger, live ? LIVE : ON_DEMAND)
+                    new HttpSource(stranger, patience)
                             .whole(URI.create(Urls.shown(url)), content.length, Expected.ANYTHING)
                             .bytes());
         } catch (Refused _) {
@@ -252,7 +254,7 @@ final class WebFolder {
         String rest = Stream.of(url.getRawQuery().split("&", -1))
                 .filter(other -> !other.equals(pair))
                 .collect(Collectors.joining("&"));
-        var newcomer = new HttpSource(access, live ? LIVE : ON_DEMAND);
+        var newcomer = new HttpSource(access, patience);
         try {
             boolean isDemanded = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)))
                     && !newcomer.denies(url);

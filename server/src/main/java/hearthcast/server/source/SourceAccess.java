@@ -57,12 +57,16 @@ public record SourceAccess(
         }
     }
 
+    /** A top manifest, with the publisher's options that decide what its files are named. */
+    public record Top(URI url, String keys, boolean publicUrls) {}
+
     /**
      * What the publisher learnt from the source, and origins need in order to read it too.
      *
      * @param entrances the manifests that set the cookies, and may renew them
      * @param mirrors groups of places that hold the same files
      * @param ownQueries what the publisher adds to URLs, which no mirror on another site may get
+     * @param tops where fresh URLs are listed; none if a top manifest is local
      */
     public record Session(
             List<Cookies.Cookie> cookies,
@@ -70,9 +74,12 @@ public record SourceAccess(
             List<List<String>> mirrors,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            List<String> ownQueries) {
+            List<String> ownQueries,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Top> tops) {
         public Session() {
-            this(List.of(), List.of(), List.of(), List.of());
+            this(List.of(), List.of(), List.of(), List.of(), List.of());
         }
 
         /** Without the cookies that would hide those of these headers. */
@@ -84,7 +91,8 @@ public record SourceAccess(
                             .toList(),
                     entrances,
                     mirrors,
-                    ownQueries);
+                    ownQueries,
+                    tops);
         }
 
         @Override
@@ -141,6 +149,14 @@ public record SourceAccess(
                         Stream.concat(kept, applied.stream()).toList(),
                         authorities,
                         session.yieldingTo(applied));
+    }
+
+    public SourceAccess withTops(List<Top> tops) {
+        return new SourceAccess(
+                hosts,
+                headers,
+                authorities,
+                new Session(session.cookies, session.entrances, session.mirrors, session.ownQueries, tops));
     }
 
     public boolean allows(URI uri) {

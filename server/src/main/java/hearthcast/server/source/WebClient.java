@@ -65,7 +65,8 @@ final class WebClient {
     }
 
     SourceAccess.Session session(Mirrors mirrors) {
-        return new SourceAccess.Session(cookies.all(), List.copyOf(entrances), mirrors.all(), mirrors.ownQueries());
+        return new SourceAccess.Session(
+                cookies.all(), List.copyOf(entrances), mirrors.all(), mirrors.ownQueries(), List.of());
     }
 
     /** An answer with the file or, if a range was asked for, a 206 or 416. If it is denied, cookies are renewed first. */

@@ -21,6 +21,7 @@ import hearthcast.server.publish.ClusterDestination;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.EditionUpload;
 import hearthcast.server.publish.Input;
+import hearthcast.server.source.Cdn;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import hearthcast.transport.media.SegmentCodec;
@@ -46,6 +47,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -316,7 +318,7 @@ class OriginsTest {
                 ExecutorService viewers = Executors.newVirtualThreadPerTaskExecutor()) {
             SourceLink link = new SourceLink(TestSegments.segment(key, 100).manifest(), new Location(url, 0));
             store.put(new Links(id, new Links.Permit(token(url, "any"), 1, List.of()), List.of(link)));
-            Sources sources = new Sources(store, new OtherOrigins(none), () -> listing, nowNs::get);
+            Sources sources = new Sources(store, new OtherOrigins(none), () -> listing, Relister.NONE, nowNs::get);
             for (int read = 0; read < Sources.MOST_READS_PER_HOST; read++) {
                 var _ = viewers.submit(() -> sources.read(key));
             }
@@ -501,6 +503,27 @@ class OriginsTest {
             eventually("the cache forgets it", () -> !Files.exists(cluster.data(1, "cache/" + id)));
         } finally {
             store.stop(0);
+        }
+    }
+
+    @Test
+    void anInPlaceTitlePlaysOnFromTheFreshUrlsThatItsSourceLists() throws Exception {
+        try (Cdn cdn = new Cdn();
+                ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control)) {
+            AtomicInteger signature = new AtomicInteger(1);
+            cdn.script = ask -> ask.name().equals("v.m3u8")
+                    ? Cdn.ok("#EXTM3U\n#EXTINF:4,\na.ts?sig=" + signature + "\n#EXT-X-ENDLIST\n")
+                    : ask.query().equals("sig=" + signature) ? Cdn.ok(Cdn.media("video")) : Cdn.status(403);
+            Edition edition = new Edition(new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access()));
+            int id = new EditionUpload(destination, (_, _) -> {}, true)
+                    .publish(edition, "signed")
+                    .id();
+            signature.set(2);
+            cluster.stop(0);
+            cluster.start(0);
+            cluster.stop(1);
+
+            assertThat(cluster.play(SegmentKey.of(id, 2, 0))).asString().isEqualTo(Cdn.media("video"));
         }
     }
 

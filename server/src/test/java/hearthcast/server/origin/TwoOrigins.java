@@ -14,6 +14,7 @@ import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.TestCluster;
+import hearthcast.server.publish.InPlaceFiles;
 import hearthcast.server.scheduler.SchedulerProcess;
 import hearthcast.server.scheduler.Wiring;
 import hearthcast.transport.media.Signer;
@@ -87,7 +88,12 @@ final class TwoOrigins implements AutoCloseable {
     void start(int index) throws IOException {
         if (running[index] == null) {
             running[index] = OriginProcess.start(
-                    dir, origin(index), dir.dataDir(origin(index)), CACHE_BYTES, OriginProcess.Hooks.NONE);
+                    dir,
+                    origin(index),
+                    dir.dataDir(origin(index)),
+                    CACHE_BYTES,
+                    InPlaceFiles::list,
+                    OriginProcess.Hooks.NONE);
         }
     }
 
