@@ -1,5 +1,7 @@
 package hearthcast.box.gateway;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.box.gateway.LiveList.Entry;
 import hearthcast.box.gateway.LiveList.View;
 import hearthcast.box.gateway.ShownMpd.Layout;
@@ -34,9 +36,19 @@ final class Numbering {
     /** A playlist, and the edition that has its files. */
     record Shown(Document document, int edition) {}
 
-    /** All that has to be remembered of the edition that was shown last. */
-    record Shifts(int edition, Map<String, View> views, long moreDiscontinuities, Map<String, Layout> layouts) {
-        static final Shifts NONE = new Shifts(-1, Map.of(), 0, Map.of());
+    /**
+     * All that has to be remembered of the edition that was shown last.
+     *
+     * @param edition that of the playlists
+     * @param mpdEditions that of each MPD
+     */
+    record Shifts(
+            int edition,
+            Map<String, View> views,
+            long moreDiscontinuities,
+            Map<String, Layout> layouts,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> mpdEditions) {
+        static final Shifts NONE = new Shifts(-1, Map.of(), 0, Map.of(), Map.of());
     }
 
     private final IntPredicate isListed;
@@ -45,6 +57,7 @@ final class Numbering {
     private int edition;
     private final Map<String, ShownMpd> mpds = new HashMap<>();
     private final Map<String, Layout> layouts;
+    private final Map<String, Integer> mpdEditions;
     private Map<String, View> views;
     private long moreDiscontinuities;
     private @Nullable Contents shown;
@@ -60,18 +73,28 @@ final class Numbering {
         edition = kept.edition;
         views = kept.views;
         layouts = new HashMap<>(kept.layouts);
+        mpdEditions = new HashMap<>(kept.mpdEditions);
         moreDiscontinuities = kept.moreDiscontinuities;
         askedNs = nowNs;
     }
 
-    /** The edition that players had from an earlier numbering, while this one has seen no index of it. Otherwise -1. */
-    synchronized int unseenEdition() {
-        return shown == null ? edition : -1;
+    /**
+     * The edition in which players had this playlist or MPD from an earlier numbering, while this one has seen no index of it.
+     * Otherwise -1.
+     */
+    synchronized int unseenEdition(Contents contents, String path) {
+        Document asked = contents.document(path);
+        if (asked != null && asked.isXml()) {
+            return mpds.containsKey(path) ? -1 : mpdEditions.getOrDefault(path, -1);
+        }
+        return asked != null && asked.isMediaPlaylist() && shown == null ? edition : -1;
     }
 
     /** Takes that edition's newest index for what players had. */
-    synchronized void resume(Contents contents) {
-        if (contents.edition() == unseenEdition()) {
+    synchronized void resume(Contents contents, String path) {
+        if (contents.edition() == mpdEditions.getOrDefault(path, -1) && contents.document(path) != null) {
+            mpds.computeIfAbsent(path, _ -> new ShownMpd(contents, path, layouts.get(path)));
+        } else if (shown == null && contents.edition() == edition) {
             shown = contents;
         }
     }
@@ -81,8 +104,9 @@ final class Numbering {
         if (nowNs - askedNs > FORGOTTEN_AFTER.toNanos()) {
             forget();
             mpds.clear();
-            if (!layouts.isEmpty()) {
+            if (!layouts.isEmpty() || !mpdEditions.isEmpty()) {
                 layouts.clear();
+                mpdEditions.clear();
                 keep();
             }
         }
@@ -136,7 +160,8 @@ final class Numbering {
             }
         }
         Layout layout = mpd.layout();
-        if (!Objects.equals(layout, layouts.get(path))) {
+        Integer laid = mpd.contents().edition();
+        if (!laid.equals(mpdEditions.put(path, laid)) || !Objects.equals(layout, layouts.get(path))) {
             layouts.compute(path, (_, _) -> layout);
             keep();
         }
@@ -144,7 +169,8 @@ final class Numbering {
     }
 
     private void keep() {
-        keeper.accept(new Shifts(edition, Map.copyOf(views), moreDiscontinuities, Map.copyOf(layouts)));
+        keeper.accept(new Shifts(
+                edition, Map.copyOf(views), moreDiscontinuities, Map.copyOf(layouts), Map.copyOf(mpdEditions)));
     }
 
     private boolean isOvertaken(Contents contents, Contents last) {

@@ -104,19 +104,19 @@ final class OpenTitles {
     /** The channel may have gone on in a new edition while the box was restarting. */
     private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request)
             throws InterruptedException {
-        Document asked = contents.document(request.target().path());
-        int unseen = asked != null && asked.isMediaPlaylist() ? numbering.unseenEdition() : -1;
+        String path = request.target().path();
+        int unseen = numbering.unseenEdition(contents, path);
         Title earlier =
                 unseen >= 0 && unseen < contents.edition() ? fetcher.catalog().title(unseen) : null;
         if (earlier != null && earlier.name().equals(request.target().title())) {
             try {
                 numbering.resume(
-                        open(earlier).currentIndex(request.patience().within(OpenTitle.INDEX_DEADLINE), false));
+                        open(earlier).currentIndex(request.patience().within(OpenTitle.INDEX_DEADLINE), false), path);
             } catch (Unavailable _) {
                 // A channel that plays matters more than one whose numbers go on.
             }
         }
-        return numbering.show(contents, request.target().path());
+        return numbering.show(contents, path);
     }
 
     boolean isRevoked() {

@@ -7,6 +7,8 @@ import hearthcast.box.gateway.Numbering.Shown;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.daemon.MirroredFile;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -92,6 +94,16 @@ class ShownMpdTest {
                 assertThat(show(1, 0, new Period(0, "a", 0, 14), new Period(1, "b", 14, 36)))
                         .isEqualTo("0@0 0:0-14, 1@30 30:30-36");
             }
+        }
+    }
+
+    @Test
+    void aFileThatNamesNoEditionsOfMpdsStillOpens(@TempDir Path folder) throws IOException {
+        MirroredFile.write(folder.resolve("numbering"), """
+                {"version":1,"channels":[{"name":"tv",
+                "shifts":{"edition":7,"views":{},"moreDiscontinuities":0,"layouts":{}}}]}""".getBytes(UTF_8));
+        try (NumberingFile file = new NumberingFile(folder.resolve("numbering"))) {
+            assertThat(file.get("tv").edition()).isEqualTo(7);
         }
     }
 

@@ -3,6 +3,8 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,12 +50,34 @@ class GatewayRestartTest extends ChannelStage {
     }
 
     @Test
+    void anMpdsTimelineGoesOnThroughAnEditionThatBeganMeanwhile() throws Exception {
+        publishMpd("a", "00:00");
+        assertThat(cluster.text("dash/m.mpd")).contains("<Period id=\"0\"");
+        cluster.restartGateway(data);
+        publishMpd("b", "01:00");
+
+        assertThat(cluster.text("dash/m.mpd"))
+                .contains("availabilityStartTime=\"1970-01-01T00:00:00Z\"", "<Period id=\"1\" start=\"PT60S\"");
+    }
+
+    @Test
     void aDamagedFileCostsOnlyTheNumbers() throws Exception {
         cluster.restartGateway(null);
         Files.write(data.resolve("numbering"), new byte[40]);
         cluster.restartGateway(data);
 
         assertThat(cluster.text(PLAYLIST)).contains("900-9.m4s");
+    }
+
+    private void publishMpd(String name, String start) throws IOException {
+        Path files = Files.createDirectories(folder.resolve("dash-" + name));
+        Files.writeString(files.resolve("0.m4s"), "\0" + name);
+        Path mpd = Files.writeString(files.resolve("m.mpd"), """
+                <MPD type="dynamic" availabilityStartTime="1970-01-01T00:%sZ"><Period start="PT0S">
+                <AdaptationSet mimeType="video/mp4"><Representation id="v"><SegmentTemplate media="$Time$.m4s">
+                <SegmentTimeline><S t="0" d="2"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet>
+                </Period></MPD>""".formatted(start));
+        new LiveStream(Input.of(mpd), 0, _ -> {}).start(cluster, "dash", 0);
     }
 
     private void startAnew() throws IOException {
