@@ -58,7 +58,7 @@ public final class AdminClient implements AutoCloseable {
         this.timeout = timeout;
     }
 
-    /** Shows the admin token. */
+    /** Proves that it holds the admin token. */
     public static AdminClient operator(ClusterDir cluster) {
         return new AdminClient(
                 new Connections(cluster.trust().tls()),
@@ -179,10 +179,7 @@ public final class AdminClient implements AutoCloseable {
             throws IOException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-        if (tokens != null) {
-            request.header("Authorization", "Bearer " + tokens.of(uri));
-        }
-        Future<HttpResponse<T>> response = http.send(request.build(), reader);
+        Future<HttpResponse<T>> response = http.send(request, tokens == null ? "" : tokens.of(uri), reader);
         try {
             return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.DurableFiles;
-import hearthcast.common.io.Sha256;
 import hearthcast.common.tls.Tls;
 import hearthcast.common.toml.Table;
 import hearthcast.protocol.auth.Key;
@@ -155,8 +154,18 @@ public final class ClusterDir {
         return keys.read(ADMIN_TOKEN, text -> text);
     }
 
-    public String adminTokenHash() {
-        return keys.read(ADMIN_HASH, text -> text);
+    public AdminToken.Hashes adminHashes() {
+        return keys.read(ADMIN_HASH, AdminToken.Hashes::parse);
+    }
+
+    /** Changes only this folder. Returns the file that servers need. */
+    public Path replaceAdminToken() {
+        try {
+            writeAdminToken(keys, KeyFolder.randomSecret());
+            return path.resolve(KEYS).resolve(ADMIN_HASH);
+        } catch (IOException e) {
+            throw unwritable(path, e);
+        }
     }
 
     public PrivateKey manifestSigningKey() {
@@ -197,11 +206,9 @@ public final class ClusterDir {
             DurableFiles.deleteTree(draft);
             KeyFolder keys = new KeyFolder(draft.resolve(KEYS));
             HexFormat hex = HexFormat.of();
-            String adminToken = hex.formatHex(secrets.apply("admin"));
             DurableFiles.write(draft.resolve(SPEC), toml.getBytes(UTF_8));
             keys.write(MASTER_KEY, hex.formatHex(secrets.apply("master")));
-            keys.write(ADMIN_TOKEN, adminToken);
-            keys.write(ADMIN_HASH, Sha256.ofToken(adminToken));
+            writeAdminToken(keys, secrets.apply("admin"));
             for (Server each : spec.servers()) {
                 if (each.role().isReplicated()) {
                     createReplica.accept(each, dataDir(draft, each));
@@ -244,6 +251,12 @@ public final class ClusterDir {
         } catch (IOException e) {
             throw unwritable(path, e);
         }
+    }
+
+    private static void writeAdminToken(KeyFolder keys, byte[] secret) throws IOException {
+        String token = AdminToken.from(secret);
+        keys.write(ADMIN_TOKEN, token);
+        keys.write(ADMIN_HASH, AdminToken.hashes(token));
     }
 
     private static BadInput unwritable(Path path, IOException cause) {

@@ -28,7 +28,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
- * A cluster's certificate authority, which exists only while {@code init} or {@code rotate-keys} runs. Keys are P-256, which every TLS stack
+ * A cluster's certificate authority, which exists only while {@code init} or {@code rotate-keys} runs, or an operator's own. Keys are P-256, which every TLS stack
  * accepts, and are computed from given bytes so that hosts sharing a seed reach the same ones.
  */
 public final class Authority {

@@ -40,25 +40,20 @@ public final class Tls {
     private static final char[] NO_PASSWORD = {};
 
     /** A context of its own, so that no session from before it can be resumed. */
-    private record State(KeyManager own, TrustManager trusted, SSLContext context) {}
+    private record State(KeyManager own, TrustManager trusted, SSLContext context, SSLContext forAnyCaller) {}
 
     private final Set<Socket> sockets = Collections.newSetFromMap(new WeakHashMap<>());
     private volatile State keys;
 
     public Tls(KeyManager keyManager, TrustManager trustManager) {
-        try {
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(new KeyManager[] {keyManager}, new TrustManager[] {trustManager}, null);
-            keys = new State(keyManager, trustManager, context);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        keys = new State(
+                keyManager, trustManager, context(keyManager, trustManager), context(keyManager, new AnyCaller()));
     }
 
     /** Checks servers and shows no certificate of its own. */
     public static Tls anonymous(List<byte[]> authorities) {
         try {
-            return of(emptyStore(), authorities);
+            return of(showing(emptyStore()), authorities);
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException(e);
         }
@@ -66,13 +61,17 @@ public final class Tls {
 
     public static Tls member(List<byte[]> authorities, byte[] certificate, byte[] pkcs8Key)
             throws GeneralSecurityException, IOException {
+        return of(showing(certificate, pkcs8Key), authorities);
+    }
+
+    public static KeyManager showing(byte[] certificate, byte[] pkcs8Key) throws GeneralSecurityException, IOException {
         KeyStore own = emptyStore();
         own.setKeyEntry(
                 SERVER_NAME,
                 KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(pkcs8Key)),
                 NO_PASSWORD,
                 new Certificate[] {certificate(certificate)});
-        return of(own, authorities);
+        return showing(own);
     }
 
     public KeyManager keyManager() {
@@ -91,6 +90,11 @@ public final class Tls {
     /** Uses whichever keys are present at each handshake. Its sockets, though not its engines, close when they are replaced. */
     public SSLContext context() {
         return new FollowingContext(this::presentContext, this::track);
+    }
+
+    /** The same for a port that takes calls from anyone, and so must ask {@link #trustsPeerOf} before it trusts one. */
+    public SSLContext contextForAnyCaller() {
+        return new FollowingContext(() -> keys.forAnyCaller, this::track);
     }
 
     /** Whether the peer showed a certificate that is still trusted. */
@@ -121,9 +125,23 @@ public final class Tls {
         return keys.context;
     }
 
-    private static Tls of(KeyStore own, List<byte[]> authorities) throws GeneralSecurityException, IOException {
+    private static SSLContext context(KeyManager own, TrustManager trusted) {
+        try {
+            SSLContext context = SSLContext.getInstance("TLSv1.3");
+            context.init(new KeyManager[] {own}, new TrustManager[] {trusted}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static KeyManager showing(KeyStore own) throws GeneralSecurityException {
         KeyManagerFactory shown = KeyManagerFactory.getInstance("SunX509");
         shown.init(own, NO_PASSWORD);
+        return shown.getKeyManagers()[0];
+    }
+
+    private static Tls of(KeyManager own, List<byte[]> authorities) throws GeneralSecurityException, IOException {
         KeyStore trusted = emptyStore();
         for (byte[] authority : authorities) {
             trusted.setCertificateEntry("authority " + trusted.size(), certificate(authority));
@@ -134,7 +152,7 @@ public final class Tls {
         // Certificates never expire, so a date could only shut out a box that has no clock battery.
         rules.setDate(Date.from(Authority.VALID_FROM));
         trust.init(new CertPathTrustManagerParameters(rules));
-        return new Tls(shown.getKeyManagers()[0], new AnyAddress((X509TrustManager) trust.getTrustManagers()[0]));
+        return new Tls(own, new AnyAddress((X509TrustManager) trust.getTrustManagers()[0]));
     }
 
     /** Only ever in memory, where the password hashing of PKCS#12 would just slow every start. */

@@ -47,7 +47,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public static AdminServer start(ClusterDir cluster, Server me) throws IOException {
-        Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), cluster.tls(), cluster.adminTokenHash());
+        Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), cluster.tls(), cluster.adminHashes());
         try {
             AdminServer admin = new AdminServer(Listener.plain(me.listenPrivatelyAt(me.metricsPort())), secure);
             admin.keys = new KeyWatch(cluster, me.role(), admin);

@@ -9,8 +9,8 @@ import com.sun.net.httpserver.HttpsServer;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.Hosts;
-import hearthcast.common.io.Sha256;
 import hearthcast.common.tls.Tls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,11 +18,13 @@ import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,16 +60,16 @@ public final class Listener implements AutoCloseable {
 
     private final HttpServer server;
     private final @Nullable Tls tls;
-    private final @Nullable String tokenHash;
+    private final AdminToken.Hashes operator;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Map<Refusal, LongAdder> refusals = new EnumMap<>(Refusal.class);
     private volatile boolean starting;
 
-    private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, @Nullable String tokenHash) {
+    private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, AdminToken.Hashes operator) {
         this.server = server;
         this.tls = tls;
-        this.tokenHash = tokenHash;
+        this.operator = operator;
         this.starting = tls != null;
         for (Refusal refusal : Refusal.values()) {
             refusals.put(refusal, new LongAdder());
@@ -90,13 +92,14 @@ public final class Listener implements AutoCloseable {
 
     /** Only routes open to {@link Access#ANYONE} can be reached here. */
     public static Listener plain(InetSocketAddress address) throws IOException {
-        return new Listener(HttpServer.create(), address, null, null);
+        return new Listener(HttpServer.create(), address, null, AdminToken.Hashes.NOBODY);
     }
 
-    /** Without a token's hash, nobody is an administrator here. Call {@link #ready} once it has all its routes. */
-    public static Listener tls(InetSocketAddress address, Tls tls, @Nullable String tokenHash) throws IOException {
+    /** Without a token's hashes, nobody is an administrator here. Call {@link #ready} once it has all its routes. */
+    public static Listener tls(InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator)
+            throws IOException {
         HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(tls.context()) {
+        server.setHttpsConfigurator(new HttpsConfigurator(tls.contextForAnyCaller()) {
             @Override
             public void configure(HttpsParameters connection) {
                 SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
@@ -105,7 +108,7 @@ public final class Listener implements AutoCloseable {
                 connection.setSSLParameters(parameters);
             }
         });
-        return new Listener(server, address, tls, tokenHash);
+        return new Listener(server, address, tls, Objects.requireNonNullElse(operator, AdminToken.Hashes.NOBODY));
     }
 
     public void route(String method, String path, Access access, int maxBodyBytes, Handler handler) {
@@ -201,16 +204,23 @@ public final class Listener implements AutoCloseable {
     private boolean isAllowed(HttpExchange exchange, Access access) {
         return switch (access) {
             case ANYONE -> true;
-            case SERVER -> hasCertificate(exchange) || hasToken(exchange);
-            case ADMIN -> hasToken(exchange);
+            case SERVER -> isOperator(exchange) || hasCertificate(exchange);
+            case ADMIN -> isOperator(exchange);
         };
     }
 
-    private boolean hasToken(HttpExchange exchange) {
+    private boolean isOperator(HttpExchange exchange) {
         String header = exchange.getRequestHeaders().getFirst("Authorization");
-        return header != null
-                && header.startsWith(BEARER)
-                && Sha256.ofToken(header.substring(BEARER.length())).equals(tokenHash);
+        if (header != null && header.startsWith(BEARER)) {
+            return operator.match(header.substring(BEARER.length()));
+        }
+        try {
+            return exchange instanceof HttpsExchange secure
+                    && operator.match(
+                            secure.getSSLSession().getPeerCertificates()[0].getPublicKey());
+        } catch (SSLPeerUnverifiedException anonymous) {
+            return false;
+        }
     }
 
     /** Asked at each call, since a connection can outlast the certificate that opened it. */

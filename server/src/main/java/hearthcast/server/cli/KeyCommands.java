@@ -62,6 +62,11 @@ public final class KeyCommands {
         boolean enrolmentToken;
 
         @Option(
+                names = "--admin-token",
+                description = "Instead, replaces the admin token in this folder. Servers take it as they restart.")
+        boolean adminToken;
+
+        @Option(
                 names = "--over-s",
                 paramLabel = "SECONDS",
                 description =
@@ -87,6 +92,27 @@ public final class KeyCommands {
          */
         @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
         boolean force;
+
+        /** A new admin token needs neither control nor the old token, which may be lost. */
+        @Override
+        public Integer call() throws InterruptedException {
+            if (!adminToken) {
+                return super.call();
+            }
+            if (retire
+                    || stolen
+                    || enrolmentToken
+                    || certificate
+                    || directoryKey
+                    || manifestKey
+                    || force
+                    || command.commandLine().getParseResult().hasMatchedOption("--over-s")) {
+                throw new BadInput("--admin-token goes with no other option but --cluster");
+            }
+            say("Copy " + option.open().replaceAdminToken() + " to the servers, and restart them one at a time."
+                    + " Until then they accept only the old token. Whoever runs commands needs the new admin.token.");
+            return DONE;
+        }
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {

@@ -37,7 +37,7 @@ abstract class OperatorCommand implements Callable<Integer> {
     abstract int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException;
 
     @Override
-    public final Integer call() throws InterruptedException {
+    public Integer call() throws InterruptedException {
         ClusterDir cluster = option.open();
         try (ControlClient control = new ControlClient(cluster, PATIENCE)) {
             int status = run(cluster, control);

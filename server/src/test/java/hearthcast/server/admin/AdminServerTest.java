@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Series;
+import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
+import hearthcast.common.tls.Authority;
 import hearthcast.common.tls.Tls;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
@@ -24,16 +28,22 @@ import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLParameters;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminServerTest {
     private enum Sample {
@@ -77,12 +87,11 @@ class AdminServerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "commands show every server the same token", withExceptions = AssertionError.class)
     void whatACommandShowsOneServerOpensNoOther() throws Exception {
         Server taken = spec.ledgers().getFirst();
         CompletableFuture<String> shown = new CompletableFuture<>();
         HttpsServer standIn = HttpsServer.create(taken.socket(taken.adminPort()), 0, "/", exchange -> {
-            shown.complete(exchange.getRequestHeaders().getFirst("Authorization"));
+            shown.complete(String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
             exchange.sendResponseHeaders(200, -1);
         });
         standIn.setHttpsConfigurator(new HttpsConfigurator(cluster.tls().context()));
@@ -95,6 +104,63 @@ class AdminServerTest {
 
         try (AdminClient other = AdminClient.of(cluster.tls(), shown.get().replaceFirst("^\\w+ ", ""))) {
             assertThatThrownBy(() -> other.get(me, "/operators", String.class)).hasMessageContaining("does not accept");
+        }
+    }
+
+    @Test
+    void neitherARefusalNorTheCertificateThatACommandShowsGivesItsKeyAway() throws Exception {
+        Server taken = spec.ledgers().getFirst();
+        List<String> headers = new CopyOnWriteArrayList<>();
+        CompletableFuture<Certificate> shown = new CompletableFuture<>();
+        HttpsServer standIn = HttpsServer.create(taken.socket(taken.adminPort()), 0, "/", exchange -> {
+            headers.addAll(exchange.getRequestHeaders().keySet());
+            shown.complete(((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0]);
+            exchange.sendResponseHeaders(401, -1);
+        });
+        standIn.setHttpsConfigurator(new HttpsConfigurator(cluster.tls().contextForAnyCaller()) {
+            @Override
+            public void configure(HttpsParameters connection) {
+                SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
+                parameters.setNeedClientAuth(true);
+                connection.setSSLParameters(parameters);
+            }
+        });
+        standIn.start();
+        try (AdminClient operator = AdminClient.operator(cluster)) {
+            assertThatThrownBy(() -> operator.send(taken, "GET", "/status", new byte[0]))
+                    .isInstanceOf(Unauthorized.class);
+        } finally {
+            standIn.stop(0);
+        }
+        assertThat(headers).isNotEmpty().doesNotContain("Authorization");
+
+        byte[] ownKey = Authority.keyPair(new byte[32]).getPrivate().getEncoded();
+        Tls borrowed = new Tls(
+                Tls.showing(shown.get().getEncoded(), ownKey), cluster.tls().trustManager());
+        try (AdminClient other = AdminClient.of(borrowed, null)) {
+            assertThatThrownBy(() -> other.get(me, "/operators", String.class)).isInstanceOf(IOException.class);
+        }
+        for (String hash : Files.readAllLines(cluster.path().resolve("keys/admin.sha256"))) {
+            for (String guess : List.of(hash, "hearthcast-key-" + hash)) {
+                try (AdminClient other = AdminClient.of(cluster.join().tls(), guess)) {
+                    assertThatThrownBy(() -> other.get(me, "/servers", String.class))
+                            .isInstanceOf(Unauthorized.class);
+                }
+            }
+        }
+    }
+
+    @Test
+    void otherToolsAndEarlierCommandsMayStillShowTheToken() throws Exception {
+        try (HttpClient tool = HttpClient.newBuilder()
+                .sslContext(cluster.join().tls().presentContext())
+                .build()) {
+            HttpRequest request = HttpRequest.newBuilder(me.adminUri().resolve("/operators"))
+                    .header("Authorization", "Bearer " + cluster.adminToken())
+                    .build();
+
+            assertThat(tool.send(request, HttpResponse.BodyHandlers.ofString()).body())
+                    .contains("for operators");
         }
     }
 

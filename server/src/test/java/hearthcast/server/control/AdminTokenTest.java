@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
+import hearthcast.server.cli.KeyCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** The admin token is replaced by the manual's steps, while clients run. */
 class AdminTokenTest {
@@ -33,6 +36,32 @@ class AdminTokenTest {
 
             for (Server replica : cluster.dir().spec().controls()) {
                 assertThat(running.send(replica, "GET", "/status", new byte[0])).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aRunningClientGoesFromATokenThatIsShownToOneThatIsProven() throws Exception {
+        try (TestCluster cluster = new TestCluster(folder)) {
+            replaceToken(cluster.dir());
+            cluster.stopControl();
+            cluster.startControl();
+            try (AdminClient running = AdminClient.operator(cluster.dir())) {
+                Files.delete(cluster.dir().path().resolve("keys/admin.token"));
+                assertThat(new CommandLine(new KeyCommands.RotateKeys())
+                                .execute(
+                                        "--admin-token",
+                                        "--cluster",
+                                        cluster.dir().path().toString()))
+                        .isZero();
+                assertThat(AdminToken.isKey(cluster.dir().adminToken())).isTrue();
+                cluster.stopControl(0);
+                cluster.startControl();
+
+                for (Server replica : cluster.dir().spec().controls()) {
+                    assertThat(running.send(replica, "GET", "/status", new byte[0]))
+                            .isNotEmpty();
+                }
             }
         }
     }
