@@ -147,7 +147,7 @@
     <field name="standing" id="2" type="Standing"/>
     <field name="stampUs" id="3" type="int64"/>
     <field name="digest" id="4" type="int64" description="Of the shelves that the shard has on record for the box."/>
-    <field name="beatUs" id="5" type="int32" description="How often to beat. A small shard can afford to hear its boxes more often."/>
+    <field name="beatUs" id="5" type="int32" description="How often to beat. A small shard can afford to hear its boxes more often. With UNKNOWN it is 0, unless another box beats under this id."/>
   </sbe:message>
   <sbe:message name="Stock" id="45" description="Shelves that the box holds.">
     <field name="term" id="1" type="int64"/>

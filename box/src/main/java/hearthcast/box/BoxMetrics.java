@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A box's health and numbers. It is told how each request ended, on any thread. */
@@ -39,6 +40,7 @@ final class BoxMetrics {
     private final LongAdder open = new LongAdder();
     private final RecentDecisions decisions = new RecentDecisions();
     private volatile boolean lastRequestUnanswered;
+    private volatile BooleanSupplier hasTwin = () -> false;
 
     BoxMetrics(@Nullable AdminServer admin, HomeHost host, @Nullable Lender lender, Loop loop) {
         this.metrics = admin == null ? new Metrics() : admin.metrics();
@@ -61,6 +63,12 @@ final class BoxMetrics {
             admin.health("disk", host.directory()::diskStall);
             admin.health("scheduler", () -> isCutOff(lender) ? "none is answering" : null);
             admin.health(
+                    "identity",
+                    () -> hasTwin.getAsBoolean()
+                            ? "another box lends under the id " + host.id()
+                                    + ", so this one does not; if its folder is a copy, delete identity.json and identity.spare, and restart it"
+                            : null);
+            admin.health(
                     "usage", () -> lender == null ? null : lender.allowance().trouble());
             admin.health(
                     "receipts",
@@ -74,6 +82,7 @@ final class BoxMetrics {
     }
 
     void onStarted(Home home) {
+        hasTwin = home::hasTwin;
         metrics.counters(home.counters(), BoxSeries::of);
         for (Router kind : RouterLabel.KINDS) {
             metrics.gauge(

@@ -187,6 +187,11 @@ public final class Home implements Node, Viewer, Source {
         return reach.router();
     }
 
+    /** Whether it lends nothing because another box lends under its id. Any thread may ask. */
+    public boolean hasTwin() {
+        return box != null && box.hasTwin();
+    }
+
     public Counters<HomeCounter> counters() {
         return link.counters();
     }

@@ -74,6 +74,10 @@ public final class BoxAgent implements Source {
         return uploads.open(ticket, first, end, cutOff);
     }
 
+    public boolean hasTwin() {
+        return membership.hasTwin();
+    }
+
     public void onLost(long segment) {
         stock.onLost(segment);
     }

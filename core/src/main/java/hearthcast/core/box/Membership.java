@@ -83,6 +83,7 @@ public final class Membership {
     private int sequence;
     private boolean again;
     private boolean checking;
+    private volatile boolean hasTwin;
 
     /** {@code offers} gives no slots while the box must not serve. */
     public Membership(
@@ -113,6 +114,11 @@ public final class Membership {
     /** The shard that the box has joined, or 0. */
     public long shard() {
         return state == State.SEEKING ? 0 : shard;
+    }
+
+    /** Whether its shard last turned it away, since another box runs under its id. Any thread may ask. */
+    public boolean hasTwin() {
+        return hasTwin;
     }
 
     /** Numbers the box's reports, so that its shard can ignore a late or repeated one. */
@@ -210,6 +216,14 @@ public final class Membership {
         long now = link.nowUs();
         if (state == State.SEEKING || ack.term() != term) {
             return false;
+        } else if (ack.standing() == Standing.UNKNOWN && ack.beatUs() > 0) {
+            // At another shard it would lend beside its twin.
+            hasTwin = true;
+            termIds.keepApart();
+            seek(rank);
+            dueUs = now + Backoff.jittered(link.tuning().beatUs(), 0, link.env().random());
+            link.env().wakeAt(dueUs);
+            return false;
         } else if (ack.standing() == Standing.UNKNOWN) {
             seek(state == State.JOINING ? rank + 1 : rank);
             dueUs = now + link.env().random().nextLong(RETRY_US);
@@ -227,6 +241,7 @@ public final class Membership {
         }
         boolean hasNews = state == State.JOINING && workload.hasCopies();
         state = State.MEMBER;
+        hasTwin = false;
         checking = false;
         heardUs = now;
         unanswered = 0;
@@ -263,6 +278,7 @@ public final class Membership {
 
     private void greet(long nowUs) {
         if (offers.get().slots() == 0) {
+            hasTwin = false;
             history.alive(link.env().wallMs() / 1_000);
             dueUs = nowUs + 2 * RETRY_US;
         } else if (welcome != null && nowUs - welcome.heardUs < COOKIE_VALID_US) {

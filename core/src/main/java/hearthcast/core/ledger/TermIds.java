@@ -14,6 +14,8 @@ import hearthcast.protocol.Times;
  * <p>A restored ledger cannot give that word while it may yet adopt a close that it forgot, with terms of any height. It
  * answers with a blind id, and the box makes a blind start above that.
  *
+ * <p>Nor can ordinary ids be in order between twins, which run on copies of one folder. One that learns of another makes blind starts.
+ *
  * <p>So a term's id may be lower than the one before. Compare ids only for equality.
  */
 public final class TermIds {
@@ -39,6 +41,7 @@ public final class TermIds {
     private long highestBlind;
     private long last;
     private long expiredStart;
+    private boolean keepsApart;
     private Answer answer = Answer.NONE;
 
     public TermIds(Env env, long highestOnDisk) {
@@ -72,7 +75,7 @@ public final class TermIds {
 
     /** The id of a term that opens now, at a shard whose calendar reads {@code shardMs}. */
     public long next(long shardMs) {
-        if (answer == Answer.HIGHEST) {
+        if (answer == Answer.HIGHEST && !keepsApart) {
             highest += highest == last && last != 0 ? 1 : env.random().nextLong(2 * LEAP, 3 * LEAP);
             last = highest;
         } else if (!isBlind(last) || isOutranked()) {
@@ -92,8 +95,15 @@ public final class TermIds {
                 : highest > last || answer == Answer.CANNOT_TELL;
     }
 
+    /** Says that a twin is lending. The next term begins a new start, since the ledger may have ended this one for the twin's. */
+    public void keepApart() {
+        keepsApart = true;
+        last = 0;
+    }
+
     void onExpired(long term) {
         if (start(term) == start(last)) {
+            keepsApart &= !isBlind(term);
             expiredStart = start(term);
         }
     }
@@ -111,6 +121,7 @@ public final class TermIds {
         if (answer == Answer.NONE && isBlind(last) && highestInLedger > last) {
             onExpired(last);
         }
+        keepsApart |= answer == Answer.HIGHEST && !isBlind(highestInLedger) && highestInLedger > highest;
         answer = isBlind(highestInLedger) ? Answer.CANNOT_TELL : Answer.HIGHEST;
         onDisk(highestInLedger);
     }

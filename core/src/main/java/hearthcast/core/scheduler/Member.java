@@ -17,6 +17,7 @@ final class Member {
     long heardUs;
     int beatUs;
     boolean left;
+    long challengedUs = Long.MIN_VALUE / 2;
     long cacheBytes;
     float advertisedBytesPerS;
     float stays = 1;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Takes boxes in, hears their beats, and notices when they stop.
  *
  * <p>A box joins with a cookie, under a key drawn at start, which shows that it receives at its address.
+ *
+ * <p>A join from elsewhere under a member's id is a restart or a twin, on a copy of its folder. The member is called, and
+ * keeps its place if it answers. Twins that both lent would expire each other's receipts.
  */
 final class Registry {
     private static final int STAY_HORIZON_S = 60;
@@ -32,6 +35,11 @@ final class Registry {
 
     private static final long COOKIE_VALID_US = 20_000_000;
     private static final long MOST_BEAT_AGE_US = 4_000_000;
+
+    /** How long a member has to answer for its place: less than a box waits before it repeats its join. */
+    private static final long CHALLENGE_US = 250_000;
+
+    private static final long CHALLENGE_VALID_US = 5_000_000;
 
     /** A shard hears its boxes more often than it must, while that costs no more than this. */
     private static final int BEATS_PER_S = 60;
@@ -87,13 +95,16 @@ final class Registry {
             box = roster.add(link.inbound().home());
             strangerRejoinedUs = join.again() != 0 ? nowUs : strangerRejoinedUs;
         }
+        if (box != null && mayBeTwin(box, join, nowUs) && holdsOff(box, join, nowUs)) {
+            return;
+        }
         // A copy of an earlier join must not put back a term that has ended.
         if (box != null && box.term != join.term() && join.stampUs() > box.joinStampUs) {
             open(box, join, nowUs);
         }
         if (box == null || box.term != join.term()) {
             counters.increment(ShardCounter.TERMS_REFUSED);
-            replyUnknown(join.term());
+            replyUnknown(join.term(), 0);
             return;
         }
         hear(box, join.clockUs(), join.habits(), nowUs);
@@ -106,7 +117,7 @@ final class Registry {
         Member box = member(beat.term());
         // A box whose clock has stood still, as in sleep, seems late for good. A new term sets that right.
         if (box == null || (beat.wantsAck() != 0 && nowUs + box.clockLeadUs - beat.clockUs() > MOST_BEAT_AGE_US)) {
-            replyUnknown(beat.term());
+            replyUnknown(beat.term(), 0);
             return null;
         }
         counters.increment(ShardCounter.RENEWALS);
@@ -162,6 +173,32 @@ final class Registry {
         roster.rescore(box, nowUs);
     }
 
+    /** A box whose router has given it another address comes with its next term. */
+    private boolean mayBeTwin(Member box, JoinDecoder join, long nowUs) {
+        return box.term != 0
+                && join.term() != box.term
+                && join.term() != box.term + 1
+                && link.sender() != box.candidates.address
+                && !box.left
+                && nowUs < roster.silentFromUs(box) + tuning.beatUs();
+    }
+
+    /** Whether the member has answered for its place, or still may. A beat counts from when it was sent. */
+    private boolean holdsOff(Member box, JoinDecoder join, long nowUs) {
+        if (nowUs - box.challengedUs > CHALLENGE_VALID_US) {
+            box.challengedUs = nowUs;
+        }
+        if (box.heardUs > box.challengedUs) {
+            counters.increment(ShardCounter.TERMS_REFUSED);
+            replyUnknown(join.term(), box.beatUs);
+            return true;
+        } else if (nowUs - box.challengedUs < CHALLENGE_US) {
+            acknowledge(box, Standing.ROLL_CALL, nowUs);
+            return true;
+        }
+        return false;
+    }
+
     private void open(Member box, JoinDecoder join, long nowUs) {
         counters.increment(ShardCounter.TERMS);
         box.term = join.term();
@@ -170,6 +207,7 @@ final class Registry {
         box.epoch = link.inbound().epoch();
         box.slots = join.slots();
         box.left = false;
+        box.challengedUs = Long.MIN_VALUE / 2;
         box.beatUs = beatUs();
         box.clockLeadUs = join.clockUs() - nowUs;
         box.cacheBytes = join.cacheBytes();
@@ -216,13 +254,14 @@ final class Registry {
         }
     }
 
-    private void replyUnknown(long term) {
+    /** A twin's beat says that the id is taken. */
+    private void replyUnknown(long term, int twinsBeatUs) {
         link.reply(link.begin(ack)
                 .term(term)
                 .standing(Standing.UNKNOWN)
                 .stampUs(0)
                 .digest(0)
-                .beatUs(0));
+                .beatUs(twinsBeatUs));
     }
 
     private long cookie(long stampUs) {
