@@ -18,7 +18,7 @@ Ids also index an array in every node, so the range cannot be wide.
 
 **Cost.** Restoring a day-old backup skips 300,000 of the 8.4M ids, not 67,000, which is 1 MB more in each catalogue.
 
-**Left.** Ids can still meet if, between two restores of one backup, more titles are published than that distance, and every server's directory is
+**A second look.** Ids could still meet if, between two restores of one backup, more titles are published than that distance, and every server's directory is
 lost too. Nothing in reach then knows of them. Ruling it out needs a mark of the edition in each signed manifest, which changes the wire.
 
 No rule for skipping can rule it out: the second restore has the same backup, calendar and empty servers however many titles the first gave out. Larger skips would pass the test
@@ -27,4 +27,17 @@ homes of earlier releases could play no title that had one; it was not built. Re
 
 **Tests.** `ControlStateTest.aSecondRestoreOfOneBackupStartsAboveAllThatTheFirstGaveOut` and `aWrongCalendarNeitherRepeatsIdsNorUsesThemUp`.
 
-`aSecondRestoreStartsAboveALargeLibrary...` shows what is left, and is expected to fail.
+**A second fix.** Both rejected ideas are cheap if only a *blind* restore pays for them: one that hears no server with a directory as new as the backup's, or not most servers.
+It skips 262,144 more ids, above any catalogue that a restore with servers could have been given. And it keeps to a ceiling, which is where a later blind restore of the same file would start,
+so the two cannot meet however much is published. The next backup lifts the ceiling. A held-back `publish` waits, and it and `/health` name that remedy.
+
+Pacing every restore would also cover servers that are all put back to old disks, but would slow the ordinary case. Never lifting it would make a library of 100,000 titles take a week after a day-old backup.
+A note in the cluster's folder or beside the backup is lost in just the disaster that needs it. Random ids meet more often than counted ones, in a range of 8M.
+
+**Its cost.** After a blind restore of a day-old backup, one new title every two seconds until a backup is taken, and 1 MB more in each catalogue.
+
+**Left.** The older file is restored blindly again, though a newer one lifted its ceiling; or every server returns with a directory from before the first restore. Only the salt would rule those out.
+`anOlderBackupThatIsRestoredAgain...` shows the first, and is expected to fail.
+
+`aSecondRestoreStartsAboveALargeLibrary...` was expected to fail. It now says that only the second restore is blind, and asks for 200,000 ids where it asked for 10,000. `aBlindRestoreGivesOutNoId...` is
+the same story with both blind, and `RecallTest.aRestoreThatNoServerCanTellOfIds...` runs the ceiling on replicas. Those two were written with the fix.

@@ -1,6 +1,9 @@
 package hearthcast.server.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
@@ -10,6 +13,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Key;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -69,8 +73,19 @@ sealed interface Command {
 
     /** Ends the doubt, with the settings of version {@code heard}. The leader has worked out the {@link Skips}. */
     record Resume(
-            long heard, ServerSettings settings, long version, int nextTitle, long nextSerial, List<Server> unheard)
+            long heard,
+            ServerSettings settings,
+            long version,
+            int nextTitle,
+            long nextSerial,
+            List<Server> unheard,
+
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Optional<Skips.Ceiling> ceiling)
             implements OfRecall {}
+
+    /** There is a newer backup than the one that set the ceiling. */
+    record LiftCeiling() implements OfRecall {}
 
     /** These servers follow control again, or have left the cluster. */
     record Heard(List<Server> servers) implements OfRecall {}

@@ -335,6 +335,7 @@ public final class ControlClient implements AutoCloseable {
         long untilNs = System.nanoTime() + patience.toNanos();
         int first = leader;
         Map<Integer, Unauthorized> refusals = new HashMap<>();
+        IOException heldBack = null;
         for (int tried = 0; ; tried++) {
             int index = (first + tried) % controls.size();
             Exception failure;
@@ -347,6 +348,7 @@ public final class ControlClient implements AutoCloseable {
                 failure = e;
             } catch (IOException e) {
                 refusals.remove(index);
+                heldBack = String.valueOf(e.getMessage()).endsWith(TitlePace.HELD_BACK) ? e : heldBack;
                 failure = e;
             }
             if (tried >= controls.size() - 1) {
@@ -357,9 +359,12 @@ public final class ControlClient implements AutoCloseable {
                     throw refusal;
                 }
                 if (System.nanoTime() - untilNs >= 0) {
-                    throw new IOException(
-                            "control has no leader in reach (" + failure.getMessage() + "); see `hearthcast status`",
-                            failure);
+                    throw heldBack != null
+                            ? heldBack
+                            : new IOException(
+                                    "control has no leader in reach (" + failure.getMessage()
+                                            + "); see `hearthcast status`",
+                                    failure);
                 }
             }
             Pause.of(tried < controls.size() ? Duration.ZERO : PAUSE);

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +64,7 @@ public final class ControlServer implements AutoCloseable {
     private final Semaphore changes = new Semaphore(0);
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final TitlePace pace = new TitlePace(System::currentTimeMillis);
     private final Resources resources;
     private final Command.Found founding;
     private final ClusterDir cluster;
@@ -144,6 +146,7 @@ public final class ControlServer implements AutoCloseable {
         admin.health(
                 "upgrade",
                 () -> replica.isLeader() && !isInForce() ? log.earlier().refusal() : null);
+        admin.health("ids", () -> state.losses().ceiling().isPresent() ? pace.problem() : null);
         admin.health("names", () -> {
             Listing now = listing;
             List<String> unknown = now == null
@@ -229,6 +232,10 @@ public final class ControlServer implements AutoCloseable {
             }
             lookups.prepare(view.settings(), spec);
         }
+        Optional<Skips.Ceiling> ceiling = state.losses().ceiling();
+        if (command instanceof Command.Begin && ceiling.isPresent()) {
+            pace.admit(ceiling.get(), log.read(state::nextTitle));
+        }
         if (command instanceof Command.RetireKeepingReceipts) {
             Retirement.checkRoom(view.settings().keys(), Math.max(view.version(), System.currentTimeMillis()));
         }
@@ -281,8 +288,12 @@ public final class ControlServer implements AutoCloseable {
 
     private AdminReply backup() throws IOException, InterruptedException {
         view();
-        return AdminReply.bytes(
-                ControlBackup.encode(cluster.clusterId(), log.read(() -> state.toBackup(System.currentTimeMillis()))));
+        byte[] content =
+                ControlBackup.encode(cluster.clusterId(), log.read(() -> state.toBackup(System.currentTimeMillis())));
+        if (state.losses().ceiling().isPresent()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.LiftCeiling());
+        }
+        return AdminReply.bytes(content);
     }
 
     /** A replica that is replaying its log, or is cut off, could give out keys and settings that no longer hold. */

@@ -112,6 +112,11 @@ final class ControlState implements StateMachine {
         return enrolled.mayInclude(home);
     }
 
+    /** Call on the apply thread. */
+    int nextTitle() {
+        return titles.nextId();
+    }
+
     /** Null until the cluster has been founded. */
     @Nullable
     View view() {
@@ -208,6 +213,7 @@ final class ControlState implements StateMachine {
             long value = 0;
             switch (entry.command()) {
                 case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
+                case Command.LiftCeiling _ -> losses = losses.withCeiling(Optional.empty());
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))
@@ -264,7 +270,7 @@ final class ControlState implements StateMachine {
         View was = image.view;
         switch (entry.command()) {
             case Command.Resume at -> {
-                losses = losses.withUnheard(at.unheard());
+                losses = losses.withUnheard(at.unheard()).withCeiling(at.ceiling());
                 int nextTitle = Math.max(image.nextTitle, at.nextTitle());
                 Gap gap = new Gap(at.version(), at.heard(), Set.of(), nextTitle, at.nextSerial());
                 View next = new View(at.version(), Gaps.opened(at.settings(), gap), was.pages);

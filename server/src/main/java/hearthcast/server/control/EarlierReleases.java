@@ -14,7 +14,7 @@ final class EarlierReleases implements AutoCloseable {
     /** A gauge that earlier releases lack. */
     static final String COMMAND_SET = "control_command_set";
 
-    static final int LATEST = 2;
+    static final int LATEST = 3;
 
     private static final Set<Class<?>> ADDED = Set.of(
             Command.PrepareFreshEpoch.class,
@@ -22,6 +22,7 @@ final class EarlierReleases implements AutoCloseable {
             Command.SetBack.class,
             Command.Resume.class,
             Command.Heard.class,
+            Command.LiftCeiling.class,
             Command.Refresh.class,
             Command.RelistKeeping.class,
             Command.KeepPlayable.class);

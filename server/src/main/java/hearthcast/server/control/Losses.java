@@ -1,5 +1,8 @@
 package hearthcast.server.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
@@ -11,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -22,9 +26,17 @@ import java.util.function.Predicate;
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
  * @param changedIn the version in which each fallback, ladder, edition, purge, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
+ * @param ceiling of title ids, from a blind restore until the next backup
  */
-record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, Long> changedIn) {
-    static final Losses NONE = new Losses(0, 0, List.of(), Map.of());
+record Losses(
+        long recoveries,
+        int nextTitle,
+        List<Server> unheard,
+        Map<String, Long> changedIn,
+
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Optional<Skips.Ceiling> ceiling) {
+    static final Losses NONE = new Losses(0, 0, List.of(), Map.of(), Optional.empty());
 
     private static final String THEFT = "theft";
 
@@ -34,11 +46,15 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
     }
 
     Losses setBack(long count, int title) {
-        return new Losses(count, title, unheard, changedIn);
+        return new Losses(count, title, unheard, changedIn, Optional.empty());
     }
 
     Losses withUnheard(List<Server> servers) {
-        return new Losses(recoveries, nextTitle, servers, changedIn);
+        return new Losses(recoveries, nextTitle, servers, changedIn, ceiling);
+    }
+
+    Losses withCeiling(Optional<Skips.Ceiling> next) {
+        return new Losses(recoveries, nextTitle, unheard, changedIn, next);
     }
 
     Losses noting(Command command, long version) {
@@ -58,7 +74,7 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
         }
         Map<String, Long> noted = new HashMap<>(changedIn);
         changed.forEach(what -> noted.put(what, version));
-        return new Losses(recoveries, nextTitle, unheard, noted);
+        return new Losses(recoveries, nextTitle, unheard, noted, ceiling);
     }
 
     /** What is left of a server's word once later changes are spared. */

@@ -90,7 +90,8 @@ final class Recall implements AutoCloseable {
         int asked = unheard.size();
         unheard.removeIf(server ->
                 Stream.ofNullable(survey.answers().get(server)).anyMatch(status -> status.has(Rollout.VERSION)));
-        if (!isWaived && !quorum.isMet(asked - unheard.size(), asked, System.nanoTime())) {
+        int answered = asked - unheard.size();
+        if (!isWaived && !quorum.isMet(answered, asked, System.nanoTime())) {
             return;
         }
         long heard = ours.version();
@@ -112,7 +113,8 @@ final class Recall implements AutoCloseable {
                 .forEach(unheard::add);
         ControlState.Image now = log.read(log.state()::restored);
         if (now != null) {
-            Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), new SecureRandom());
+            boolean isBlind = newest == null || newest.version() < ours.version() || 2 * answered <= asked;
+            Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), isBlind, new SecureRandom());
             log.commit(
                     ControlEntry.REPEATABLE,
                     new Command.Resume(
@@ -121,7 +123,8 @@ final class Recall implements AutoCloseable {
                             skips.version(heard),
                             skips.nextTitle(),
                             skips.nextSerial(settings),
-                            unheard));
+                            unheard,
+                            skips.ceiling()));
         }
         quorum = new Quorum();
     }

@@ -21,8 +21,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -308,8 +310,8 @@ class ControlStateTest {
         Losses losses = ControlState.fromBackup(backup).losses();
         Random random = new Random(1);
         // Servers tell the first restore of later ids, and have lost their disks by the second.
-        Skips first = new Skips(backup.with(backup.view(), 5_000), losses, backedUpMs + 600_000, random);
-        Skips second = new Skips(backup, losses, backedUpMs + 660_000, random);
+        Skips first = new Skips(backup.with(backup.view(), 5_000), losses, backedUpMs + 600_000, false, random);
+        Skips second = new Skips(backup, losses, backedUpMs + 660_000, false, random);
 
         assertThat(second.nextTitle()).isGreaterThan(first.nextTitle() + 2_000);
         assertThat(second.nextSerial(settings())).isGreaterThan(first.nextSerial(settings()) + 1_000_000);
@@ -317,19 +319,62 @@ class ControlStateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "restores ten minutes apart start only about 6,000 ids apart",
-            withExceptions = AssertionError.class)
     void aSecondRestoreStartsAboveALargeLibraryThatWasPublishedAfterTheFirst() {
         long backedUpMs = 1_800_000_000_000L;
         ControlState.Image backup = state.toBackup(backedUpMs);
         Losses losses = ControlState.fromBackup(backup).losses();
         Random random = new Random(1);
-        int published = 10_000;
-        Skips first = new Skips(backup, losses, backedUpMs + 3_600_000, random);
-        Skips second = new Skips(backup, losses, backedUpMs + 4_200_000, random);
+        Skips first = new Skips(backup, losses, backedUpMs + 3_600_000, false, random);
+        Skips second = new Skips(backup, losses, backedUpMs + 4_200_000, true, random);
 
-        assertThat(second.nextTitle()).isGreaterThanOrEqualTo(first.nextTitle() + published);
+        assertThat(first.ceiling()).isEmpty();
+        assertThat(second.nextTitle()).isGreaterThanOrEqualTo(first.nextTitle() + CatalogRules.MAX_PUBLISHED);
+    }
+
+    @Test
+    void aBlindRestoreGivesOutNoIdThatALaterOneOfItsBackupCouldDraw() {
+        long backedUpMs = 1_800_000_000_000L;
+        ControlState.Image backup = state.toBackup(backedUpMs);
+        Losses losses = ControlState.fromBackup(backup).losses();
+        AtomicLong nowMs = new AtomicLong(backedUpMs + 3_600_000);
+        Skips first = new Skips(backup, losses, nowMs.get(), true, new Random(1));
+        TitlePace pace = new TitlePace(nowMs::get);
+        int published = 0;
+
+        for (int second = 0; second < 600; second++) {
+            nowMs.addAndGet(1_000);
+            for (int tried = 0; tried < 20; tried++) {
+                try {
+                    // None of them has reached the state yet.
+                    pace.admit(first.ceiling().orElseThrow(), first.nextTitle());
+                    published++;
+                } catch (IOException later) {
+                    assertThat(later).hasMessageContaining("control backup");
+                }
+            }
+            assertThat(new Skips(backup, losses, nowMs.get(), true, new Random(1)).nextTitle())
+                    .isEqualTo(first.nextTitle() + published);
+        }
+        assertThat(published).isGreaterThan(6_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a newer backup lifts the older one's ceiling", withExceptions = AssertionError.class)
+    void anOlderBackupThatIsRestoredAgainStartsAboveWhatWasPublishedSinceANewerOne() {
+        long backedUpMs = 1_800_000_000_000L;
+        ControlState.Image backup = state.toBackup(backedUpMs);
+        ControlState restored = ControlState.fromBackup(backup);
+        Losses losses = restored.losses();
+        Skips first = new Skips(backup, losses, backedUpMs + 3_600_000, true, new Random(1));
+        apply(
+                restored,
+                0,
+                new Command.Resume(0, settings(), 9, first.nextTitle(), 1L << 33, List.of(), first.ceiling()));
+        apply(restored, 0, new Command.LiftCeiling());
+        apply(restored, 0, new Command.Allocate(10_000));
+
+        assertThat(new Skips(backup, losses, backedUpMs + 4_200_000, true, new Random(1)).nextTitle())
+                .isGreaterThanOrEqualTo(restored.nextTitle());
     }
 
     @Test
@@ -337,9 +382,9 @@ class ControlStateTest {
         ControlState.Image backup = state.toBackup(1_000);
         Random random = new Random(1);
 
-        assertThat(new Skips(backup, Losses.NONE, 0, random).nextTitle())
-                .isNotEqualTo(new Skips(backup, Losses.NONE, 0, random).nextTitle());
-        assertThat(new Skips(backup, Losses.NONE, Duration.ofDays(36_500).toMillis(), random).nextTitle())
+        assertThat(new Skips(backup, Losses.NONE, 0, true, random).nextTitle())
+                .isNotEqualTo(new Skips(backup, Losses.NONE, 0, true, random).nextTitle());
+        assertThat(new Skips(backup, Losses.NONE, Duration.ofDays(36_500).toMillis(), true, random).nextTitle())
                 .isLessThanOrEqualTo(SegmentKey.MAX_TITLES / 4);
     }
 
@@ -354,7 +399,11 @@ class ControlStateTest {
 
         for (ControlState each : List.of(state, twin)) {
             assertThat(apply(each, 100, new Command.Enrol("")).refusal()).isNotEmpty();
-            apply(each, 0, new Command.Resume(before.version(), before.settings(), 9, 70, 1L << 33, List.of()));
+            apply(
+                    each,
+                    0,
+                    new Command.Resume(
+                            before.version(), before.settings(), 9, 70, 1L << 33, List.of(), Optional.empty()));
             apply(each, 0, new Command.SetBack(1));
             assertThat(apply(each, 101, new Command.Allocate(1)).value()).isEqualTo(70);
         }

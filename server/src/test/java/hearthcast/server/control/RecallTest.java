@@ -3,6 +3,7 @@ package hearthcast.server.control;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
@@ -106,6 +107,28 @@ class RecallTest {
         assertThat(control.allocateTitles(1)).isGreaterThan(100_000);
         inForce(control.purge("later"));
         assertThat(server.isPurged(100_000)).isTrue();
+    }
+
+    @Test
+    void aRestoreThatNoServerCanTellOfIdsHoldsNewTitlesBackUntilTheNextBackup() throws Exception {
+        ControlBackup.save(control, backup);
+        cluster.restoreControl(backup);
+        control.resume();
+        assertThat(control.begin("first", "", false)).isGreaterThan(CatalogRules.MAX_PUBLISHED);
+        int past = control.allocateTitles(1_000_000) + 1_000_000;
+        cluster.stopControl();
+        cluster.startControl();
+        control.listing();
+
+        try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ZERO)) {
+            TestCluster.eventually(
+                    "the leader's own answer",
+                    () -> String.valueOf(
+                                    catchThrowableOfType(IOException.class, () -> hasty.begin("second", "", false)))
+                            .contains("control backup"));
+        }
+        ControlBackup.save(control, temp.resolve("newer"));
+        assertThat(control.begin("second", "", false)).isEqualTo(past);
     }
 
     @Test
