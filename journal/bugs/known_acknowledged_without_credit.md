@@ -18,7 +18,9 @@ independent reading of the tests found that. `init` and `apply` now found a grou
 **Cost.** 8 or 16 bytes for each remembered grant with a gap, and an array copied for each skip; not timed. With the list of
 [blind starts](known_blind_starts_expire.md), 8 bytes of heap and 4 of snapshot for every box. Gaps from before the switch stay unknown,
 and an upgraded group has the bug until its third replica is upgraded and answers. Earlier releases cannot run a group that this one founded.
-That window cannot be closed: a replica of the earlier release applies the same log, and must reach the same balances.
+That window cannot be closed: a replica of the earlier release applies the same log, and must reach the same balances. An upgraded leader cannot answer better either, since without gaps
+a skipped lease looks like any repeat after a lost answer. Holding back each claim that skips would stop honest boxes, which skip every lease that went unproven.
+`AccountsTest.aGroupThatIsHalfUpgraded...` shows it, and is expected to fail.
 
 **Tests.** `AccountsTest.aLeaseOfARunIsARepeatOnlyIfItWasCreditedInAnyOrderAndStart` and `LedgerClusterTest.aReceiptThatComesAfterALaterOneOfItsRunIsCreditedOnce`.
 `SharedAccountsTest.aNewGroupKeepsGapsFromTheStart...` shows the founding, and `LedgerClusterTest.aGroupThatAnEarlierReleaseFounded...` the switch.

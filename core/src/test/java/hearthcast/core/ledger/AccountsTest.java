@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccountsTest {
     private final LedgerEntry entry = new LedgerEntry();
@@ -263,6 +264,17 @@ class AccountsTest {
             }
         }
         assertThat(accounts.receipts()).isEqualTo(credited.size()).isGreaterThan(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it must reach the same balances as a replica that keeps no gaps",
+            withExceptions = AssertionError.class)
+    void aGroupThatIsHalfUpgradedCreditsALeaseThatComesAfterALaterOneOfItsRun() {
+        Accounts accounts = EarlierRelease.founded();
+        claim(accounts, 1, 7, Run.number(0, 1), true);
+
+        assertThat(claim(accounts, 1, 7, Run.number(0, 0), true)).isEqualTo(Outcome.FRESH);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReconcilerTest {
     private static final long BLIND = 1L << 62 | 1L << 20;
@@ -168,6 +169,23 @@ class ReconcilerTest {
             assertThat(close(accounts, "two")).isEqualTo(1);
             assertThat(accounts.receipts()).isEqualTo(4);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "that release noted no leases", withExceptions = AssertionError.class)
+    void aReplayIsNotPaidTwiceAfterARestoreThatWasMadeWithoutNotes() {
+        Accounts accounts = EarlierRelease.founded();
+        claim(accounts, 0);
+        Accounts latest = copy(accounts);
+        claim(latest, 1);
+        long paid = close(latest, "one");
+        accounts.doubt = new Doubt(accounts.open(), Doubt.Limit.FORGOTTEN, List.of());
+        accounts.periods = accounts.periods.doubted();
+        claim(accounts, 1);
+        claim(accounts, 2);
+        settle(accounts, null, List.of("one"), Carried.UNKNOWN, true);
+
+        assertThat(paid + close(accounts, "two")).isEqualTo(3);
     }
 
     /** Of two boxes, each with an ordinary and a blind term. */
