@@ -1,22 +1,30 @@
 package hearthcast.transport.net;
 
+import hearthcast.BadInput;
 import hearthcast.protocol.Address;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A second port beside a socket's own, opened when it is first used. Nothing sent to it is heard. */
 final class SideSocket implements AutoCloseable {
-    private final Loop loop;
-    private final long beside;
+    private static final Logger LOG = LoggerFactory.getLogger(SideSocket.class);
+
+    private final Supplier<DatagramSocket> opener;
     private final List<InetAddress> sources = new ArrayList<>();
     private @Nullable DatagramSocket socket;
 
     SideSocket(Loop loop, long beside) {
-        this.loop = loop;
-        this.beside = beside;
+        this(() -> DatagramSocket.bind(loop, Address.withPort(beside, 0)));
+    }
+
+    SideSocket(Supplier<DatagramSocket> opener) {
+        this.opener = opener;
     }
 
     void sendFrom(InetAddress source) {
@@ -25,7 +33,13 @@ final class SideSocket implements AutoCloseable {
 
     void send(long to, DirectBuffer datagram, int length) {
         if (socket == null) {
-            socket = DatagramSocket.bind(loop, Address.withPort(beside, 0));
+            try {
+                socket = opener.get();
+            } catch (BadInput e) {
+                // As when the process is out of descriptors for a while. The next datagram tries again.
+                LOG.debug("a datagram was not sent", e);
+                return;
+            }
             sources.forEach(socket::sendFrom);
         }
         socket.send(to, datagram, length);
