@@ -411,7 +411,15 @@ final class LiveFiles {
         });
         named.values().removeIf(Map::isEmpty);
         newestVersions.entrySet().removeIf(one -> !named.containsKey(name(one.getKey(), one.getValue())));
-        newestVersions.forEach((path, version) -> retained.putIfAbsent(path, retained.get(name(path, version))));
+        // A top playlist names its keys and side files without a version. A segment's plain name is its first
+        // content's.
+        newestVersions.forEach((path, version) -> {
+            List<Piece> newest = Objects.requireNonNull(retained.get(name(path, version)));
+            int track = newest.getFirst().track();
+            if (track < TrackLayout.FIRST_MEDIA_TRACK || track == TrackLayout.KEY_TRACK) {
+                retained.putIfAbsent(path, newest);
+            }
+        });
         snapshots++;
         return retained;
     }

@@ -49,6 +49,7 @@ final class LiveHls implements LiveManifest {
     private Map<String, String> adopted = Map.of();
     private String offered = "";
     private long refreshedMs;
+    private long ladderSinceMs = Long.MAX_VALUE;
     private long topDueMs = Long.MIN_VALUE;
 
     /** @param sharesTracks whether the title has another manifest, which may have the same segments */
@@ -62,6 +63,7 @@ final class LiveHls implements LiveManifest {
     @Override
     public boolean refresh(boolean takes, long nowMs) {
         refreshedMs = nowMs;
+        followIntoLadder(nowMs);
         List<LivePlaylist> earlier = List.copyOf(media.values());
         boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
@@ -173,7 +175,9 @@ final class LiveHls implements LiveManifest {
             if (offered.isEmpty() || (known && isReady(true))) {
                 offered = multivariant.without(this::isUnplayable).text();
             }
-            texts.put(multivariant.path(), offered);
+        }
+        if (multivariant != null || (media.isEmpty() && !offered.isEmpty())) {
+            texts.put(top.file().path(), offered);
         }
         return texts;
     }
@@ -184,6 +188,19 @@ final class LiveHls implements LiveManifest {
         offered = adopted.getOrDefault(top.file().path(), "");
         if (!offered.isEmpty()) {
             variants.adopt(PublishedNames.read(top.file().path(), offered));
+        }
+    }
+
+    /** A lone media playlist may become a top playlist. Players keep the last one until a variant can be played. */
+    private void followIntoLadder(long nowMs) {
+        LivePlaylist lone = multivariant == null ? media.get(top.file().path()) : null;
+        ladderSinceMs = lone != null && lone.listsPlaylists() ? Math.min(ladderSinceMs, nowMs) : Long.MAX_VALUE;
+        if (lone != null && ladderSinceMs <= nowMs - (long) SILENT_SEGMENTS * segmentMs() && !rounds.isRunning(lone)) {
+            title.notices.accept(lone.path() + " now lists playlists; players will have to load it again");
+            offered = lone.hasSegments() ? lone.render(false, segmentMs()) : "";
+            media.clear();
+            listed = List.of();
+            topDueMs = Long.MIN_VALUE;
         }
     }
 

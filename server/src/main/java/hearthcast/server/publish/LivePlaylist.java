@@ -62,6 +62,7 @@ final class LivePlaylist {
 
     private volatile Reference entrance;
     private volatile boolean isHurried;
+    private volatile boolean listsPlaylists;
     private volatile Standing standing;
 
     private @Nullable Playlist latest;
@@ -134,6 +135,11 @@ final class LivePlaylist {
         return standing;
     }
 
+    /** Whether it was last read as a top playlist. */
+    boolean listsPlaylists() {
+        return listsPlaylists && standing.problem() != null;
+    }
+
     boolean hasSegments() {
         return window.newest() != null;
     }
@@ -189,9 +195,11 @@ final class LivePlaylist {
     }
 
     private Playlist parse(Content content, Map<String, String> imports) {
-        return hasSegments()
+        Playlist read = hasSegments()
                 ? PlaylistReader.readRunning(title.source, file.file(), content, imports)
                 : PlaylistReader.read(title.source, file.file(), content, imports);
+        listsPlaylists = read.isMultivariant();
+        return read;
     }
 
     private Standing standing(long nowMs) {

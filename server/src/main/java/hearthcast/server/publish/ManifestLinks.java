@@ -57,7 +57,7 @@ final class ManifestLinks {
         Set<Path> found = new HashSet<>();
         try {
             PackageFiles files = new PackageFiles(Input.of(manifest), false);
-            follow(files, new PackageFolder(manifest), files.tops().getFirst(), Map.of(), paths);
+            follow(files, new PackageFolder(manifest, false), files.tops().getFirst(), Map.of(), paths);
             paths.forEach(path -> found.add(manifest.resolveSibling(path)));
         } catch (BadInput | InvalidPathException _) {
             unreadable.add(manifest);

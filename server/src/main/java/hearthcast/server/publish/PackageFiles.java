@@ -62,7 +62,7 @@ final class PackageFiles {
 
     PackageFiles(Input input, boolean live, Patience patience) {
         URI first = Input.url(input.manifests().getFirst());
-        folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
+        folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst()), live) : null;
         web = new WebFolder(first, input, live, patience, renewal);
         this.live = live;
         input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,24 +22,31 @@ import org.jspecify.annotations.Nullable;
  * {@code ..}, an absolute path or a symbolic link.
  */
 final class PackageFolder {
-    private final Path root;
+    private final Path parent;
     private final Path asGiven;
 
-    PackageFolder(Path manifest) {
-        Path parent = manifest.toAbsolutePath().getParent();
-        if (parent == null || Files.isDirectory(manifest)) {
+    /** Null until the folder has been there. */
+    private volatile @Nullable Path real;
+
+    /** @param mayComeLater whether an encoder may have yet to make the folder */
+    PackageFolder(Path manifest, boolean mayComeLater) {
+        Path above = manifest.toAbsolutePath().getParent();
+        if (above == null || Files.isDirectory(manifest)) {
             throw new BadInput(manifest + " is a folder; name its playlist, or use --library");
         }
+        parent = above;
+        asGiven = above.normalize();
         try {
-            root = parent.toRealPath();
+            real = above.toRealPath();
         } catch (IOException e) {
-            throw new BadInput(manifest + ": no such file", e);
+            if (!mayComeLater || !(e instanceof NoSuchFileException)) {
+                throw new BadInput(manifest + ": no such file", e);
+            }
         }
-        asGiven = parent.normalize();
     }
 
     Path root() {
-        return root;
+        return Objects.requireNonNullElse(real, asGiven);
     }
 
     /** The path of a top manifest. */
@@ -104,7 +112,7 @@ final class PackageFolder {
             String path = Locator.resolve(from, name);
             return path == null ? null : new Found(path, null, Uris.encodePath(name) + query);
         }
-        String prefix = (name.startsWith(asGiven + "/") ? asGiven : root) + "/";
+        String prefix = (name.startsWith(asGiven + "/") ? asGiven : root()) + "/";
         String path = name.startsWith(prefix) ? Locator.resolve("", name.substring(prefix.length())) : null;
         return path == null ? null : new Found(path, null, Locator.uriOf(from, path) + query);
     }
@@ -113,15 +121,18 @@ final class PackageFolder {
         if (path.indexOf('\0') >= 0) {
             throw new NoSuchFileException(path);
         }
-        Path real = locate(path).toRealPath();
-        if (!real.startsWith(root)) {
+        if (real == null) {
+            real = parent.toRealPath();
+        }
+        Path file = locate(path).toRealPath();
+        if (!file.startsWith(root())) {
             throw new BadInput(path + " links to a file outside the playlist's folder");
         }
-        return real;
+        return file;
     }
 
     /** Through a URI, because a plain string cannot name a non-ASCII file in the POSIX locale. */
     private Path locate(String path) {
-        return root.resolve(Path.of("/").relativize(Path.of(URI.create("file:///" + Uris.encodePath(path)))));
+        return root().resolve(Path.of("/").relativize(Path.of(URI.create("file:///" + Uris.encodePath(path)))));
     }
 }

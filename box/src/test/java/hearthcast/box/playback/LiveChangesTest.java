@@ -1,0 +1,77 @@
+package hearthcast.box.playback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An encoder's folder, names and kind of playlist change under its publisher. */
+class LiveChangesTest extends ChannelStage {
+    @Test
+    void aNameThatHasLeftTheWindowDoesNotGiveTheNextRunsBytes() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 20; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        encoder.restart("b", 40);
+        for (int segment = 0; segment < 50; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+
+        assertThat(cluster.text("tv/900-1.m4s?hearthcast-version=1")).isEqualTo("b 900 1");
+        assertThat(cluster.send("GET", "tv/900-1.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFolderThatTheEncoderHasYetToMakeIsWaitedFor(boolean standby) throws Exception {
+        Files.delete(encoder.folder.resolve("top.m3u8"));
+        Files.delete(encoder.folder);
+        LiveChannel channel = start(encoder, "top.m3u8", standby);
+        pass(10_000);
+        writeLadder();
+        for (int segment = 0; segment < 4; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+
+        assertThat(states).containsEntry(channel, State.PUBLISHING);
+        assertThat(cluster.text("tv/900-3.m4s")).isEqualTo("a 900 3");
+    }
+
+    @Test
+    void aMediaPlaylistThatBecomesATopPlaylistIsFollowed() throws Exception {
+        encoder.segment(0, HIGH);
+        start(encoder, "900.m3u8", false);
+        encode(1, HIGH);
+        Files.writeString(encoder.folder.resolve("900.m3u8"), "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n300.m3u8\n");
+        for (int segment = 0; segment < 6; segment++) {
+            encode(segment, LOW);
+            assertThat(text("900.m3u8")).containsAnyOf("900-1.m4s", "300.m3u8");
+        }
+        awaitText("900.m3u8", "300.m3u8");
+
+        assertThat(text("900.m3u8")).contains("300.m3u8");
+        assertThat(text("300.m3u8")).contains("300-5.m4s");
+    }
+
+    @Test
+    void aWindowOfGapsThatIsThenReadEmptyEndsNothing() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", false);
+        Path low = encoder.folder.resolve("300.m3u8");
+        Files.writeString(low, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-GAP\n#EXTINF:2,\nlost.m4s\n");
+        for (int segment = 1; segment < 12; segment++) {
+            encode(segment, HIGH);
+        }
+        Files.writeString(low, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        encode(12, HIGH);
+
+        assertThat(text("900.m3u8")).contains("900-12.m4s");
+    }
+}
