@@ -310,6 +310,17 @@ class LiveTimelineTest {
     }
 
     @Test
+    void aDurationWithAFractionKeepsTheNumbersInStepWithTheClock() throws Exception {
+        serve(() -> mpd(period(
+                "p", set("video", "<SegmentTemplate duration='2.5' startNumber='0' media='video-$Number$.m4s'/>"))));
+        start("a", false);
+        pass(10);
+
+        assertThat(played("video")).endsWith("/a/video-40002.m4s", "/a/video-40003.m4s");
+        assertThat(seen().segments().getLast().endMs()).isEqualTo(100_010_000);
+    }
+
+    @Test
     void aMirrorThatLagsIsNoRestart() throws Exception {
         serve(() -> mpd(period(
                 "p",

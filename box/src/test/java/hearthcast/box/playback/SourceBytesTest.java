@@ -330,6 +330,19 @@ class SourceBytesTest extends PackageStage {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"duration='1.92', 5", "duration='0.5', 20", "duration='2.0', 5", "timescale='10' duration='9.6', 10"})
+    void aTemplatesDurationMayHaveAFraction(String duration, int segments) throws Exception {
+        for (int number = 1; number <= segments; number++) {
+            write(number + ".m4s", "video " + number);
+        }
+        publish(new Edition(write("m.mpd", """
+                <MPD mediaPresentationDuration="PT9.6S"><Period><AdaptationSet><Representation id="v">
+                <SegmentTemplate %s media="$Number$.m4s"/></Representation></AdaptationSet></Period></MPD>""".formatted(duration))));
+
+        assertThat(cluster.text("show/" + segments + ".m4s")).isEqualTo("video " + segments);
+    }
+
     @Test
     void aKeyUrlAndAnETagThatAreOtherInEveryAnswerAreNoChange() throws Exception {
         AtomicInteger answers = new AtomicInteger();

@@ -29,6 +29,11 @@ final class Representation {
     private static final int MOST_MIRRORS = 8;
     private static final Pattern IDENTIFIER =
             Pattern.compile("\\$(?:(RepresentationID|Number|Bandwidth|Time)(?:%0?([0-9]{1,2})?[diu])?)?\\$");
+    private static final Pattern FRACTION = Pattern.compile("[0-9]{1,9}\\.([0-9]*[1-9])0*");
+
+    /** A browser can still count from 1970 in it. */
+    private static final long FINEST_TIMESCALE = 1_000_000;
+
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})-([0-9]{1,15})");
 
     /**
@@ -66,6 +71,9 @@ final class Representation {
     /** The elements of the kind that addresses its segments, nearest first. */
     private final List<Element> addressing;
 
+    /** How many of its ticks make one of the manifest's. */
+    private final long finer;
+
     private final String base;
     private final String query;
     private @Nullable Origin origin;
@@ -82,6 +90,7 @@ final class Representation {
         addressing = all.stream()
                 .filter(one -> Xml.name(one).equals(Xml.name(all.getFirst())))
                 .toList();
+        finer = finer();
         List<String> bases = bases();
         base = bases.size() == 1 ? bases.getFirst() : mpd.locator().chooseMirror(bases);
         URI url = mpd.locator().url();
@@ -95,6 +104,7 @@ final class Representation {
         set = whole.set;
         id = whole.id;
         addressing = List.of(list);
+        finer = 1;
         base = whole.base;
         query = whole.query;
     }
@@ -187,12 +197,37 @@ final class Representation {
     }
 
     long timescale() {
-        return Math.max(1, number(addressing, "timescale", 1));
+        return Math.max(1, number(addressing, "timescale", 1)) * finer;
+    }
+
+    /** The schema has whole numbers, but some packagers write a fraction, which a finer timescale has to hold. */
+    private long finer() {
+        String duration = Xml.attribute(addressing, "duration");
+        Matcher fraction = FRACTION.matcher(Objects.requireNonNullElse(duration, ""));
+        if (!fraction.matches()
+                || !inherited("SegmentTimeline").isEmpty()
+                || String.valueOf(Xml.attribute(addressing, "media")).contains("$Time")) {
+            return 1;
+        }
+        long timescale = Math.max(1, number(addressing, "timescale", 1));
+        long times = 1;
+        for (int i = 0; i < fraction.group(1).length() && timescale <= FINEST_TIMESCALE / (10 * times); i++) {
+            times *= 10;
+        }
+        return times;
+    }
+
+    /** That of every segment, where there is no timeline, or 0. */
+    private long duration() {
+        return finer == 1
+                ? number(addressing, "duration", 0)
+                : Math.round(Double.parseDouble(Objects.requireNonNull(Xml.attribute(addressing, "duration")))
+                        * (double) finer);
     }
 
     /** The media time at which the period starts. */
     long timeOffset() {
-        return origin != null ? origin.time : number(addressing, "presentationTimeOffset", 0);
+        return origin != null ? origin.time : number(addressing, "presentationTimeOffset", 0) * finer;
     }
 
     /** Where the part of the segment that is in its period starts on the manifest's timeline. */
@@ -217,7 +252,7 @@ final class Representation {
      * @param earlier itself in the last update, if its period had the same start
      */
     void placeList(@Nullable Representation earlier) {
-        long duration = number(addressing, "duration", 0);
+        long duration = duration();
         if (inherited("SegmentURL").isEmpty() || !inherited("SegmentTimeline").isEmpty() || duration <= 0) {
             return;
         }
@@ -228,7 +263,8 @@ final class Representation {
         } else if (!period.isFirst()) {
             origin = new Origin(number, timeOffset());
         } else if (period.startMs() > 0 && ticks(period.startMs()) - timeOffset() > slid / 2) {
-            origin = new Origin(number, number(addressing, "presentationTimeOffset", slid));
+            origin = new Origin(
+                    number, Xml.attribute(addressing, "presentationTimeOffset") == null ? slid : timeOffset());
         }
     }
 
@@ -353,7 +389,7 @@ final class Representation {
         long number = number(addressing, "startNumber", 1);
         Listing listing = new Listing(urls, number, ticks(fromMs));
         if (inherited("SegmentTimeline").isEmpty()) {
-            long duration = number(addressing, "duration", 0);
+            long duration = duration();
             if (duration <= 0 && urls.size() != 1 && varies(template())) {
                 if (mpd.isDynamic()) {
                     return List.of(); // Shaka Packager writes the timeline with the first segment.
