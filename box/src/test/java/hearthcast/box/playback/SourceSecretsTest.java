@@ -306,6 +306,26 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
+    void aLocalKeyFileIsNoScriptForItsFoldersName() throws Exception {
+        Path file = write("tv.example.pl/k.key", KEY);
+        write("tv.example.pl/a.ts", "video");
+        publish(new Edition(write("tv.example.pl/v.m3u8", playlist(key(file.toString()), "a.ts"))));
+
+        assertThat(keys()).containsExactly(KEY);
+    }
+
+    @Test
+    void aKeyForWhichStrangersGetALoginPageIsGuarded() {
+        serve(playlist(key("k.key?s=1"), "a.ts?s=1"));
+        var open = cdn.script;
+        cdn.script = ask -> ask.name().equals("k.key") && ask.query().isEmpty()
+                ? ok("<html><body>Please sign in</body></html>")
+                : open.apply(ask);
+
+        assertThatThrownBy(() -> edition("/film/v.m3u8")).hasMessageContaining("k.key needs");
+    }
+
+    @Test
     void otherLinksLoseTheirTokens() throws Exception {
         serve(playlist("""
                 #EXT-X-DATERANGE:ID="1",X-ASSET-LIST="/ads?n=2&t=s3cret"
@@ -354,6 +374,9 @@ class SourceSecretsTest extends PackageStage {
         "20270106093000, false",
         "Video360High, false",
         "aB3xK9mQ2pLz7Rt4, true",
+        "aB3xK9m-Q2pLz7R_t4Yc8w, true",
+        "Show_S01_E02_en_US_HD_v2, false",
+        "MyFilm_4K_HDR10_EAC3_5ch-iOS, false",
         "video1920x1080, false",
         "h264720p3000k, false"
     })

@@ -28,9 +28,12 @@ final class PackageKeys {
                                 && KEY_FILE.matcher(path).matches()));
     }
 
-    /** ffmpeg may write a key file's whole path, unescaped. One that leaves the folder is refused when it is located. */
+    /**
+     * ffmpeg may write a key file's whole path, unescaped. One that leaves the folder is refused when it is located, and a
+     * folder on disk is no script, whatever its name.
+     */
     static boolean isLocalFile(String uri, Set<String> tokens) {
-        String name = uri.replaceFirst("^/+", "");
+        String name = uri.replaceFirst("^/[^?]*/|^/", "");
         return isFile(name, tokens) || isFile(name.replace('#', '_'), tokens);
     }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -53,6 +52,7 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets,
             + "|session|expires|hdn(?:ts|tl|ea)|apikey|api_key|key-pair|(?<![a-z])(?:sig|exp|auth|acl|jwt))"
             + "(?!" + TRACK + ")(?:id|[_-]\\w{0,20})?=");
     private static final Pattern LONG_RUN = Pattern.compile("[A-Za-z0-9]{10,}");
+    private static final Pattern BASE64_URL = Pattern.compile("[\\w-]{16,}");
     private static final Pattern WORD = Pattern.compile("[A-Z][a-z]+|[A-Z]+(?![a-z])|[a-z]+");
 
     /** Longer than any word or date, or a hash. */
@@ -173,7 +173,20 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets,
         return UUID.matcher(text).find()
                 || LONG_RUN.matcher(FORMATS.matcher(text).replaceAll("-"))
                         .results()
-                        .anyMatch(run -> isIrregular(run.group()));
+                        .anyMatch(run -> isIrregular(run.group()))
+                || BASE64_URL
+                        .matcher(FORMATS.matcher(text).replaceAll("-"))
+                        .results()
+                        .anyMatch(run -> isSplitToken(run.group()));
+    }
+
+    /** Names are split where their words end, and so have few pieces with several scraps. */
+    private static boolean isSplitToken(String run) {
+        return run.matches("(?=.*[a-z]).*[A-Z].*")
+                && Stream.of(run.split("[-_]", -1))
+                                .mapToLong(piece -> Math.max(0, scraps(piece) - 1))
+                                .sum()
+                        > 2;
     }
 
     /** It opens nothing, but a signature's expiry is other at each reading. */
@@ -183,9 +196,14 @@ record UrlTokens(Set<String> carried, Set<String> folders, List<String> secrets,
 
     /** Random letters and digits fall into many scraps of one or two letters, and names into words and numbers. */
     private static boolean isIrregular(String run) {
-        List<String> words = WORD.matcher(run).results().map(MatchResult::group).toList();
-        long scraps = words.stream().filter(word -> word.length() <= 2).count();
-        return scraps > 1 || NO_NAME.matcher(run).matches();
+        return scraps(run) > 1 || NO_NAME.matcher(run).matches();
+    }
+
+    private static long scraps(String run) {
+        return WORD.matcher(run)
+                .results()
+                .filter(word -> word.group().length() <= 2)
+                .count();
     }
 
     boolean mayBeSigned(String uri) {
