@@ -7,4 +7,7 @@ package hearthcast.client.directory;
  * @param inPlace whether its media stay in the service's own store
  * @param atMs when it was published; for a draft, when it was begun
  */
-public record Publication(String name, String fingerprint, boolean inPlace, long atMs) {}
+public record Publication(String name, String fingerprint, boolean inPlace, long atMs) {
+    /** How the fingerprint begins of an edition in which a publisher carries on a live channel. */
+    public static final String TAKEOVER = "takeover ";
+}

@@ -231,6 +231,20 @@ final class CatalogRules {
         require(sameName == null || sameName.id() <= title.id(), "'" + title.name() + "' has a newer edition");
     }
 
+    /** A takeover carries a channel on, and starts none. Stored entries were not held to this. */
+    static void checkTakeover(Title title, Map<Integer, CatalogPage> pages) {
+        Publication draft = pages.getOrDefault(title.id() / CatalogPage.IDS, CatalogPage.EMPTY)
+                .drafts()
+                .get(title.id());
+        require(
+                draft == null
+                        || !draft.fingerprint().startsWith(Publication.TAKEOVER)
+                        || pages.values().stream()
+                                .flatMap(page -> page.titles().values().stream())
+                                .anyMatch(listed -> listed.name().equals(title.name())),
+                "'" + title.name() + "' has been unpublished");
+    }
+
     static void checkName(String name) {
         require(
                 !name.isEmpty()

@@ -12,6 +12,7 @@ import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -235,6 +236,9 @@ public final class ControlServer implements AutoCloseable {
         Optional<Skips.Ceiling> ceiling = state.losses().ceiling();
         if (command instanceof Command.Begin && ceiling.isPresent()) {
             pace.admit(ceiling.get(), log.read(state::nextTitle));
+        }
+        if (command instanceof Command.Publish(Title title)) {
+            CatalogRules.checkTakeover(title, view.pages());
         }
         if (command instanceof Command.RetireKeepingReceipts) {
             Retirement.checkRoom(view.settings().keys(), Math.max(view.version(), System.currentTimeMillis()));

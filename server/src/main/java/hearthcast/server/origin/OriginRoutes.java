@@ -241,6 +241,12 @@ final class OriginRoutes {
 
     private AdminReply purge(AdminRequest request) throws IOException {
         int purged = Arguments.title(request);
+        Title listed = directory.catalog().title(purged);
+        if (listed != null) {
+            // It could never be stored here again, and publishing it would find it unchanged on another origin.
+            throw new BadInput(
+                    "title id " + purged + " is an edition of '" + listed.name() + "'; use `hearthcast purge`");
+        }
         store.purge(title -> title == purged);
         return AdminReply.empty();
     }

@@ -197,7 +197,9 @@ final class Sources {
         long untilNs = clockNs.getAsLong() + limit.toNanos();
         BooleanSupplier isLate = () -> clockNs.getAsLong() - untilNs > 0;
         FutureTask<byte[]> read = new FutureTask<>(() -> fresh.read(
-                link, access, () -> client(access).read(place.url(), place.offset(), size, HttpSource.ANY_SIZE)));
+                link,
+                access,
+                () -> client(access).readChecked(place.url(), place.offset(), size, link.claim()::matches)));
         Thread.startVirtualThread(read);
         try {
             return OriginWatch.await(read, isLate);

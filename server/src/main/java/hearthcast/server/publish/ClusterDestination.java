@@ -37,9 +37,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private static final Duration FOLLOW_EVERY = Duration.ofSeconds(2);
 
     /** Starts a fingerprint. The rest is random, so that no two standbys are given one draft. */
-    private static final String TAKEOVER = "takeover ";
-
     private final ClusterDir cluster;
+
     private final OriginClient origins;
     private final ControlClient control;
     private final AtomicLong listedVersion = new AtomicLong();
@@ -104,13 +103,13 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     @Override
     public int beginTakeover(String name) throws IOException {
-        return control.begin(name, TAKEOVER + UUID.randomUUID(), false);
+        return control.begin(name, Publication.TAKEOVER + UUID.randomUUID(), false);
     }
 
     @Override
     public boolean isTakeover(int title) throws IOException {
         Publication publication = control.listing().pageOf(title).publications().get(title);
-        return publication != null && publication.fingerprint().startsWith(TAKEOVER);
+        return publication != null && publication.fingerprint().startsWith(Publication.TAKEOVER);
     }
 
     @Override

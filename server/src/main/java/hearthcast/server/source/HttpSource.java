@@ -12,8 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.UnresolvedAddressException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -205,27 +207,46 @@ public final class HttpSource {
         return range(file, offset, length, size, Expected.ANYTHING).bytes;
     }
 
-    /** Likewise, with the version that they have. */
+    /** Likewise, from the first mirror whose bytes pass the check. If none has such, they are another's. */
+    public byte[] readChecked(URI file, long offset, int length, Predicate<byte[]> check) throws IOException {
+        List<byte[]> others = new ArrayList<>();
+        try {
+            return request(file, true, url -> {
+                byte[] bytes = rangeAt(url, offset, length, ANY_SIZE, Expected.ANYTHING).bytes;
+                if (!check.test(bytes)) {
+                    others.add(bytes);
+                    throw new Refused("it has other bytes", 0);
+                }
+                return bytes;
+            });
+        } catch (IOException e) {
+            return others.stream().findFirst().orElseThrow(() -> e);
+        }
+    }
+
+    /** Like {@link #read}, with the version that they have. */
     public Body range(URI file, long offset, int length, long size, Expected expected) throws IOException {
-        return request(file, true, url -> {
-            ByteBuffer bytes = ByteBuffer.allocate(length);
-            Stat stat = new Stat(size, "", 0);
-            URI reached = url;
-            boolean ranged = true;
-            while (bytes.hasRemaining()) {
-                long at = offset + bytes.position();
-                String range = ranged ? "bytes=" + at + "-" + (offset + length - 1) : null;
-                try (Answer answer = client.get(url, range, false)) {
-                    ranged = answer.status() == 200 || !answer.isCompressed();
-                    if (ranged) {
-                        copy(url, answer, at, size, expected, bytes);
-                        stat = answer.stat(size);
-                        reached = answer.url();
-                    }
+        return request(file, true, url -> rangeAt(url, offset, length, size, expected));
+    }
+
+    private Body rangeAt(URI url, long offset, int length, long size, Expected expected) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        Stat stat = new Stat(size, "", 0);
+        URI reached = url;
+        boolean ranged = true;
+        while (bytes.hasRemaining()) {
+            long at = offset + bytes.position();
+            String range = ranged ? "bytes=" + at + "-" + (offset + length - 1) : null;
+            try (Answer answer = client.get(url, range, false)) {
+                ranged = answer.status() == 200 || !answer.isCompressed();
+                if (ranged) {
+                    copy(url, answer, at, size, expected, bytes);
+                    stat = answer.stat(size);
+                    reached = answer.url();
                 }
             }
-            return new Body(reached, bytes.array(), stat);
-        });
+        }
+        return new Body(reached, bytes.array(), stat);
     }
 
     private interface Reading<T> {

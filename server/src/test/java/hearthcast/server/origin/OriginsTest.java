@@ -528,6 +528,52 @@ class OriginsTest {
     }
 
     @Test
+    void aMirrorWithOtherBytesIsPassedOver() throws Exception {
+        try (Cdn cdn = new Cdn();
+                ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control)) {
+            AtomicReference<String> first = new AtomicReference<>("video");
+            cdn.script = ask -> ask.name().equals("m.mpd")
+                    ? Cdn.ok("""
+                            <MPD mediaPresentationDuration="PT2S"><BaseURL>a/</BaseURL><BaseURL>b/</BaseURL><Period>
+                            <AdaptationSet><Representation id="v"><SegmentTemplate duration="2" media="$Number$.m4s"/>
+                            </Representation></AdaptationSet></Period></MPD>""")
+                    : Cdn.ok(Cdn.media(ask.path().startsWith("/a/") ? first.get() : "video"));
+            Edition edition = new Edition(new Input(List.of(cdn.url("/m.mpd").toString()), cdn.access()));
+            int id = new EditionUpload(destination, (_, _) -> {}, true)
+                    .publish(edition, "mirrored")
+                    .id();
+            first.set("stale");
+
+            assertThat(cluster.play(SegmentKey.of(id, 2, 0))).asString().isEqualTo(Cdn.media("video"));
+        }
+    }
+
+    @Test
+    void anOriginDeletesNoTitleThatIsListed() throws Exception {
+        int id = publish("kept", 1, false);
+        cluster.awaitDirectory(0);
+
+        assertThatThrownBy(() -> cluster.admin.send(
+                        cluster.origin(0), "DELETE", OriginRoutes.TITLE + "?title=" + id, new byte[0]))
+                .hasMessageContaining("purge");
+        assertThat(cluster.file(0, SegmentKey.of(id, 0, 0))).exists();
+    }
+
+    @Test
+    void aTakeoverBringsNoChannelBackThatWasUnpublishedMeanwhile() throws Exception {
+        publish("gone", 1, true);
+        try (ClusterDestination standby = new ClusterDestination(cluster.dir, cluster.control)) {
+            int id = standby.beginTakeover("gone");
+            Title seen = standby.currentNow("gone");
+            cluster.control.unpublish("gone");
+
+            assertThatThrownBy(() -> standby.list(new Title(id, "gone", seen.tracks(), true, 0, 0)))
+                    .hasMessageContaining("unpublished");
+            assertThat(standby.currentNow("gone")).isNull();
+        }
+    }
+
+    @Test
     void aTitleInPlaceKeepsItsEditionWhenItMovesAndOriginsLearnTheUrlOrTokenThatTheyMissed() throws Exception {
         Map<String, byte[]> files = new ConcurrentHashMap<>();
         for (String place : List.of("/old/", "/new/")) {
@@ -553,6 +599,7 @@ class OriginsTest {
                     .isEqualTo(title);
             files.remove("/old/a.ts");
             cluster.start(1);
+            publisher = cluster.reopen(publisher, title.id());
 
             token.set("second");
             assertThat(publisher.replaceHeaders(
