@@ -1,17 +1,24 @@
-# dash.js freezes after an outage longer than the window
+# dash.js froze after an outage longer than the window
 
-**Open.**
+**Found by** a model tester of the fixes to live channels. It was not new: the publisher did the same before them.
 
-**Found by** a model tester of the fixes to live channels. It is not new: the publisher did the same before them.
+**How it showed.** Shaka Packager, with a window of 20 s, was down for 40 s. dash.js never played again. Shaka Player went on.
 
-**Showed:** Shaka Packager, with a window of 20 s, was down for 40 s. dash.js never played again. Shaka Player went on.
+**Cause.** Two things in dash.js 5.2.1, read in its source:
 
-**Cause:** In part, the period that it was in slid out at once, so it never learned of its end.
+- When the window starts after every listed segment, `TimelineConverter` falls back on the timeline, and sets its clock back by the difference. Nothing sets it forward again. So after the outage every listed segment seems to lie in the future. The harm is done during the outage, which is why no change to the MPD that followed it helped.
+- A stalled player that the window has passed seeks to the window's start. A period without a duration lasts until the next, so that is in the hole, and the seek never ends.
 
-**Failed try:** that period now stays until the next one starts, at the publisher and at the gateway. dash.js still froze, in three runs of three.
-With the encoder alone down, it went from 28 s to 53 s, the start of the window, which lies in the hole before the next period at 71 s, and stayed there.
+**Fix.** The gateway, which still answers when the publisher is down, watches each MPD (`Standstill`). Once it has stood still for half its window, the window becomes a day deep, and the last period gets an end three segments past its media.
+When the channel goes on, the window is as published, and a period before a hole ends with its media. dash.js then seeks straight to the next.
 
-Two more tries were undone. With a window deep enough to hold the old period's end, dash.js stayed at that end instead (two runs of two).
-Giving that period a `duration` as well changed nothing (one run). dash.js was not traced, and was not tried on such a hole straight from a web server.
+**Failed tries.**
 
-**Test:** `tools/known-issues/cases/long_outage_freezes_dashjs.py`, which is expected to fail.
+- Keeping the old period listed until the next one starts, which is still needed. Then also a deep window on the channel's return, and a `duration` with it. dash.js froze in six runs of six.
+- A deep window during the outage and a `duration` after it froze in one run of twelve. dash.js reads the new depth a moment before it reads the new periods, and by reading, a tick of its clock in between sets that clock back. An end on the last period rules that out.
+- Keeping the window deep for three more updates let dash.js load the next period first. It then waited out the hole in real time, as long again as the outage.
+
+**Tests.** `ShownMpdTest.theWindowStaysDeepThroughAnOutage...`, written with the fix. With dash.js and Shaka Player 5.3.8 in Chromium, ten channels with windows of 12 to 30 s were down for 2 to 40 s, two with their publishers. Both players went on in all ten.
+
+**Cost.** The gateway parses the MPD at each update while a hole is listed. No other player was tried. After a hole of under half the window, dash.js still waits for as long as it lasts.
+By reading, a player that tunes in during the outage, or whose box restarts in it, may still have to reload.

@@ -160,6 +160,27 @@ final class LiveMpd {
                         root.insertBefore(root.getOwnerDocument().importNode(other.element, true), next.element));
     }
 
+    /**
+     * Gives a duration to each period that ends well before the next starts (ISO/IEC 23009-1, 5.3.2.1). False if none gets one.
+     *
+     * @param hasStopped whether the last gets one too. It lies beyond its segments, lest players take it for the channel's end.
+     */
+    boolean markEarlyEnds(boolean hasStopped) {
+        List<Period> periods = periods();
+        boolean any = false;
+        for (int i = 0; i < periods.size(); i++) {
+            Period period = periods.get(i);
+            long beyondMs = period.endMs() + (LAG_SEGMENTS + 1) * period.segmentMs();
+            boolean isLast = i + 1 == periods.size();
+            if (period.endMs() > period.startMs && (isLast ? hasStopped : periods.get(i + 1).startMs >= beyondMs)) {
+                period.element.setAttribute(
+                        "duration", duration((isLast ? beyondMs : period.endMs()) - period.startMs));
+                any = true;
+            }
+        }
+        return any;
+    }
+
     /** Drops the segments whose middle is no later than this media time. */
     private static void dropBefore(Element run, long time, boolean keepsOne) {
         long length = number(run, "d");

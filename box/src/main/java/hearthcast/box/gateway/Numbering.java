@@ -165,7 +165,7 @@ final class Numbering {
             layouts.compute(path, (_, _) -> layout);
             keep();
         }
-        return mpd.shown();
+        return mpd.shown(askedNs);
     }
 
     private void keep() {

@@ -34,6 +34,7 @@ final class ShownMpd {
             int edition, Map<Long, Place> kept, long moreId, long shiftMs, long floorMs, long startMs, long laterMs) {}
 
     private final String path;
+    private final Standstill standstill = new Standstill();
     private Contents contents;
     private Shown shown;
 
@@ -64,8 +65,8 @@ final class ShownMpd {
         return contents;
     }
 
-    Shown shown() {
-        return shown;
+    Shown shown(long nowNs) {
+        return standstill.apply(shown, nowNs);
     }
 
     /** Until a new edition has something for players, they keep what they have. */

@@ -10,6 +10,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.daemon.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Segments last 2 s. A period that is shown is written as its id, its start, and the media times of its start and segments. */
 class ShownMpdTest {
@@ -31,6 +34,7 @@ class ShownMpdTest {
     }
 
     private Numbering numbering = new Numbering(_ -> true, Numbering.Shifts.NONE, _ -> {}, 0);
+    private String window = "";
     private int indexes;
 
     @Test
@@ -107,6 +111,40 @@ class ShownMpdTest {
         }
     }
 
+    /** The second time, the channel comes back in a new edition. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theWindowStaysDeepThroughAnOutageAndThePeriodBeforeItIsSaidToEnd(int edition) {
+        window = " timeShiftBufferDepth=\"PT12S\"";
+        Period old = new Period(0, "a", 0, 30);
+        Contents last = contents(0, 0, old);
+        assertThat(textAt(30, last))
+                .isEqualTo(textAt(35, last))
+                .isEqualTo(last.document(PATH).text());
+        assertThat(textAt(36, last)).contains("PT86400S", "<Period duration=\"PT36S\"");
+        assertThat(textAt(60, contents(0, 0, old))).contains("PT86400S");
+        assertThat(textAt(62, contents(0, 0, old))).contains("PT86400S");
+
+        for (int untilS = 2; untilS < 10; untilS += 2) {
+            Contents back = edition == 0
+                    ? contents(0, 0, old, new Period(1, "b", 0, untilS, 70))
+                    : contents(1, 70, new Period(0, "b", 0, untilS));
+            assertThat(textAt(70 + untilS, back))
+                    .contains("PT12S", "<Period duration=\"PT30S\" id=\"0\"", "PT70S")
+                    .containsOnlyOnce("duration");
+        }
+    }
+
+    @Test
+    void aPeriodThatGoesOnAfterAnOutageIsSentAsPublished() {
+        window = " timeShiftBufferDepth=\"PT12S\"";
+        Contents last = contents(0, 0, new Period(0, "a", 0, 30));
+        assertThat(textAt(30, last)).isNotEqualTo(textAt(40, last));
+        Contents next = contents(0, 0, new Period(0, "a", 0, 42));
+
+        assertThat(textAt(42, next)).isEqualTo(next.document(PATH).text());
+    }
+
     @Test
     void anEditionThatCarriesOnIsSentAsPublished() {
         show(0, 0, new Period(0, "a", 0, 30));
@@ -115,14 +153,19 @@ class ShownMpdTest {
         assertThat(numbering.show(next, PATH).document()).isSameAs(next.document(PATH));
     }
 
+    private String textAt(int second, Contents contents) {
+        numbering.onAsked(Duration.ofSeconds(second).toNanos());
+        return numbering.show(contents, PATH).document().text();
+    }
+
     private String show(int edition, int startS, Period... periods) {
         return periods(numbering.show(contents(edition, startS, periods), PATH));
     }
 
     private Contents contents(int edition, int startS, Period... periods) {
         Map<String, List<Piece>> files = new HashMap<>();
-        StringBuilder text = new StringBuilder("<MPD availabilityStartTime=\"%s\" publishTime=\"%s\">"
-                .formatted(Instant.ofEpochSecond(startS), Instant.ofEpochSecond(indexes)));
+        StringBuilder text = new StringBuilder("<MPD availabilityStartTime=\"%s\" publishTime=\"%s\"%s>"
+                .formatted(Instant.ofEpochSecond(startS), Instant.ofEpochSecond(indexes), window));
         for (Period one : periods) {
             text.append("""
                     <Period id="%d" start="PT%dS"><AdaptationSet><Representation>

@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveStream;
 import java.io.IOException;
@@ -61,6 +62,33 @@ class GatewayRestartTest extends ChannelStage {
     }
 
     @Test
+    void anMpdWaitsForAnEarlierEditionThatCannotBeHadOnlyOnce() throws Exception {
+        int earlier = publishMpd("a", "00:00");
+        cluster.text("dash/m.mpd");
+        cluster.restartGateway(data);
+        publishMpd("b", "01:00");
+        cluster.refuses = key -> SegmentKey.title(key) == earlier;
+        assertThat(cluster.text("dash/m.mpd")).contains("1970-01-01T00:01:00Z");
+
+        cluster.refuses = _ -> false;
+        cluster.asked.clear();
+        assertThat(cluster.text("dash/m.mpd")).contains("1970-01-01T00:01:00Z");
+        assertThat(cluster.asked).noneMatch(key -> SegmentKey.title(key) == earlier);
+    }
+
+    @Test
+    void anMpdDoesNotWaitForTheEditionThatOnlyPlaylistsWereShownOf() throws Exception {
+        cluster.restartGateway(data);
+        running.clear();
+        start(encoder, "top.m3u8 top.mpd", false);
+        pass(SEGMENT_MS);
+        cluster.asked.clear();
+
+        assertThat(cluster.text("tv/top.mpd")).contains("<Period");
+        assertThat(cluster.asked).noneMatch(key -> SegmentKey.title(key) == 0);
+    }
+
+    @Test
     void aDamagedFileCostsOnlyTheNumbers() throws Exception {
         cluster.restartGateway(null);
         Files.write(data.resolve("numbering"), new byte[40]);
@@ -69,7 +97,7 @@ class GatewayRestartTest extends ChannelStage {
         assertThat(cluster.text(PLAYLIST)).contains("900-9.m4s");
     }
 
-    private void publishMpd(String name, String start) throws IOException {
+    private int publishMpd(String name, String start) throws IOException {
         Path files = Files.createDirectories(folder.resolve("dash-" + name));
         Files.writeString(files.resolve("0.m4s"), "\0" + name);
         Path mpd = Files.writeString(files.resolve("m.mpd"), """
@@ -77,7 +105,9 @@ class GatewayRestartTest extends ChannelStage {
                 <AdaptationSet mimeType="video/mp4"><Representation id="v"><SegmentTemplate media="$Time$.m4s">
                 <SegmentTimeline><S t="0" d="2"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet>
                 </Period></MPD>""".formatted(start));
-        new LiveStream(Input.of(mpd), 0, _ -> {}).start(cluster, "dash", 0);
+        return new LiveStream(Input.of(mpd), 0, _ -> {})
+                .start(cluster, "dash", 0)
+                .id();
     }
 
     private void startAnew() throws IOException {
