@@ -320,6 +320,29 @@ class LiveTimelineTest {
         assertThat(seen().segments().getLast().endMs()).isEqualTo(100_010_000);
     }
 
+    /** As its --ad_cues does, live. */
+    @Test
+    void shakaPackagersPeriodsKeepTheMediaTimesOfTheFirst() throws Exception {
+        serve(() -> {
+            StringBuilder periods = new StringBuilder();
+            for (long fromS = 99_990; fromS < nowMs / 2000 * 2; fromS += 8) {
+                periods.append(period(
+                                "p" + fromS, set("video", runs(fromS, Math.min(fromS + 8, nowMs / 2000 * 2), s -> s)))
+                        .replace("PT0S", "PT" + (fromS == 99_990 ? 0 : fromS) + "S"));
+            }
+            return "<!--Generated with https://github.com/shaka-project/shaka-packager version v3-->"
+                    + mpd(periods.toString()).replace("PT10S", "PT60S");
+        });
+        start("a", false);
+        pass(20);
+
+        assertThat(seen().segments())
+                .map(one -> one.startMs() / 1000)
+                .isEqualTo(LongStream.range(0, 15).mapToObj(n -> 99_990 + 2 * n).toList());
+        assertThat(played("video")).contains("/a/video-100006.m4s").endsWith("/a/video-100018.m4s");
+        assertThat(notices).isEmpty();
+    }
+
     @Test
     void aMirrorThatLagsIsNoRestart() throws Exception {
         serve(() -> mpd(period(

@@ -47,6 +47,7 @@ final class Mpd {
     private final List<Representation> representations = new ArrayList<>();
 
     private final Set<String> waysOut = new TreeSet<>();
+    private final boolean isShakas;
     private final Locator locator;
     private final @Nullable URI location;
 
@@ -55,6 +56,7 @@ final class Mpd {
         this.path = path;
         this.locator = locator;
         this.root = Xml.parse(path, bytes);
+        this.isShakas = head(bytes).contains("/shaka-packager version");
         if (!Xml.name(root).equals("MPD")) {
             throw new BadInput(path + " line 1: a playlist must start with #EXTM3U, and a DASH manifest with <MPD>");
         }
@@ -96,8 +98,12 @@ final class Mpd {
     }
 
     static boolean isMpd(Reference file, Content content) {
-        String start = new String(content.bytes(), 0, Math.min(content.bytes().length, 256), UTF_8);
+        String start = head(content.bytes());
         return start.matches("(?s)[\\s\uFEFF]*<.*") || (Library.isMpdName(file.path()) && !start.contains("#EXTM3U"));
+    }
+
+    private static String head(byte[] bytes) {
+        return new String(bytes, 0, Math.min(bytes.length, 256), UTF_8);
     }
 
     /** As an xs:duration. */
@@ -162,6 +168,9 @@ final class Mpd {
                         before.put(List.of(one.period().key(), one.period().startMs(), one.key()), one));
         representations.forEach(one -> one.placeList(
                 before.get(List.of(one.period().key(), one.period().startMs(), one.key()))));
+        if (isShakas && isDynamic()) {
+            representations.forEach(Representation::keepManifestsTime);
+        }
     }
 
     /** Those of {@link #timed} by which a live stream moves on: sound and pictures, if it has any. */

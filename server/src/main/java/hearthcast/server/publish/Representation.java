@@ -268,6 +268,19 @@ final class Representation {
         }
     }
 
+    /**
+     * Shaka Packager's live periods go on in the first one's media times, and name no offset. One that begins anew, as an ad
+     * that another server has put in does, is left as it is.
+     */
+    void keepManifestsTime() {
+        long start = ticks(period.startMs());
+        if (Xml.attribute(addressing, "presentationTimeOffset") == null
+                && !runs().isEmpty()
+                && number(runs().subList(0, 1), "t", 0) > start / 2) {
+            origin = new Origin(number(addressing, "startNumber", 1), start);
+        }
+    }
+
     /** Itself with a list of the segments in the index of its one file. */
     Representation listed(SegmentIndexBox.Index index) {
         Element list = Xml.add(element(), "SegmentList");
