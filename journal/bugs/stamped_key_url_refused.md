@@ -6,8 +6,8 @@
 
 **Cause.** `NamedKeys` took other ETags and another key URL for a package that was encrypted anew. Reading the segments twice cannot rule that out, since both readings may come after the change.
 
-**Fix.** The request for a file's size already brings its first 512 bytes, just after the manifests were read. If every file in doubt still begins with those, AES-128 has the same key and IV, whatever its URL.
-Ignoring parameters that look like times was not built: a time may choose the key.
+**Fix.** The request for a file's size already brings its first 512 bytes, just after the manifests were read. If every file in doubt still begins with those, AES-128 has the same key and IV, and a new stamp in its URL is no change.
+Ignoring stamps without that evidence was not built: a time may choose the key. [reencrypted_web_package_unplayable](reencrypted_web_package_unplayable.md) has the rest.
 
 **Test.** `SourceBytesTest.aNewStampInAKeysUrlIsNoChangeIfTheSegmentsBeginAsTheyDid`, seen to fail first.
 

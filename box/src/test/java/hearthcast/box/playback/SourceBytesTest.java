@@ -315,7 +315,8 @@ class SourceBytesTest extends PackageStage {
                 ask.name().equals("a.ts")
                         ? media("video")
                         : playlist(
-                                "#EXT-X-KEY:METHOD=" + method + ",URI=\"https://keys.invalid/1?at=" + minute + "\"\n",
+                                "#EXT-X-KEY:METHOD=" + method + ",URI=\"https://keys.invalid/1?at=170000000" + minute
+                                        + "\"\n",
                                 "a.ts"),
                 "ETag: " + minute);
         Edition edition = edition("/v.m3u8");
@@ -341,6 +342,68 @@ class SourceBytesTest extends PackageStage {
                 <SegmentTemplate %s media="$Number$.m4s"/></Representation></AdaptationSet></Period></MPD>""".formatted(duration))));
 
         assertThat(cluster.text("show/" + segments + ".m4s")).isEqualTo("video " + segments);
+    }
+
+    @Test
+    void aPackageThatIsEncryptedAnewBeforeAnySizeIsAskedForIsRefused() {
+        AtomicInteger lists = new AtomicInteger();
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("under 2")
+                        : playlist(
+                                "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/k?id="
+                                        + Math.min(2, lists.incrementAndGet()) + "\"\n",
+                                "a.ts"),
+                "ETag: same");
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/1\"\n"})
+    void aSourceWithoutVersionsThatChangesBetweenTwoSegmentsIsRefused(String key) {
+        cdn.script = ask -> ok(
+                ask.name().equals("v.m3u8")
+                        ? playlist(key, "a.ts", "b.ts")
+                        : media(cdn.count("b.ts") < 2 ? "old" : "new"));
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k?at=170000000%d", "170000000%d/k"})
+    void aNewStampInAKeysUrlIsNoChangeWhileNoFileIsTouched(String uri) throws Exception {
+        AtomicInteger minute = new AtomicInteger();
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("video")
+                        : playlist(
+                                "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"https://keys.invalid/" + uri.formatted(minute.get())
+                                        + "\"\n",
+                                "a.ts"),
+                "ETag: same");
+        Edition edition = edition("/v.m3u8");
+        minute.incrementAndGet();
+        publish(edition);
+
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
+    }
+
+    @Test
+    void aSessionWithOtherAdsIsNoChangeWhileNoFileIsTouched() throws Exception {
+        AtomicInteger session = new AtomicInteger();
+        cdn.script = ask -> ok(
+                ask.name().endsWith(".ts")
+                        ? media("video")
+                        : playlist(
+                                "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + session + "\"\n",
+                                "ad" + session + ".ts"),
+                "ETag: same");
+        Edition edition = edition("/v.m3u8");
+        session.incrementAndGet();
+        publish(edition);
+
+        assertThat(listed("v.m3u8")).containsExactly("ad0.ts");
     }
 
     @Test

@@ -83,11 +83,10 @@ public final class Edition {
      */
     private record File(
             Reference reference, Stat stat, int headBytes, int headCrc, Expected expected, boolean mayGrow) {
-        /** The beginning of a file says nothing of the segments that are ranges of it. */
-        boolean beginsAsItDid(Piece piece, byte[] content) {
-            return reference.isWhole()
-                    && headBytes > 0
-                    && (piece.offset() > 0 || Crc.of(Arrays.copyOf(content, headBytes)) == headCrc);
+        boolean beginsOtherwise(Piece piece, byte[] content) {
+            return piece.offset() == 0
+                    && content.length >= headBytes
+                    && Crc.of(Arrays.copyOf(content, headBytes)) != headCrc;
         }
     }
 
@@ -457,8 +456,17 @@ public final class Edition {
         long size = file.mayGrow ? HttpSource.ANY_SIZE : file.stat.size();
         PackageFiles.Content content = source.read(from, piece.offset(), piece.length(), size, file.expected);
         List<String> versions = List.of(file.stat.version(), content.stat().version());
-        if (!file.mayGrow && !versions.contains("") && !versions.getFirst().equals(versions.getLast())) {
-            readings.onOtherVersion(file.beginsAsItDid(piece, content.bytes()));
+        if (!file.mayGrow) {
+            boolean isOther = file.beginsOtherwise(piece, content.bytes());
+            boolean hasVersions = !versions.contains("");
+            boolean isTouched = hasVersions && !versions.getFirst().equals(versions.getLast());
+            // The beginning of a file says nothing of the segments that are ranges of it.
+            boolean beginsAlike = !isOther && file.reference.isWhole() && file.headBytes > 0;
+            readings.onRead(
+                    hasVersions && !isTouched && !isOther
+                            ? NamedKeys.Files.UNTOUCHED
+                            : beginsAlike ? NamedKeys.Files.BEGIN_ALIKE : NamedKeys.Files.UNKNOWN,
+                    isTouched || isOther);
         }
         return content.bytes();
     }

@@ -2,9 +2,14 @@ package hearthcast.server.publish;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Crc;
+import hearthcast.server.publish.NamedKeys.Files;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -17,39 +22,30 @@ final class SteadyReading {
     private final int[] checksums;
     private final BitSet read = new BitSet();
     private final Supplier<List<Supplier<byte[]>>> afresh;
-    private final KeyCheck hasOtherKeys;
+    private final Predicate<Files> hasOtherKeys;
     private volatile boolean isInDoubt;
-    private volatile boolean beginAsTheyDid = true;
-
-    interface KeyCheck {
-        /**
-         * Whether the manifests now name other keys.
-         *
-         * @param isInDoubt makes that worth a request
-         * @param beginAsTheyDid whether the files in doubt have the first bytes that they had when the manifests were read
-         */
-        boolean test(boolean isInDoubt, boolean beginAsTheyDid);
-    }
+    private final AtomicReference<Files> known = new AtomicReference<>(Files.UNTOUCHED);
 
     /** @param afresh its segments as the source now gives them */
-    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh, KeyCheck hasOtherKeys) {
+    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh, Predicate<Files> hasOtherKeys) {
         this.entry = entry;
         this.checksums = new int[segments];
         this.afresh = afresh;
         this.hasOtherKeys = hasOtherKeys;
     }
 
-    void onOtherVersion(boolean beginsAsItDid) {
-        if (!beginsAsItDid) {
-            beginAsTheyDid = false;
+    /** @param mayHaveChanged whether the file has another version or beginning than it had */
+    void onRead(Files file, boolean mayHaveChanged) {
+        known.accumulateAndGet(file, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        if (mayHaveChanged) {
+            isInDoubt = true;
         }
-        isInDoubt = true;
     }
 
     /** Returns the content, or throws {@link BadInput}. */
     byte[] checked(int segment, byte[] content) {
         boolean isLast = note(segment, Crc.of(content));
-        if (isLast && hasOtherKeys.test(isInDoubt, beginAsTheyDid)) {
+        if (isLast && hasOtherKeys.test(known.get())) {
             throw changed();
         }
         if (isLast && isInDoubt) {
