@@ -10,8 +10,13 @@ import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -19,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live HLS whose keys, maps and top playlist change or fail while it runs. */
 class LiveAdsTest extends CdnStage {
@@ -59,6 +65,108 @@ class LiveAdsTest extends CdnStage {
         assertThat(playlist("v.m3u8")).contains("#EXT-X-GAP").doesNotContain("lost");
         assertThat(notices).anyMatch(notice -> notice.startsWith("Waiting: "));
         assertThat(notAllowed.asked).isEmpty();
+    }
+
+    @Test
+    void aKeyThatFailsOnceIsWaitedForThoughAnotherWasLost() throws Exception {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        Map<Long, String> after = Map.of(502L, key(1), 503L, key(2), 506L, key(3), 507L, key(4));
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" -> {
+                String text = window(0, 18, "", n -> ("s-" + n + ".ts\n" + after.getOrDefault(n, "")).strip());
+                // The key comes with its segment, and with the key that replaces it.
+                yield ok(nowMs / 2000 < 507 ? text.replace(key(3), "") : text);
+            }
+            case "k1.key" -> status(404);
+            case "k3.key" -> hasFailed.getAndSet(true) ? ok(media("fifteen bytes..")) : status(503);
+            default -> ask.name().endsWith(".key") ? ok(media("fifteen bytes..")) : segment(ask);
+        };
+        start("/v.m3u8");
+        run(20);
+
+        assertThat(track(0)).containsSequence("video 502", "\0", "video 504", "video 505", "video 506", "video 507");
+        assertThat(hasFailed).isTrue();
+    }
+
+    /** ffmpeg and nginx-rtmp write no EXT-X-DISCONTINUITY-SEQUENCE. */
+    @Test
+    void aSegmentKeepsItsDiscontinuityNumberWhenATagSlidesOutAndWhenTheEncoderRestarts() throws Exception {
+        cdn.script = ask -> !ask.name().equals("v.m3u8")
+                ? segment(ask)
+                : ok(
+                        nowMs < 1_020_000
+                                ? window(0, WINDOW, "", n -> "s-" + n + ".ts")
+                                        .replace("#EXTINF:2,\ns-497", "#EXT-X-DISCONTINUITY\n#EXTINF:2,\ns-497")
+                                : window(510, (int) (nowMs / 2000 - 509), "", n -> "t-" + n + ".ts"));
+        start("/v.m3u8");
+        Map<Long, Long> counts = new HashMap<>();
+        for (int second = 0; second < 24; second++) {
+            run(1);
+            long number = 0;
+            long count = 0;
+            for (String line : playlist("v.m3u8").lines().toList()) {
+                String value = line.substring(line.indexOf(':') + 1);
+                number = line.startsWith("#EXT-X-MEDIA-SEQUENCE") ? Long.parseLong(value) : number;
+                count = line.startsWith("#EXT-X-DISCONTINUITY-SEQUENCE") ? Long.parseLong(value) : count;
+                count += line.equals("#EXT-X-DISCONTINUITY") ? 1 : 0;
+                if (!line.startsWith("#")) {
+                    counts.putIfAbsent(number, count);
+                    assertThat(counts).containsEntry(number++, count);
+                }
+            }
+        }
+        assertThat(counts).containsEntry(509L, 1L).containsEntry(510L, 2L);
+    }
+
+    @Test
+    void anEncoderThatSkipsAFewNumbersKeepsItsOwnInEveryRung() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok(PackageStage.master("v.m3u8", "w.m3u8"));
+            case "v.m3u8", "w.m3u8" -> {
+                int length = nowMs < 1_004_000 ? WINDOW : Math.clamp(nowMs / 2000 - 503, 0, WINDOW);
+                yield length == 0
+                        ? status(404)
+                        : ok(window(0, length, "", n -> ask.name().charAt(0) + "-" + n + ".ts"));
+            }
+            default -> segment(ask);
+        };
+        start("/top.m3u8");
+        run(10);
+        for (String rung : List.of("v", "w")) {
+            assertThat(playlist(rung + ".m3u8"))
+                    .containsSubsequence(
+                            "-501.ts",
+                            "#EXT-X-GAP",
+                            "gap.ts",
+                            "#EXT-X-GAP",
+                            "gap.ts",
+                            "#EXT-X-DISCONTINUITY\n",
+                            "-504.ts");
+        }
+
+        run(20);
+        for (String rung : List.of("v", "w")) {
+            assertThat(playlist(rung + ".m3u8"))
+                    .contains("MEDIA-SEQUENCE:510\n", "-510.ts")
+                    .doesNotContain("-509.ts", "GAP");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "numbers cannot go back to the fallback's", withExceptions = AssertionError.class)
+    void anEncoderThatGoesBackAFewNumbersSharesNoneWithItsFallbackForAnotherFile() throws Exception {
+        LongFunction<String> again = n -> "t-" + n + ".ts";
+        cdn.script = ask -> !ask.name().equals("v.m3u8")
+                ? segment(ask)
+                : nowMs < 1_004_000
+                        ? plain(ask, 498 - WINDOW)
+                        : ok(window(494, Math.clamp(nowMs / 2000 - 501, 1, WINDOW), "", again));
+        start("/v.m3u8");
+        run(30);
+
+        long source = nowMs / 2000 - WINDOW + 1 - 494;
+        long shown = Long.parseLong(playlist("v.m3u8").replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
+        assertThat(Math.abs(shown - source)).matches(apart -> apart == 0 || apart > WINDOW);
     }
 
     @Test

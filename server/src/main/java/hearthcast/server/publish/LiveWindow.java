@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class LiveWindow {
     private static final String KEY = "EXT-X-KEY";
     private static final Set<String> RENUMBERED = Set.of(
             "EXTM3U", "EXT-X-MEDIA-SEQUENCE", "EXT-X-DISCONTINUITY-SEQUENCE", "EXT-X-TARGETDURATION", "EXT-X-ENDLIST");
+
+    /** Numbers that are further apart than most windows are long do not meet. */
+    private static final int MOST_FILLED = 32;
 
     /** A line with its final URI, and the bytes behind that. */
     record Listed(PlaylistLine line, @Nullable Placed placed) {
@@ -189,6 +193,8 @@ final class LiveWindow {
             return Seam.NONE;
         }
 
+        older.addAll(reading.fillers);
+        length += reading.fillers.size();
         PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
         boolean keepsAll = type != null && Set.of("EVENT", "VOD").contains(type.value());
         // As many stay as the encoder still lists before this run, or as fill the window that players had.
@@ -204,6 +210,28 @@ final class LiveWindow {
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
         bound();
         return reading.seam;
+    }
+
+    /**
+     * Gaps that take no time, for the few numbers that an encoder has skipped. A fallback has the encoder's numbers, and hls.js
+     * stops for good if its window has one of them for another file than the gateway's had.
+     */
+    private static List<Entry> fillersAfter(Entry last, long next) {
+        if (last.sequence != last.sourceSequence || next - last.sequence > MOST_FILLED) {
+            return List.of();
+        }
+        return LongStream.range(last.sequence + 1, next)
+                .mapToObj(number -> new Entry(
+                        number,
+                        number,
+                        last.discontinuities,
+                        false,
+                        last.state,
+                        last.mapKeys,
+                        List.of(new PlaylistLine(0, GAP), new PlaylistLine(0, "#EXTINF:0.001,")),
+                        made(PlaylistReader.gapLike(last.uri.line.text())),
+                        new Segment(null, 0, 1, true)))
+                .toList();
     }
 
     /** Every index repeats the whole window, so even an event's slides in the end. */
@@ -429,6 +457,7 @@ final class LiveWindow {
         private final List<PlaylistLine> lines = new ArrayList<>();
         private final LiveTags.Placing placedTags;
         private List<Listed> mapKeys = List.of();
+        private List<Entry> fillers = List.of();
         private long owed;
         private Seam seam = Seam.NONE;
 
@@ -502,6 +531,8 @@ final class LiveWindow {
             if (entry != null) {
                 // The encoder's text has one tag for a key or map whose bytes have changed, and players need both.
                 spliced |= entry.state.stream().anyMatch(this::isOutdated);
+                // ffmpeg and nginx-rtmp forget a discontinuity once its tag has slid out, and a number may not change.
+                spliced |= entry.discontinuities != sourceDiscontinuities;
                 if (entry.uri.placed == null && !item.gap()) {
                     all.add(made(GAP));
                     lines.add(new PlaylistLine(0, GAP));
@@ -548,6 +579,10 @@ final class LiveWindow {
                     sequence = last.sequence + Math.max(1, ahead);
                     count = inStep;
                 }
+            }
+            if (last != null && restarted && !jumps) {
+                fillers = fillersAfter(last, sourceSequence);
+                sequence += fillers.size();
             }
             addedDiscontinuities = count - sourceDiscontinuities;
             before = new Entry(

@@ -44,6 +44,8 @@ final class PlaylistReader {
     private static final Set<String> LOW_LATENCY =
             Set.of("EXT-X-PART", "EXT-X-PART-INF", "EXT-X-PRELOAD-HINT", "EXT-X-RENDITION-REPORT");
 
+    private static final Pattern MEDIA_EXTENSION = Pattern.compile("\\.(?:m4[sav]|mp[34]|aac|vtt)$");
+
     private final Locator locator;
     private final String path;
     private final Map<String, String> imports;
@@ -266,6 +268,12 @@ final class PlaylistReader {
         return left.equals(text) ? line : new PlaylistLine(line.number(), left);
     }
 
+    /** Names no file. ffmpeg gives up a playlist with a segment whose extension is not one of media. */
+    static String gapLike(String uri) {
+        Matcher extension = MEDIA_EXTENSION.matcher(Uris.path(uri.strip()));
+        return WebFolder.OTHERS + "gap" + (extension.find() ? extension.group() : ".ts");
+    }
+
     private static PlaylistLine leftOut(PlaylistLine line) {
         return new PlaylistLine(line.number(), "# A link was left out.");
     }
@@ -306,11 +314,11 @@ final class PlaylistReader {
             if (!gap) {
                 lastRefusal = e;
                 items.add(plain(new PlaylistLine(0, "#EXT-X-GAP")));
-                return new Item(line.withUri(WebFolder.OTHERS + "gap"), null, extinf, true);
+                return new Item(line.withUri(gapLike(line.text())), null, extinf, true);
             }
             // No player asks for it, and its URI may hold a token.
             boolean isSecret = locator.mayFetch() && waysOut().mayBeSigned(line.text());
-            return new Item(isSecret ? line.withUri(WebFolder.OTHERS + "gap") : line, null, extinf, true);
+            return new Item(isSecret ? line.withUri(gapLike(line.text())) : line, null, extinf, true);
         }
         Reference file = item.reference();
         if (range != null && file != null) {
