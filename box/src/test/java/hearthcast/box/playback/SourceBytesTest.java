@@ -407,6 +407,21 @@ class SourceBytesTest extends PackageStage {
     }
 
     @Test
+    void aSegmentPastItsPeriodsEndIsServedButNotPlayed() throws Exception {
+        for (int number = 1; number <= 9; number++) {
+            write(number + ".m4s", "video " + number);
+        }
+        String period = """
+                <Period duration="PT4S"><AdaptationSet contentType="video"><Representation id="v">
+                <SegmentTemplate timescale="1000" duration="2000" startNumber="%d" media="$Number$.m4s"/></Representation></AdaptationSet></Period>""";
+        Title title =
+                publish(new Edition(write("m.mpd", "<MPD>" + period.formatted(1) + period.formatted(6) + "</MPD>")));
+
+        assertThat(inOrder(title, 2)).containsExactly("video 1", "video 2", "video 6", "video 7");
+        assertThat(cluster.text("show/3.m4s")).isEqualTo("video 3");
+    }
+
+    @Test
     void aKeyUrlAndAnETagThatAreOtherInEveryAnswerAreNoChange() throws Exception {
         AtomicInteger answers = new AtomicInteger();
         cdn.script = ask -> ok(

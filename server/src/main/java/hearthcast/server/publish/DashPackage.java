@@ -10,6 +10,7 @@ import hearthcast.server.publish.Representation.Address;
 import hearthcast.server.publish.Representation.Slot;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,8 @@ final class DashPackage {
 
     private final Map<Representation, Slot> firstSlots = new HashMap<>();
 
+    private final Set<Segment> spares = new HashSet<>();
+
     private boolean renamed;
     private int segments;
     private long endMs;
@@ -64,7 +67,7 @@ final class DashPackage {
                     .computeIfAbsent(
                             one.key(),
                             _ -> new Rendition(
-                                    new ArrayList<>(), one.grade(), !one.type().matches("video|audio|")))
+                                    new ArrayList<>(), one.grade(), !one.type().matches("video|audio|"), spares))
                     .segments()
                     .addAll(listed);
             List<Reference> beside = Stream.concat(Stream.ofNullable(one.initialization()), one.sideFiles().stream())
@@ -150,6 +153,9 @@ final class DashPackage {
                             && untilMs > durationMs
                             && !listed.isEmpty()
                             && (durationMs - startMs <= ROUNDING_MS || isAbsent(file, durationMs - startMs))));
+            if (listed.getLast().optional() && startMs >= durationMs) {
+                spares.add(listed.getLast());
+            }
         }
         return listed;
     }

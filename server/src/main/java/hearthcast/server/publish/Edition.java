@@ -321,6 +321,7 @@ public final class Edition {
     private void addRenditions(Presentation presentation, boolean shares) {
         for (Rendition rendition : presentation.renditions()) {
             List<Segment> listed = new ArrayList<>(rendition.segments());
+            listed.removeIf(one -> rendition.spares().contains(one) && isThere(one) && !isTail(one, rendition));
             while (!listed.isEmpty() && !isThere(listed.getLast())) {
                 listed.removeLast();
             }
@@ -345,6 +346,16 @@ public final class Edition {
                 grades.put(track, rendition.grade());
             }
         }
+    }
+
+    /** Sound often runs a moment past the length that an MPD gives, and that little last file is part of it. */
+    private boolean isTail(Segment spare, Rendition rendition) {
+        List<Segment> all = rendition.segments();
+        Segment first = all.getFirst();
+        return rendition.grade() == null
+                && spare.equals(all.getLast())
+                && isThere(first)
+                && 2 * end(Objects.requireNonNull(spare.reference())) < end(Objects.requireNonNull(first.reference()));
     }
 
     private boolean isThere(Segment segment) {

@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grade null unless it is a rung that players choose among
  * @param isText whether its manifest says that it is neither sound nor video
+ * @param spares those of its segments that start after their period's end, which players may ask for all the same
  */
-record Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText) {
+record Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText, Set<Segment> spares) {
+    Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText) {
+        this(segments, grade, isText, Set.of());
+    }
+
     /**
      * A segment as its manifest lists it.
      *
