@@ -46,7 +46,10 @@ final class DiskWatch {
 
     void write(Writing writing) throws IOException {
         long startNs = clockNs.getAsLong();
-        writingSinceNs.put(Thread.currentThread(), startNs);
+        if (writingSinceNs.putIfAbsent(Thread.currentThread(), startNs) != null) {
+            writing.run(); // It is part of a write that is being watched.
+            return;
+        }
         try {
             writing.run();
         } finally {

@@ -157,7 +157,7 @@ final class FreshUrls {
         }
         Reading begun = new Reading(title, access);
         readings.putLast(title, begun);
-        Thread.startVirtualThread(begun.task);
+        Thread.ofPlatform().daemon().name("origin-relist").start(begun.task); // It reads the index from disk.
         return begun;
     }
 

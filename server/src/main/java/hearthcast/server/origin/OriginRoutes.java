@@ -72,6 +72,8 @@ final class OriginRoutes {
     private final PartialUploads partials;
     private final DiskWatch disk;
     private final LongConsumer onStored;
+    private final DiskCalls writers = new DiskCalls("origin-write");
+    private final DiskCalls readers = new DiskCalls("origin-read");
     private final BusyTitles uploading = new BusyTitles();
 
     OriginRoutes(
@@ -95,26 +97,35 @@ final class OriginRoutes {
     /** Done before there is anything to serve, so that a caller is told to try again and not that it is wrong. */
     static void serve(AdminServer admin, Supplier<@Nullable OriginRoutes> routes) {
         int small = Listener.DEFAULT_MAX_BODY_BYTES;
-        admin.route("PUT", SEGMENTS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putWhole));
-        admin.route("PUT", SLICE, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putSlice));
-        admin.route("DELETE", SEGMENTS, Access.ADMIN, small, on(routes, OriginRoutes::trim));
-        admin.route("DELETE", TITLE, Access.ADMIN, small, on(routes, OriginRoutes::purge));
-        admin.route("GET", MANIFESTS, Access.SERVER, small, on(routes, OriginRoutes::manifests));
-        admin.route("PUT", MANIFESTS, Access.ADMIN, small, on(routes, OriginRoutes::resign));
-        admin.route("POST", HASHES, Access.SERVER, small, on(routes, OriginRoutes::hashes));
-        admin.route("GET", NEWEST, Access.SERVER, small, on(routes, OriginRoutes::newest));
-        admin.route("GET", TERM, Access.SERVER, small, on(routes, OriginRoutes::word));
-        admin.route("PUT", TERM, Access.ADMIN, small, on(routes, OriginRoutes::claim));
-        admin.route("GET", STOCK, Access.SERVER, small, on(routes, OriginRoutes::stock));
-        admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putCopies));
-        admin.route("POST", COPIES, Access.SERVER, small, on(routes, OriginRoutes::copies));
-        admin.route("PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinks));
-        admin.route("GET", LINKS, Access.SERVER, small, on(routes, OriginRoutes::summary));
-        admin.route("PUT", HEADERS, Access.ADMIN, small, on(routes, OriginRoutes::putHeaders));
-        admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, on(routes, OriginRoutes::putLinkCopies));
-        admin.route("POST", LINK_COPIES, Access.SERVER, small, on(routes, OriginRoutes::linkCopies));
+        admin.route("PUT", SEGMENTS, Access.ADMIN, MAX_UPLOAD_BYTES, writing(routes, OriginRoutes::putWhole));
+        admin.route("PUT", SLICE, Access.ADMIN, MAX_UPLOAD_BYTES, writing(routes, OriginRoutes::putSlice));
+        admin.route("DELETE", SEGMENTS, Access.ADMIN, small, writing(routes, OriginRoutes::trim));
+        admin.route("DELETE", TITLE, Access.ADMIN, small, writing(routes, OriginRoutes::purge));
+        admin.route("GET", MANIFESTS, Access.SERVER, small, reading(routes, OriginRoutes::manifests));
+        admin.route("PUT", MANIFESTS, Access.ADMIN, small, writing(routes, OriginRoutes::resign));
+        admin.route("POST", HASHES, Access.SERVER, small, reading(routes, OriginRoutes::hashes));
+        admin.route("GET", NEWEST, Access.SERVER, small, reading(routes, OriginRoutes::newest));
+        admin.route("GET", TERM, Access.SERVER, small, reading(routes, OriginRoutes::word));
+        admin.route("PUT", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::claim));
+        admin.route("GET", STOCK, Access.SERVER, small, reading(routes, OriginRoutes::stock));
+        admin.route("PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, writing(routes, OriginRoutes::putCopies));
+        admin.route("POST", COPIES, Access.SERVER, small, reading(routes, OriginRoutes::copies));
+        admin.route("PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, writing(routes, OriginRoutes::putLinks));
+        admin.route("GET", LINKS, Access.SERVER, small, reading(routes, OriginRoutes::summary));
+        admin.route("PUT", HEADERS, Access.ADMIN, small, writing(routes, OriginRoutes::putHeaders));
+        admin.route("PUT", LINK_COPIES, Access.SERVER, MAX_UPLOAD_BYTES, writing(routes, OriginRoutes::putLinkCopies));
+        admin.route("POST", LINK_COPIES, Access.SERVER, small, reading(routes, OriginRoutes::linkCopies));
         admin.route("GET", STANDING, Access.SERVER, small, on(routes, (self, _) -> self.standing()));
-        admin.route("GET", BusyTitles.PATH, Access.SERVER, small, on(routes, (self, _) -> self.busy()));
+        admin.route("GET", BusyTitles.PATH, Access.SERVER, small, reading(routes, (self, _) -> self.busy()));
+    }
+
+    private static Handler writing(Supplier<@Nullable OriginRoutes> routes, Route route) {
+        return on(routes, (self, request) -> self.writers.call(() -> route.handle(self, request)));
+    }
+
+    /** A disk that hangs on writes may still be read. */
+    private static Handler reading(Supplier<@Nullable OriginRoutes> routes, Route route) {
+        return on(routes, (self, request) -> self.readers.call(() -> route.handle(self, request)));
     }
 
     private static Handler on(Supplier<@Nullable OriginRoutes> routes, Route route) {

@@ -58,9 +58,11 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private final OtherOrigins peers;
     private final Repair repair;
     private final DiskWatch disk;
+    private final SpareWrites writes;
     private final DiskThreads readers = new DiskThreads("origin-disk", READERS, MAX_QUEUED_READS);
     private final Map<Long, CompletableFuture<Optional<Segment>>> searches = new ConcurrentHashMap<>();
     private final ReadBuffers buffers = new ReadBuffers(STRETCH_BYTES, 8 * READERS);
+    private final DiskCalls searchers = new DiskCalls("origin-search");
     private final Semaphore room = new Semaphore(MAX_SEARCHES);
     private final LongAdder failedReads = new LongAdder();
 
@@ -73,6 +75,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
             Repair repair,
             DiskWatch disk) {
         this.disk = disk;
+        this.writes = new SpareWrites(disk, MAX_SEARCHES, PATIENCE);
         this.store = store;
         this.cache = cache;
         this.sources = sources;
@@ -137,6 +140,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     @Override
     public void close() {
         readers.close();
+        writes.close();
     }
 
     private void lookElsewhere(long key, Consumer<@Nullable Segment> done) {
@@ -156,7 +160,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
             return running;
         }
         if (room.tryAcquire()) {
-            Thread.startVirtualThread(() -> runSearch(key, result));
+            searchers.start(() -> runSearch(key, result));
             forgetAfter(SHARED_FOR, key, result);
         } else {
             searches.remove(key);
@@ -169,7 +173,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
         try {
             find(key, segment -> result.complete(Optional.of(segment)));
         } catch (IOException | BadInput e) {
-            LOG.warn("cannot keep segment {}: {}", SegmentKey.format(key), e.getMessage());
+            LOG.warn("cannot look for segment {}: {}", SegmentKey.format(key), e.getMessage());
         } finally {
             room.release();
             forgetAfter(result.complete(Optional.empty()) ? FAILURE_HOLDS : Duration.ZERO, key, result);
@@ -197,14 +201,16 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
         segment = sources.isInPlace(SegmentKey.title(key)) ? sources.read(key) : null;
         if (segment != null) {
             found.accept(segment);
-            cache.put(key, segment);
+            Segment fetched = segment;
+            writes.keep(key, () -> cache.put(key, fetched));
             return;
         }
         try {
             segment = fromPeers(key);
             if (segment != null) {
                 found.accept(segment);
-                repair.accept(List.of(segment));
+                List<Segment> copy = List.of(segment);
+                writes.keep(key, () -> repair.accept(copy));
             }
         } finally {
             repair.suspect(SegmentKey.title(key));

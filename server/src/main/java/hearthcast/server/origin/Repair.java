@@ -194,8 +194,9 @@ final class Repair {
                         .reversed())
                 .<Callable<Boolean>>map(title -> () -> mend(title))
                 .toList();
-        try (ExecutorService threads =
-                Executors.newFixedThreadPool(TITLES_AT_ONCE, Thread.ofVirtual().factory())) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                TITLES_AT_ONCE,
+                Thread.ofPlatform().daemon().name("origin-repair-", 0).factory())) {
             for (Future<Boolean> job : threads.invokeAll(jobs)) {
                 OriginWatch.await(job, () -> false);
             }

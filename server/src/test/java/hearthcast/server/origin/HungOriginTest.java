@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.transport.media.SegmentCodec;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -40,6 +44,37 @@ class HungOriginTest {
             } finally {
                 try (FileChannel _ = FileChannel.open(pipe, READ, WRITE)) {
                     Files.delete(pipe);
+                }
+            }
+        }
+    }
+
+    @Test
+    void anOriginAnswersThoughMoreWritesHangThanItHasCores(@TempDir Path folder) throws Exception {
+        List<Path> pipes = new ArrayList<>();
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ExecutorService callers = Executors.newCachedThreadPool()) {
+            int id = cluster.control.begin("tv", "", false);
+            try {
+                for (int n = 0; n <= Math.min(256, Runtime.getRuntime().availableProcessors()); n++) {
+                    long key = SegmentKey.of(id, 0, n);
+                    Files.createDirectories(cluster.file(0, key).getParent());
+                    assertThat(new ProcessBuilder("mkfifo", cluster.file(0, key).toString())
+                                    .start()
+                                    .waitFor())
+                            .isZero();
+                    pipes.add(cluster.file(0, key));
+                    byte[] body = SegmentCodec.encode(List.of(cluster.sign(key)));
+                    var _ = callers.submit(
+                            () -> cluster.admin.send(cluster.origin(0), "PUT", OriginRoutes.COPIES, body));
+                }
+
+                cluster.awaitProblem(0, "a write has not returned");
+            } finally {
+                for (Path pipe : pipes) {
+                    try (FileChannel _ = FileChannel.open(pipe, READ, WRITE)) {
+                        Files.delete(pipe);
+                    }
                 }
             }
         }
